@@ -1,0 +1,1 @@
+//! State machines of schedulers and peers, without I/O.

@@ -1,0 +1,5 @@
+//! Selections, range sets, manifests, segments and cells.
+
+mod ids;
+
+pub use ids::*;

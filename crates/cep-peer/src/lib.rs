@@ -1,0 +1,1 @@
+//! Holder and worker drivers, and the Rust client API.

@@ -1,0 +1,1 @@
+//! Demand index, first-copy flow and dispatcher.

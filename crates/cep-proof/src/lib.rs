@@ -1,0 +1,1 @@
+//! Merkle tree, proof encoder and verifier.

@@ -1,0 +1,1 @@
+//! Driver of a scheduler replica.

@@ -1,0 +1,1 @@
+//! Command line of cep, a many-to-many transfer service for byte ranges.

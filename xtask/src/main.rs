@@ -1,0 +1,3 @@
+//! Chaos checker and benchmarks.
+
+fn main() {}
