@@ -1,0 +1,198 @@
+//! Messages between the planner and the peers that execute its plan.
+//!
+//! A *receiver* is a worker, or a stage on a holder. It executes assignments as follows.
+//!
+//! - It pulls its selection within the assigned cells, minus what it holds or has in flight, in
+//!   ascending order and in small blocks. No byte moves twice, whatever the assignments say. Two
+//!   assignments of the same cells share the work in proportion to their sources' speed.
+//! - It runs its assignments concurrently within one window of outstanding bytes, which it sizes
+//!   itself. Free window goes to the lowest `(priority, id)` that can use it, so a later
+//!   assignment gets the capacity that the earlier sources leave unused.
+//! - As a relay it serves the intersection of what it holds with what is asked. It makes a child
+//!   wait for leaves that one of its own assignments with a lower `rank` has yet to deliver.
+
+use std::net::SocketAddr;
+
+use cep_layout::{NodeId, PeerId, RangeSet, Selection, VersionId};
+use serde::{Deserialize, Serialize};
+
+/// Identifies an assignment. Ordered by the time of issue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AssignmentId {
+    /// The Raft term of the leader that issued the assignment.
+    pub term: u64,
+    pub sequence: u64,
+}
+
+/// Orders the waits of cut-through relaying.
+///
+/// A relay waits only for assignments of a strictly lower rank, so no choice of ranks can
+/// deadlock. A replacement may reuse the rank of a failed assignment, which keeps the children
+/// of its receiver waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Rank {
+    pub term: u64,
+    pub order: u64,
+}
+
+/// A peer to pull from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub peer: PeerId,
+    pub address: SocketAddr,
+    /// Set if the source serves published files, and not set for a worker or a stage.
+    pub node: Option<NodeId>,
+}
+
+/// An instruction to pull the receiver's selection within `cells`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub id: AssignmentId,
+    pub rank: Rank,
+    /// Lower values go first, in the receiver's window and in the source's send queue.
+    pub priority: u8,
+    pub cells: RangeSet,
+    pub source: Source,
+    /// The sources of whatever the previous source did not deliver, in order. They complete the
+    /// edges of a partial relay without a round trip to the leader, and under the same rank.
+    pub fallbacks: Vec<Source>,
+}
+
+/// From the leader to a receiver.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkerCommand {
+    /// Applies `revocations`, then adds `assignments`.
+    Assign {
+        assignments: Vec<Assignment>,
+        revocations: Vec<Revocation>,
+        /// The receiver sends a [`Progress`] at this interval while it has news. It reports
+        /// sooner only when a source has failed, or an assignment has ended and little work is left.
+        report_interval_ms: u32,
+    },
+    /// The periodic heartbeat.
+    SourceStatus(SourceStatus),
+}
+
+/// Removes cells from an assignment. Blocks in flight still arrive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub id: AssignmentId,
+    pub cells: RangeSet,
+}
+
+/// The leader's current evidence about sources. It vouches for every holder that it does not list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceStatus {
+    /// The holders of the version that have no fresh lease in this term, or whose reads are blocked.
+    pub silent_holders: Vec<NodeId>,
+    /// The receiver's missing cells that no live holder can serve, although one may have a lease:
+    /// its data is damaged or missing.
+    pub lost_cells: RangeSet,
+    /// The receiver's missing cells that a live relay holds and has not yet been tried for. Needed
+    /// only for cells whose holders are all silent, or failing for this receiver.
+    pub relayed_cells: RangeSet,
+}
+
+/// From a receiver to the leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkerReport {
+    Snapshot(Snapshot),
+    Progress(Progress),
+}
+
+/// A receiver's whole state, which replaces the leader's view.
+///
+/// It is the first report after every acknowledgement. It is sent again when cells become missing
+/// again, and every few seconds while cells are missing and no assignment is active.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The cells of which some selected byte is still needed, assigned or not.
+    pub missing_cells: RangeSet,
+    /// The cells whose selected bytes the receiver holds and relays. Resumed cells that await
+    /// verification are in neither set, and appear in a later [`Progress`] or snapshot.
+    pub held_cells: RangeSet,
+    /// The assignments that have not ended, restricted to their missing cells.
+    pub assignments: Vec<Assignment>,
+    /// The highest assignment ID that the receiver has seen. Later ones are still in transit.
+    pub last_assignment: Option<AssignmentId>,
+}
+
+/// The changes since the previous report of this session.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The cells that are now held, including assigned cells without any selected byte.
+    pub completed_cells: RangeSet,
+    /// Every assignment ends exactly once, also if it was revoked or had nothing to pull.
+    pub ended_assignments: Vec<AssignmentResult>,
+    /// The selected bytes that the receiver holds.
+    pub held_bytes: u64,
+    /// The highest download rate that the receiver has recently sustained, or 0 if unknown.
+    pub download_bytes_per_s: u64,
+    pub upload: UploadLoad,
+}
+
+/// How an assignment ended. Its cells that are not complete need a new assignment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssignmentResult {
+    pub id: AssignmentId,
+    /// The selected bytes that arrived from the first source, and from the fallbacks.
+    pub source_bytes: u64,
+    pub fallback_bytes: u64,
+    /// What each source did not deliver, if anything.
+    pub shortfalls: Vec<Shortfall>,
+}
+
+/// Cells that are still incomplete after `peer` was tried.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    pub peer: PeerId,
+    pub cause: ShortfallCause,
+    pub cells: RangeSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ShortfallCause {
+    /// The source sent all that it will ever have of these cells.
+    Exhausted,
+    /// The source needs the bytes itself, but has no assignment of a lower rank for them.
+    Unready,
+    /// The connection failed or stalled, or the source sent bytes that failed verification.
+    Failed,
+}
+
+/// Cumulative upload counters of a process. While `busy_ms` grows, its link is the limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadLoad {
+    pub sent_bytes: u64,
+    /// The time during which a response was waiting for the link.
+    pub busy_ms: u64,
+}
+
+/// What a holder can serve of one version. It replaces the previous announcement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub version: VersionId,
+    pub segments: RangeSet,
+    /// The cells of `segments` with retired bytes. The holder still serves their other bytes.
+    pub damaged_cells: RangeSet,
+}
+
+/// From the leader to a holder.
+///
+/// A stage is a receiver in the holder's process and memory. It opens its own session, registers
+/// with its holder's peer ID, `stage_id`, version and selection, and then behaves as a worker.
+/// It registers again with each new leader, and ends by itself after a period without pulls.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StageCommand {
+    Start {
+        stage_id: u64,
+        version: VersionId,
+        selection: Selection,
+    },
+    Stop {
+        stage_id: u64,
+    },
+}
+
+/// The limit of the selected bytes of all stages of one holder.
+pub const MAX_STAGED_BYTES: u64 = 512 << 20;

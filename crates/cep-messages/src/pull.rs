@@ -1,0 +1,119 @@
+//! The data plane: a receiver pulls blocks from a holder or a relay.
+//!
+//! Requests are pipelined and self-contained. Responses may arrive in any order.
+
+use cep_layout::{PeerId, RangeSet, SegmentId, VersionId};
+use cep_proof::Anchors;
+use serde::{Deserialize, Serialize};
+
+use crate::dispatch::Rank;
+
+/// The limit of the leaves of all blocks of one pull: 4 MiB of data.
+pub const MAX_PULL_LEAF_COUNT: u64 = 1 << 14;
+/// The limit of the blocks of one pull.
+pub const MAX_PULL_BLOCK_COUNT: usize = 256;
+/// The limit of the unanswered pulls on one connection.
+pub const MAX_PENDING_PULL_COUNT: usize = 256;
+/// The limit of an encoded [`ToSource`].
+pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
+/// The limit of an encoded [`FromSource`] with its payload. An isolated leaf can need 22 hashes.
+pub const MAX_RESPONSE_FRAME_BYTES: usize = 20 << 20;
+
+/// Some leaves of one segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockRequest {
+    pub segment: SegmentId,
+    /// Leaf indexes, which are file offsets divided by the leaf size.
+    pub leaves: RangeSet,
+    /// The tree nodes above `leaves` whose hashes the receiver has verified. Proofs end there.
+    pub anchors: Anchors,
+}
+
+/// Which leaves of a block its source has served.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockOutcome {
+    Complete,
+    /// Only `served`, which may be empty.
+    Partial { served: RangeSet, reason: Absence },
+}
+
+impl BlockOutcome {
+    /// The outcome of a block of which nothing is served.
+    pub fn absent(reason: Absence) -> Self {
+        let served = RangeSet::new();
+        Self::Partial { served, reason }
+    }
+
+    /// Returns the served leaves of `block`.
+    pub fn get_served<'a>(&'a self, block: &'a BlockRequest) -> &'a RangeSet {
+        match self {
+            Self::Complete => &block.leaves,
+            Self::Partial { served, .. } => served,
+        }
+    }
+}
+
+/// Why a source did not serve some leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Absence {
+    /// The source does not have them.
+    NotHeld,
+    /// The relay needs them itself and has not received them.
+    Unready,
+    /// The source's copy failed its check, or its file is changed, truncated or unreadable.
+    Damaged,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    /// Chosen by the receiver, and repeated in the responses.
+    pub id: u64,
+    pub version: VersionId,
+    /// Selects a stage in the source's process. Any other value selects the process's own data.
+    pub source: Option<PeerId>,
+    /// The rank of the assignment. Without one, the source never waits for missing leaves.
+    pub rank: Option<Rank>,
+    /// Lower values are served first.
+    pub priority: u8,
+    /// Whether a source with a backlog answers [`FromSource::Busy`] instead of queueing the pull.
+    pub is_optional: bool,
+    pub blocks: Vec<BlockRequest>,
+}
+
+/// From a receiver to a source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToSource {
+    Pull(Pull),
+    /// Asks for a [`FromSource::ProbeReply`], which bypasses the send queue.
+    Probe,
+    /// The payload of `block` failed verification, so the source should check its own copy.
+    CheckBlock {
+        version: VersionId,
+        block: BlockRequest,
+    },
+}
+
+/// From a source to a receiver.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromSource {
+    /// Ends a pull. The frame's payload is the concatenation of the blocks' payloads.
+    Blocks {
+        id: u64,
+        /// One entry per requested block.
+        blocks: Vec<BlockHeader>,
+        /// How long the pull waited in the source, for its data and for the link.
+        wait_us: u64,
+    },
+    /// The pull is waiting for data that the relay has yet to receive.
+    Deferred { id: u64 },
+    /// Ends an optional pull without data.
+    Busy { id: u64 },
+    /// `is_readable` is false while all of the source's disk reads have been blocked for 5 s.
+    ProbeReply { is_readable: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockHeader {
+    pub outcome: BlockOutcome,
+    pub payload_bytes: u32,
+}

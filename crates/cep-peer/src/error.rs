@@ -1,0 +1,57 @@
+//! The error of every peer operation, classified by what the caller should do next.
+
+use std::error::Error as StandardError;
+use std::fmt::Display;
+
+/// The class of an [`Error`]. Each has its own exit status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The request can never succeed as it is.
+    Invalid,
+    /// The version or file does not exist. A special case of an invalid request.
+    NotFound,
+    /// The operation may succeed later, for example when a leader has been elected.
+    Retry,
+    /// Some requested ranges have no reachable, intact source.
+    Unavailable,
+    /// The request was cancelled.
+    Cancelled,
+    /// A local failure, such as a full disk or a rejected credential.
+    Other,
+}
+
+/// A failure with a message for the user.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    kind: ErrorKind,
+    message: String,
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl Display) -> Self {
+        let message = message.to_string();
+        Self { kind, message }
+    }
+
+    pub fn invalid(message: impl Display) -> Self {
+        Self::new(ErrorKind::Invalid, message)
+    }
+
+    pub fn retry(message: impl Display) -> Self {
+        Self::new(ErrorKind::Retry, message)
+    }
+
+    pub fn other(message: impl Display) -> Self {
+        Self::new(ErrorKind::Other, message)
+    }
+
+    /// Wraps `cause`, which occurred during `operation`, such as `listen on 0.0.0.0:7000`.
+    pub fn failed(operation: impl Display, cause: impl StandardError) -> Self {
+        Self::other(format_args!("cannot {operation}: {cause}"))
+    }
+
+    pub fn kind(&self) -> ErrorKind {
+        self.kind
+    }
+}
