@@ -1,0 +1,177 @@
+//! Calls that read and change the catalog of versions, and its commands in the replicated log.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cep_layout::{
+    FileId, FileRecord, NodeId, RangeSet, SegmentId, SegmentRecord, Selection, VersionId,
+    VersionInfo, VersionName,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::publication::{PublicationId, Task, TaskId, TaskResult};
+
+/// The limit of the manifest bytes in one log entry.
+pub const MAX_MANIFEST_CHUNK_BYTES: usize = 256 << 10;
+/// The limit of the paths in one [`CatalogCall::Resolve`].
+pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
+
+/// A call on the catalog. Each variant names its reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogCall {
+    /// Looks up files and directories of a sealed version: [`CatalogReply::Resolved`]. The empty
+    /// path is the root directory.
+    Resolve { name: VersionName, paths: Vec<String> },
+    /// Lists the records that `selection` touches, from `start` on: [`CatalogReply::Records`].
+    GetRecords { version: VersionId, selection: Arc<Selection>, start: RecordCursor },
+    /// Lists the versions whose names follow `after`: [`CatalogReply::Versions`].
+    ListVersions { after: Option<VersionName> },
+    /// Lists the children of the directory `path`, or with `is_recursive` all files below it,
+    /// from the file `start` on: [`CatalogReply::Directory`]. A file lists itself.
+    ListDirectory { version: VersionId, path: String, is_recursive: bool, start: FileId },
+    /// Makes `node` adopt a publication from its data directory: [`CatalogReply::Done`], or
+    /// [`CatalogReply::Sealed`] if the version is sealed and `replica` is not set.
+    Publish(PublishRequest),
+    /// Seals an open version: [`CatalogReply::Sealed`], also if it was sealed already.
+    Seal { name: VersionName, options: SealOptions },
+    /// Removes a version, open or sealed: [`CatalogReply::Done`]. A repetition has the same `nonce`.
+    Remove { name: VersionName, nonce: u64 },
+    /// Waits for a task of `node` that is not in `running`, or for a catalog generation other than
+    /// `generation`, but not for long: [`CatalogReply::Tasks`].
+    PollTasks { node: NodeId, running: Vec<TaskId>, generation: Option<u64> },
+    /// Delivers the result of a task: [`CatalogReply::Done`].
+    CompleteTask { node: NodeId, task: TaskId, result: TaskResult },
+    /// Tells a node what has become of its versions: [`CatalogReply::NodeVersions`].
+    GetNodeVersions { node: NodeId, versions: Vec<VersionId> },
+    /// Lists the records of the segments that are placed on `node`: [`CatalogReply::Records`].
+    GetNodeRecords { node: NodeId, version: VersionId, start: RecordCursor },
+}
+
+/// The result of a successful [`CatalogCall`] or [`CatalogCommand`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogReply {
+    Done,
+    Resolved(Resolution),
+    Records(RecordPage),
+    /// A page of versions in the order of their names. An empty page is the last.
+    Versions(Vec<VersionSummary>),
+    Directory(DirectoryPage),
+    /// The ID of the version that [`CatalogCommand::Open`] has found or created.
+    Opened(VersionId),
+    Sealed(VersionInfo),
+    /// `generation` changes whenever a version is sealed, removed or given a replica.
+    Tasks { tasks: Vec<(TaskId, Task)>, generation: u64 },
+    /// One entry for each version of the call.
+    NodeVersions(Vec<NodeVersion>),
+}
+
+/// A sealed version and some of its paths.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolution {
+    pub version: VersionInfo,
+    /// One entry for each path of the call; `None` if it does not exist.
+    pub entries: Vec<Option<PathEntry>>,
+    /// All records of all files of `entries`, if they are few. It saves a
+    /// [`CatalogCall::GetRecords`].
+    pub records: Option<RecordPage>,
+}
+
+/// A file or directory of a sealed version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PathEntry {
+    /// The full name, without a leading or trailing slash.
+    pub path: String,
+    /// The file itself, or all files below the directory.
+    pub files: Range<FileId>,
+    /// The length of a file; `None` for a directory.
+    pub length: Option<u64>,
+}
+
+/// A position in a listing of records. The default is its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordCursor {
+    pub file: FileId,
+    pub segment: SegmentId,
+}
+
+/// Consecutive records in ascending order of their IDs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordPage {
+    pub version: VersionInfo,
+    pub files: Vec<FileRecord>,
+    pub segments: Vec<SegmentRecord>,
+    /// The last registered address of each holder in `segments`.
+    pub addresses: BTreeMap<NodeId, SocketAddr>,
+    /// The start of the next page, if there is one.
+    pub next: Option<RecordCursor>,
+}
+
+/// Consecutive entries of a directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryPage {
+    pub entries: Vec<PathEntry>,
+    /// The start of the next page, if there is one.
+    pub next: Option<FileId>,
+}
+
+/// One line of a listing of versions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionSummary {
+    pub name: VersionName,
+    /// Set once the version is sealed.
+    pub sealed: Option<VersionInfo>,
+    /// The number of nodes that have published parts.
+    pub node_count: usize,
+}
+
+/// Parts that a publisher has hashed and left in a node's data directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublishRequest {
+    pub name: VersionName,
+    pub node: NodeId,
+    pub publication: PublicationId,
+    /// Describes the published path. A later publication of the same source supersedes this one.
+    pub source: String,
+    /// Set if the publisher has compared the parts with the segments of this sealed version.
+    pub replica: Option<VersionId>,
+}
+
+/// The conditions of a seal.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SealOptions {
+    /// Fail unless the version has exactly this many files.
+    pub expected_file_count: Option<u64>,
+    /// Fail unless the lengths of the files add up to exactly this.
+    pub expected_byte_count: Option<u64>,
+    /// Leave out the parts of unreachable nodes and lost publications, instead of failing.
+    pub ignore_lost_parts: bool,
+}
+
+/// The state of a version, as one node needs to know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeVersion {
+    Open,
+    Sealed,
+    /// The version was removed, or sealed without this node.
+    Absent,
+}
+
+/// A change to the catalog in the replicated log. Every command is idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogCommand {
+    /// Creates an open version, unless one has this name: [`CatalogReply::Opened`], or
+    /// [`CatalogReply::Sealed`] if it is sealed. It invalidates every seal in progress.
+    Open { name: VersionName },
+    /// Records that `node` has durably adopted `publication` into an open version.
+    AddPublication { version: VersionId, node: NodeId, source: String, publication: PublicationId },
+    /// Adds a piece of an encoded manifest. Chunk 0 discards the pieces of any other attempt.
+    AddManifestChunk { version: VersionId, attempt: u64, index: u32, bytes: Vec<u8> },
+    /// Seals the version with the chunks of `attempt`, if the version still has `revision`:
+    /// [`CatalogReply::Sealed`].
+    CommitSeal { version: VersionId, attempt: u64, revision: u64, digest: cep_layout::Hash },
+    /// Adds `node` to the holders of some segments of a sealed version.
+    AddReplica { version: VersionId, node: NodeId, segments: RangeSet },
+    Remove { name: VersionName, nonce: u64 },
+}

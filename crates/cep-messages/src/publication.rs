@@ -1,0 +1,79 @@
+//! Tasks that the leader gives to a node during publication and seal.
+//!
+//! A node polls for tasks and runs those of one version in the order of their IDs. Every task is
+//! idempotent, because a new leader starts over.
+
+use std::fmt;
+
+use cep_layout::{Extent, Hash, RangeSet, VersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::session::CallError;
+
+/// One run of `cep publish`: random, chosen by the publisher.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicationId(pub u64);
+
+impl fmt::Display for PublicationId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// Identifies a task. Ordered by the time of issue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    /// The Raft term of the leader that issued the task.
+    pub term: u64,
+    pub sequence: u64,
+}
+
+/// The position of a part among a node's current parts of one version.
+pub type PartIndex = u32;
+
+/// Work for a node. Each variant names its output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// Durably moves a publication into `version`: [`TaskOutput::Adopted`].
+    Adopt { version: VersionId, publication: PublicationId },
+    /// Checks the files of the parts from `start` on, and lists them: [`TaskOutput::Parts`].
+    ListParts { version: VersionId, start: PartIndex },
+    /// Computes the root of each segment from the part that covers it: [`TaskOutput::Roots`].
+    ComputeRoots { version: VersionId, segments: Vec<(PartIndex, Extent)> },
+    /// Fetches the node's records of a sealed version and starts to serve it: [`TaskOutput::Done`].
+    Bind { version: VersionId },
+}
+
+/// The result of a successful [`Task`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TaskOutput {
+    Done,
+    /// The segments that the publication replicates; none if the version was open.
+    Adopted(RangeSet),
+    Parts(PartPage),
+    Roots(Vec<Hash>),
+}
+
+/// The result of a [`Task`].
+pub type TaskResult = Result<TaskOutput, CallError>;
+
+/// Consecutive parts of a node, in the order of their file names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PartPage {
+    /// On the first page, every publication that the node has adopted.
+    pub publications: Vec<PublicationId>,
+    pub parts: Vec<PartSummary>,
+    pub is_last: bool,
+}
+
+/// Some bytes of one file that a node has published.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartSummary {
+    /// The name of the file in the version.
+    pub name: String,
+    /// The length of the whole file.
+    pub file_length: u64,
+    pub extent: Extent,
+    /// The root of a segment that equals `extent`; `None` if the part is empty.
+    pub root: Option<Hash>,
+}
