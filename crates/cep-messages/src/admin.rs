@@ -1,0 +1,244 @@
+//! Calls for operators: status, the list of requests, and cancellation.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use cep_layout::{NodeId, RequestId, VersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::log::UnixSeconds;
+
+/// The most requests in one page of [`AdminCall::ListRequests`].
+pub const MAX_REQUESTS_PER_PAGE: usize = 4096;
+/// The most requests in [`Overview::oldest_requests`].
+pub const MAX_OVERVIEW_REQUESTS: usize = 100;
+/// The most slices in [`VersionStatus::map`].
+pub const MAX_MAP_SLICES: usize = 256;
+
+/// An operator's call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminCall {
+    /// Answered by every replica, from its own state.
+    GetStatus,
+    /// Lists one page of the requests with an ID above `after`, in ID order.
+    ListRequests { after: Option<RequestId> },
+    /// Cancels an active request. A reader may cancel only its own.
+    CancelRequest(RequestId),
+}
+
+/// The reply to an [`AdminCall`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminReply {
+    Status(Box<SchedulerStatus>),
+    /// The last page has fewer than [`MAX_REQUESTS_PER_PAGE`] entries.
+    Requests(Vec<RequestStatus>),
+    Cancelled,
+}
+
+/// One replica's view of itself and of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SchedulerStatus {
+    pub replica: ReplicaStatus,
+    pub overview: Overview,
+}
+
+/// The consensus state of one replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub name: String,
+    pub state: ReplicaState,
+    pub term: u64,
+    /// The name of the leader, if this replica knows it.
+    pub leader: Option<String>,
+    pub applied_index: u64,
+    /// While recovering: the replicas whose reply is still required.
+    pub awaited_replicas: Vec<String>,
+}
+
+/// The role of a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    /// It neither votes nor accepts entries until it has a recovery bound.
+    Recovering,
+    Follower,
+    /// It is campaigning, or leads without a current quorum.
+    Candidate,
+    /// It leads and serves clients.
+    Leader,
+}
+
+/// Nodes, versions and requests. The optional fields inside are known only to the leader.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overview {
+    pub nodes: Vec<NodeStatus>,
+    /// The sealed versions.
+    pub versions: Vec<VersionStatus>,
+    /// The number of requests in the table, for every state.
+    pub request_counts: Vec<(RequestState, u64)>,
+    /// The active requests that were registered first.
+    pub oldest_requests: Vec<RequestStatus>,
+    /// The number of attached workers, including those that only relay.
+    pub worker_session_count: Option<u64>,
+}
+
+/// A registered holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub name: String,
+    pub address: SocketAddr,
+    /// Whether it has a lease.
+    pub is_alive: Option<bool>,
+    pub load: Option<NodeLoad>,
+}
+
+/// The work of a live holder.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// Assignments in progress with this holder as their source.
+    pub assignment_count: u64,
+    /// Bytes of the assignments that it has completed under this leader.
+    pub sent_bytes: u64,
+    /// The observed upload rate.
+    pub bytes_per_second: u64,
+}
+
+/// A sealed version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionStatus {
+    pub id: VersionId,
+    /// `NAME@VERSION`.
+    pub name: String,
+    pub byte_count: u64,
+    pub active_request_count: u64,
+    pub availability: Option<Availability>,
+    /// Consecutive slices of about equal size, in file order. Empty unless this replica leads.
+    pub map: Vec<MapSlice>,
+}
+
+/// The bytes of a version that have few copies on live holders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Availability {
+    pub single_copy_bytes: u64,
+    pub unavailable_bytes: u64,
+}
+
+/// Replicas and demand in one slice of a version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapSlice {
+    /// The file in which the slice starts.
+    pub first_file: String,
+    pub byte_count: u64,
+    /// The smallest number of live holders of any byte in the slice.
+    pub live_replica_count: u32,
+    /// The largest number of requests that wait for one cell of the slice.
+    pub waiting_request_count: u32,
+}
+
+/// A row of the request table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestStatus {
+    pub id: RequestId,
+    /// The name in the credential that registered it.
+    pub owner: String,
+    /// `NAME@VERSION`.
+    pub version: String,
+    pub state: RequestState,
+    pub requested_bytes: u64,
+    pub registered_at: UnixSeconds,
+    pub ended_at: Option<UnixSeconds>,
+    /// Present for an active request, on the leader.
+    pub progress: Option<RequestProgress>,
+}
+
+/// The state of a request's latest incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestState {
+    Active,
+    Complete,
+    Unavailable,
+    Failed,
+    Cancelled,
+    /// Its worker did not return in time.
+    Abandoned,
+    VersionRemoved,
+}
+
+impl RequestState {
+    /// Every state, in declaration order.
+    pub const ALL: [Self; 7] = [
+        Self::Active,
+        Self::Complete,
+        Self::Unavailable,
+        Self::Failed,
+        Self::Cancelled,
+        Self::Abandoned,
+        Self::VersionRemoved,
+    ];
+}
+
+impl fmt::Display for RequestState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Active => "active",
+            Self::Complete => "complete",
+            Self::Unavailable => "unavailable",
+            Self::Failed => "failed",
+            Self::Cancelled => "cancelled",
+            Self::Abandoned => "abandoned",
+            Self::VersionRemoved => "version_removed",
+        })
+    }
+}
+
+/// The leader's view of an active request. The cell counts are zero while its worker is detached.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RequestProgress {
+    pub cell_count: u64,
+    pub done_cell_count: u64,
+    pub bottleneck: Bottleneck,
+}
+
+/// What limits the progress of a request. Its `Display` form is a sentence for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bottleneck {
+    /// The worker has no session.
+    WorkerDetached { seconds: u64 },
+    /// Some of the missing cells have no live holder.
+    NoLiveHolder { cell_count: u64 },
+    /// Nothing is assigned, because the sources of the missing cells have no free capacity.
+    SourcesBusy,
+    /// Assignments are in progress, so a link or a disk is the limit.
+    Transferring { assignment_count: u64 },
+    /// Every cell has arrived.
+    Finalizing,
+}
+
+impl fmt::Display for Bottleneck {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::WorkerDetached { seconds } => {
+                write!(
+                    formatter,
+                    "the worker has been disconnected for {seconds} s"
+                )
+            }
+            Self::NoLiveHolder { cell_count } => {
+                write!(formatter, "{cell_count} missing cells have no live holder")
+            }
+            Self::SourcesBusy => {
+                write!(formatter, "queued: its sources are serving other requests")
+            }
+            Self::Transferring { assignment_count } => {
+                write!(
+                    formatter,
+                    "transferring, with {assignment_count} assignments in progress"
+                )
+            }
+            Self::Finalizing => write!(formatter, "the worker is synchronizing its output"),
+        }
+    }
+}

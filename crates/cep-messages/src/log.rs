@@ -1,0 +1,63 @@
+//! Commands in the replicated log, and their results.
+
+use cep_layout::{PeerId, RequestId};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{CatalogCommand, CatalogReply};
+use crate::session::{CallError, HolderRegistration, InstanceId, Outcome, WorkerRegistration};
+
+/// The leader's wall clock in seconds since the Unix epoch. It is used for status output and for
+/// the retention of ended requests, never for a timeout.
+pub type UnixSeconds = u64;
+
+/// A change to the replicated state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Catalog(CatalogCommand),
+    /// Creates an incarnation of a holder. `owner` is the name in its credential.
+    RegisterNode {
+        owner: String,
+        instance: InstanceId,
+        registration: HolderRegistration,
+    },
+    Request {
+        time: UnixSeconds,
+        command: RequestCommand,
+    },
+}
+
+/// A change to the request table. `owner` is the name in the caller's credential.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RequestCommand {
+    /// Creates or reopens a request with a new incarnation.
+    Register {
+        owner: String,
+        instance: InstanceId,
+        registration: WorkerRegistration,
+    },
+    /// Records the outcome, if `peer` is the request's active incarnation.
+    Finish {
+        owner: String,
+        request: RequestId,
+        peer: PeerId,
+        outcome: Outcome,
+    },
+    /// Cancels an active request. Without `owner`, it may be anybody's.
+    Cancel {
+        owner: Option<String>,
+        request: RequestId,
+    },
+    /// Ends each request whose active incarnation is the given one.
+    Abandon { requests: Vec<(RequestId, PeerId)> },
+}
+
+/// The result of a successful [`Command`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Applied {
+    Done,
+    Registered(PeerId),
+    Catalog(CatalogReply),
+}
+
+/// The result of applying a [`Command`]. A failed command changes nothing.
+pub type CommandResult = Result<Applied, CallError>;

@@ -1,0 +1,231 @@
+//! Messages on the connection between a peer or command and a scheduler replica.
+//!
+//! One connection multiplexes any number of calls and at most one session. A replica sends
+//! [`FromScheduler::Leadership`] when the connection opens and whenever that changes, so a client
+//! that stays connected to a follower learns of a new leader without polling.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{AdminCall, AdminReply};
+use crate::catalog::{CatalogCall, CatalogReply};
+use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
+
+/// A peer with a session sends a message at least this often.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Matches a reply to its call on one connection.
+pub type CallId = u64;
+
+/// A message from a peer or command to a scheduler.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToScheduler {
+    /// Answered by exactly one [`FromScheduler::Reply`] with the same `id`.
+    Call { id: CallId, call: Call },
+    /// Input of the session. Every report renews the lease.
+    Report(Report),
+}
+
+/// A message from a scheduler to a peer or command.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromScheduler {
+    /// The replica's view of the leader. A session ends when this changes.
+    Leadership(Leadership),
+    Reply {
+        id: CallId,
+        result: Result<Reply, CallError>,
+    },
+    /// Output of the session.
+    Notice(Notice),
+}
+
+/// What a replica knows about the leader of its current term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leadership {
+    pub term: u64,
+    /// Whether the sender is the leader and accepts calls and sessions.
+    pub is_serving: bool,
+    /// The name of the leader, if known.
+    pub leader: Option<String>,
+}
+
+/// A request that has a reply. Every call is idempotent, so a client may repeat it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// Commits a new incarnation and attaches its session to this connection.
+    Register {
+        instance: InstanceId,
+        registration: Registration,
+    },
+    /// Attaches the session of an existing incarnation, without a log write. Fails with
+    /// [`CallError::NotFound`] if `peer` is no longer the incarnation of `subject`.
+    Reattach {
+        subject: Subject,
+        peer: PeerId,
+    },
+    /// Commits the outcome of the incarnation `peer`. Its session continues, for relaying.
+    Finish {
+        request: RequestId,
+        peer: PeerId,
+        outcome: Outcome,
+    },
+    Catalog(CatalogCall),
+    Admin(AdminCall),
+}
+
+/// The result of a successful [`Call`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The registration is durable and the session is attached.
+    Acknowledged {
+        peer: PeerId,
+    },
+    /// The request was cancelled while this incarnation was detached.
+    Cancelled,
+    /// The outcome is durable, or belongs to an incarnation that has already ended.
+    Finished,
+    Catalog(CatalogReply),
+    Admin(AdminReply),
+}
+
+/// Why a call or a log command failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    /// The arguments are wrong; repeating the call cannot succeed.
+    #[error("{0}")]
+    Invalid(String),
+    /// The credential does not permit the call.
+    #[error("permission denied: {0}")]
+    Denied(String),
+    /// The version, file, request or incarnation does not exist.
+    #[error("{0}")]
+    NotFound(String),
+    /// A temporary condition, such as an election or a limit. The call may have taken effect.
+    #[error("{0}")]
+    Retry(String),
+}
+
+/// A random number per session of a process. Registering twice with it yields one incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InstanceId(pub u64);
+
+/// What an incarnation is an incarnation of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Subject {
+    Request(RequestId),
+    Node(NodeId),
+    Stage { holder: PeerId, stage_id: u64 },
+}
+
+/// The parameters of a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Registration {
+    Worker(WorkerRegistration),
+    Holder(HolderRegistration),
+    /// Needs no log write: it lasts no longer than its holder's incarnation.
+    Stage(StageRegistration),
+}
+
+impl Registration {
+    /// Returns the request, node or stage that is being registered.
+    pub fn get_subject(&self) -> Subject {
+        match self {
+            Self::Worker(worker) => Subject::Request(worker.request),
+            Self::Holder(holder) => Subject::Node(holder.node),
+            Self::Stage(stage) => Subject::Stage {
+                holder: stage.holder,
+                stage_id: stage.stage_id,
+            },
+        }
+    }
+}
+
+/// A worker's request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerRegistration {
+    pub request: RequestId,
+    pub version: VersionId,
+    pub selection: Arc<Selection>,
+    /// The size of the selection, for status output only.
+    pub requested_bytes: u64,
+    /// The worker's range server, or `None` if it accepts no inbound connection.
+    pub address: Option<SocketAddr>,
+}
+
+/// A holder's identity and range server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HolderRegistration {
+    pub node: NodeId,
+    /// A label for operators, such as the host name and data directory.
+    pub name: String,
+    pub address: SocketAddr,
+}
+
+/// A stage that a holder started on a [`StageCommand`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StageRegistration {
+    pub holder: PeerId,
+    pub stage_id: u64,
+    pub version: VersionId,
+    pub selection: Arc<Selection>,
+    pub address: SocketAddr,
+}
+
+/// How a worker ended its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The output is verified and durable.
+    Complete,
+    /// Some ranges had no reachable source.
+    Unavailable,
+    /// A local error, such as a full disk.
+    Failed,
+}
+
+/// A message from a peer to its session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    /// Only renews the lease.
+    Heartbeat,
+    /// From a worker or a stage.
+    Worker(WorkerReport),
+    Holder(HolderReport),
+}
+
+/// From a holder to the leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderReport {
+    /// Sent for each version after every acknowledgement, and when it changes.
+    Holdings(Holdings),
+    UploadLoad(UploadLoad),
+    /// Whether reads make progress; true at first. The leader does not vouch for a blocked holder.
+    Readable(bool),
+}
+
+/// A message from a session to its peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// Only shows that the leader is alive.
+    Heartbeat,
+    Worker(WorkerCommand),
+    Holder(StageCommand),
+    /// The last message of the session.
+    Closed(CloseReason),
+}
+
+/// Why the leader closed a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloseReason {
+    /// The peer was silent for too long. It may reattach.
+    LeaseExpired,
+    /// Another connection or incarnation has the session, or the incarnation has ended.
+    Superseded,
+    /// The request was cancelled.
+    Cancelled,
+    /// The request's version was removed.
+    VersionRemoved,
+}
