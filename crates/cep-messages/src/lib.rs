@@ -1,1 +1,5 @@
 //! Wire and log messages.
+
+mod codec;
+
+pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};

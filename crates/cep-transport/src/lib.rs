@@ -1,1 +1,22 @@
 //! Framing, mutual TLS, roles and rate limits.
+//!
+//! A [`Config`] names a cluster and holds one credential. An [`Endpoint`] built from it opens and
+//! accepts authenticated [`Connection`]s, whose halves read and write frames.
+
+mod config;
+pub mod credentials;
+mod endpoint;
+mod error;
+mod frame;
+mod identity;
+mod rate_limiter;
+mod stream;
+mod tls;
+
+pub use config::{Config, ConfigError, MAX_SCHEDULERS, SchedulerAddress};
+pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service, bind_listener};
+pub use error::Error;
+pub use frame::{FrameReader, FrameWriter};
+pub use identity::{Identity, Role};
+pub use rate_limiter::RateLimiter;
+pub use stream::SharedStream;

@@ -1,0 +1,184 @@
+//! Opening and accepting mutually authenticated connections.
+
+use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use cep_messages::PROTOCOL_VERSION;
+use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
+
+/// The maximum duration of a TLS handshake. Callers may apply a shorter timeout.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The requested length of a listener's accept queue. Linux caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 32_768;
+
+/// The protocol of a connection, negotiated with the protocol version through ALPN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// Between schedulers. Both ends need the scheduler role.
+    Raft,
+    /// From any role to a scheduler.
+    Session,
+    /// Between peers of any role: ranges and proofs.
+    Data,
+}
+
+impl Service {
+    pub(crate) const ALL: [Service; 3] = [Service::Raft, Service::Session, Service::Data];
+
+    pub(crate) fn to_alpn(self) -> Vec<u8> {
+        format!("cep/{PROTOCOL_VERSION}/{self}").into_bytes()
+    }
+
+    fn check_client_role(self, role: Role) -> Result<(), Error> {
+        self.check_role(role, self == Service::Raft)
+    }
+
+    fn check_server_role(self, role: Role) -> Result<(), Error> {
+        self.check_role(role, self != Service::Data)
+    }
+
+    fn check_role(self, role: Role, requires_scheduler: bool) -> Result<(), Error> {
+        if requires_scheduler && role != Role::Scheduler {
+            let service = self;
+            return Err(Error::WrongRole { role, service });
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Service {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Service::Raft => "raft",
+            Service::Session => "session",
+            Service::Data => "data",
+        })
+    }
+}
+
+/// An authenticated connection. The socket closes when both halves are dropped.
+pub struct Connection {
+    /// The verified identity of the other end.
+    pub identity: Identity,
+    pub service: Service,
+    pub local_address: SocketAddr,
+    pub peer_address: SocketAddr,
+    pub reader: FrameReader,
+    pub writer: FrameWriter,
+}
+
+impl Connection {
+    fn new(stream: TlsStream<TcpStream>, max_frame_bytes: usize) -> Result<Self, Error> {
+        let (socket, session) = stream.get_ref();
+        let identity = (session.peer_certificates())
+            .and_then(|chain| Identity::from_certificate(chain.first()?))
+            .ok_or(Error::WrongCluster)?;
+        let service = (Service::ALL.into_iter())
+            .find(|service| session.alpn_protocol() == Some(&service.to_alpn()))
+            .ok_or(Error::ProtocolVersion)?;
+        let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr()?);
+        let stream = SharedStream::new(stream);
+        Ok(Self {
+            identity,
+            service,
+            local_address,
+            peer_address,
+            reader: FrameReader::new(stream.clone(), max_frame_bytes),
+            writer: FrameWriter::new(stream, max_frame_bytes),
+        })
+    }
+}
+
+/// One process's TLS client and server. Cheap to clone.
+#[derive(Clone)]
+pub struct Endpoint {
+    identity: Arc<Identity>,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
+}
+
+impl Endpoint {
+    /// Loads the credential of `config`. Fails if it has expired or is inconsistent.
+    pub fn new(config: &Config) -> Result<Self, Error> {
+        let (client_config, server_config) = tls::build_configs(config)?;
+        Ok(Self {
+            identity: Arc::new(config.get_identity()?),
+            client_config: Arc::new(client_config),
+            server_config: Arc::new(server_config),
+        })
+    }
+
+    /// Returns the identity of this end.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Connects to `address`. The caller bounds the duration of the TCP connect.
+    pub async fn connect(
+        &self,
+        address: impl ToSocketAddrs,
+        service: Service,
+        max_frame_bytes: usize,
+    ) -> Result<Connection, Error> {
+        let socket = TcpStream::connect(address).await?;
+        self.connect_stream(socket, service, max_frame_bytes).await
+    }
+
+    /// Performs the client handshake on a socket that the caller has configured and connected.
+    ///
+    /// In TLS 1.3, the server's rejection of this end's certificate is an error of the first read.
+    pub async fn connect_stream(
+        &self,
+        socket: TcpStream,
+        service: Service,
+        max_frame_bytes: usize,
+    ) -> Result<Connection, Error> {
+        service.check_client_role(self.identity.role)?;
+        socket.set_nodelay(true)?;
+        // An IP address is not sent as SNI, and the verifier ignores it.
+        let server_name = ServerName::from(socket.peer_addr()?.ip());
+        let handshake = TlsConnector::from(self.client_config.clone())
+            .with_alpn(vec![service.to_alpn()])
+            .connect(server_name, socket);
+        let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
+        service.check_server_role(connection.identity.role)?;
+        Ok(connection)
+    }
+
+    /// Performs the server handshake. Call it in the connection's task, not in the accept loop.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        max_frame_bytes: usize,
+    ) -> Result<Connection, Error> {
+        socket.set_nodelay(true)?;
+        let handshake = TlsAcceptor::from(self.server_config.clone()).accept(socket);
+        let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
+        (connection.service).check_client_role(connection.identity.role)?;
+        (connection.service).check_server_role(self.identity.role)?;
+        Ok(connection)
+    }
+}
+
+async fn finish_handshake<S: Into<TlsStream<TcpStream>>>(
+    handshake: impl Future<Output = io::Result<S>>,
+    max_frame_bytes: usize,
+) -> Result<Connection, Error> {
+    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+    let stream = result.map_err(|_| Error::HandshakeTimeout)??;
+    Connection::new(stream.into(), max_frame_bytes)
+}
+
+/// Listens on `address` with `SO_REUSEADDR` and the longest accept queue that the kernel allows.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}

@@ -1,0 +1,230 @@
+//! Frames: one encoded message, optionally followed by a raw payload.
+//!
+//! Layout: message length and payload length as little-endian `u32`, the message, the payload.
+//! The frame limit applies to the sum of both lengths. An idle half holds no large buffer.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::{Error, SharedStream};
+
+const HEADER_BYTES: usize = 8;
+/// A reader allocates at most this many bytes for a frame before they have arrived.
+const MAX_INITIAL_ALLOCATION_BYTES: usize = 8 << 20;
+/// A writer frees a buffer larger than this once it is empty.
+const MAX_IDLE_BUFFER_BYTES: usize = 1024;
+
+/// The reading half of a connection. Its methods are cancel-safe.
+pub struct FrameReader<S = SharedStream> {
+    stream: S,
+    max_frame_bytes: usize,
+    header: [u8; HEADER_BYTES],
+    header_length: usize,
+    body: Vec<u8>,
+}
+
+impl<S: AsyncRead + Unpin> FrameReader<S> {
+    /// Creates a reader that rejects frames longer than `max_frame_bytes`.
+    pub fn new(stream: S, max_frame_bytes: usize) -> Self {
+        Self {
+            stream,
+            max_frame_bytes,
+            header: [0; HEADER_BYTES],
+            header_length: 0,
+            body: Vec::new(),
+        }
+    }
+
+    /// Returns the underlying stream.
+    pub fn get_ref(&self) -> &S {
+        &self.stream
+    }
+
+    /// Changes the frame limit.
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.max_frame_bytes = max_frame_bytes;
+    }
+
+    /// Returns how many bytes of an incomplete frame have arrived.
+    pub fn get_partial_frame_bytes(&self) -> usize {
+        self.header_length + self.body.len()
+    }
+
+    /// Reads a frame without payload. The end of the stream is [`Error::Closed`].
+    pub async fn read<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        let (message, payload) = self.read_with_payload().await?;
+        match payload.len() {
+            0 => Ok(message),
+            length => Err(Error::UnexpectedPayload { length }),
+        }
+    }
+
+    /// Reads a frame and returns its message and its payload, which may be empty.
+    pub async fn read_with_payload<T: DeserializeOwned>(&mut self) -> Result<(T, Bytes), Error> {
+        let (message_length, payload_length) = self.read_header().await?;
+        let length = check_frame_length(message_length, payload_length, self.max_frame_bytes)?;
+        self.read_body(length).await?;
+        self.header_length = 0;
+        let mut body = Bytes::from(std::mem::take(&mut self.body));
+        let message = cep_messages::decode(&body[..message_length])?;
+        body.advance(message_length);
+        Ok((message, body))
+    }
+
+    async fn read_header(&mut self) -> Result<(usize, usize), Error> {
+        while self.header_length < HEADER_BYTES {
+            let unfilled = &mut self.header[self.header_length..];
+            match self.stream.read(unfilled).await? {
+                0 => return Err(Error::Closed),
+                byte_count => self.header_length += byte_count,
+            }
+        }
+        let mut header = &self.header[..];
+        Ok((header.get_u32_le() as usize, header.get_u32_le() as usize))
+    }
+
+    async fn read_body(&mut self, length: usize) -> Result<(), Error> {
+        while self.body.len() < length {
+            let missing_length = length - self.body.len();
+            if self.body.len() == self.body.capacity() {
+                let growth = self.body.len().max(MAX_INITIAL_ALLOCATION_BYTES);
+                self.body.reserve_exact(missing_length.min(growth));
+            }
+            let mut unfilled = (&mut self.body).limit(missing_length);
+            if self.stream.read_buf(&mut unfilled).await? == 0 {
+                return Err(Error::Closed);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The writing half of a connection. Queued frames are sent by [`FrameWriter::flush`].
+pub struct FrameWriter<S = SharedStream> {
+    stream: S,
+    max_frame_bytes: usize,
+    buffer: Vec<u8>,
+    /// The length of the prefix of `buffer` that `stream` has accepted.
+    written_length: usize,
+}
+
+impl<S: AsyncWrite + Unpin> FrameWriter<S> {
+    /// Creates a writer that rejects frames longer than `max_frame_bytes`.
+    pub fn new(stream: S, max_frame_bytes: usize) -> Self {
+        Self {
+            stream,
+            max_frame_bytes,
+            buffer: Vec::new(),
+            written_length: 0,
+        }
+    }
+
+    /// Returns the underlying stream.
+    pub fn get_ref(&self) -> &S {
+        &self.stream
+    }
+
+    /// Changes the frame limit.
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.max_frame_bytes = max_frame_bytes;
+    }
+
+    /// Returns the number of queued bytes. The caller bounds it by flushing.
+    pub fn get_queued_bytes(&self) -> usize {
+        self.buffer.len() - self.written_length
+    }
+
+    /// Queues a frame without payload. After an error the writer is unchanged and still usable.
+    pub fn queue<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
+        self.queue_message(message, 0)
+    }
+
+    /// Queues a frame, copying `payload`. After an error the writer is unchanged.
+    pub fn queue_with_payload<T: Serialize>(
+        &mut self,
+        message: &T,
+        payload: &[u8],
+    ) -> Result<(), Error> {
+        self.queue_message(message, payload.len())?;
+        self.buffer.extend_from_slice(payload);
+        Ok(())
+    }
+
+    /// Writes all queued frames to the socket. Cancel-safe.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        while self.written_length < self.buffer.len() {
+            let unwritten = &self.buffer[self.written_length..];
+            match self.stream.write(unwritten).await? {
+                0 => return Err(Error::Closed),
+                byte_count => self.written_length += byte_count,
+            }
+        }
+        self.clear_buffer();
+        Ok(self.stream.flush().await?)
+    }
+
+    /// Queues a frame without payload and flushes.
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
+        self.queue(message)?;
+        self.flush().await
+    }
+
+    /// Writes the queued frames and then this one, without copying `payload`.
+    ///
+    /// Not cancel-safe: drop the connection after a cancellation.
+    pub async fn send_with_payload<T: Serialize>(
+        &mut self,
+        message: &T,
+        payload: &[u8],
+    ) -> Result<(), Error> {
+        self.queue_message(message, payload.len())?;
+        let mut unwritten = Buf::chain(&self.buffer[self.written_length..], payload);
+        self.stream.write_all_buf(&mut unwritten).await?;
+        self.clear_buffer();
+        self.flush().await
+    }
+
+    /// Flushes and then closes the writing direction.
+    pub async fn shutdown(&mut self) -> Result<(), Error> {
+        self.flush().await?;
+        Ok(self.stream.shutdown().await?)
+    }
+
+    fn queue_message<T: Serialize>(
+        &mut self,
+        message: &T,
+        payload_length: usize,
+    ) -> Result<(), Error> {
+        let start = self.buffer.len();
+        self.buffer.put_bytes(0, HEADER_BYTES);
+        cep_messages::encode_into(message, &mut self.buffer);
+        let message_length = self.buffer.len() - start - HEADER_BYTES;
+        check_frame_length(message_length, payload_length, self.max_frame_bytes)
+            .inspect_err(|_| self.buffer.truncate(start))?;
+        let mut header = &mut self.buffer[start..];
+        header.put_u32_le(message_length as u32);
+        header.put_u32_le(payload_length as u32);
+        Ok(())
+    }
+
+    fn clear_buffer(&mut self) {
+        self.written_length = 0;
+        self.buffer.clear();
+        self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
+    }
+}
+
+/// Returns the sum of both lengths if it is within `limit` and fits the header.
+fn check_frame_length(
+    message_length: usize,
+    payload_length: usize,
+    limit: usize,
+) -> Result<usize, Error> {
+    let limit = limit.min(u32::MAX as usize);
+    let length = message_length as u64 + payload_length as u64;
+    if length > limit as u64 {
+        return Err(Error::FrameTooLarge { length, limit });
+    }
+    Ok(length as usize)
+}
