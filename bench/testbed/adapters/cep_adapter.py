@@ -1,0 +1,135 @@
+"""cep with its default settings: three scheduler replicas and mutual TLS.
+
+cep is given addresses, `--linger`, each holder's own extents and each worker's own selection. It is
+not given link rates, arrival times or faults. The start of each worker process is timed.
+
+Options: `binary=PATH` selects the executable, and `linger=0` makes workers exit on completion.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from interface import Adapter, Command, Output, wait_until
+from workload import Holder, Worker
+
+SCHEDULER_HOSTS = ("scheduler-0", "scheduler-1", "scheduler-2")
+OPERATOR_HOST = "operator"
+SCHEDULER_PORT, HOLDER_PORT = 7000, 7100
+VERSION_NAME = "testbed@v1"
+FILE_NAME = "dataset.bin"
+PUBLISH_TIMEOUT_S = 120
+STATUS_TIMEOUT_S = 3
+DEFAULT_OPTIONS = {
+    "binary": str(Path(__file__).resolve().parents[3] / "target" / "release" / "cep"),
+    "linger": "86400s",
+}
+
+
+class CepAdapter(Adapter):
+    service_hosts = (*SCHEDULER_HOSTS, OPERATOR_HOST)
+
+    def set_up(self) -> None:
+        context, workload = self.context, self.context.workload
+        if unknown_keys := context.options.keys() - DEFAULT_OPTIONS.keys():
+            raise ValueError(f"unknown options {sorted(unknown_keys)}")
+        options = {**DEFAULT_OPTIONS, **context.options}
+        self._binary, self._linger = Path(options["binary"]).resolve(), options["linger"]
+        if not self._binary.is_file():
+            raise FileNotFoundError(f"{self._binary} does not exist; run `cargo build --release`")
+        self._config_directory = context.run_directory / "cluster"
+        self._output_paths = {
+            worker.id: str(context.get_directory(worker.id) / "output.bin")
+            for worker in workload.workers
+        }
+        command: list[str | Path] = [self._binary, "init", self._config_directory]
+        for host in SCHEDULER_HOSTS:
+            address = context.network.get_address(host)
+            command += ["--scheduler", f"{host}={address}:{SCHEDULER_PORT}"]
+        context.network.run_command(OPERATOR_HOST, command)
+        for holder in workload.holders:
+            self._get_selection_path(holder.id).write_text(json.dumps(holder.extents))
+        for worker in workload.workers:
+            self._get_selection_path(worker.id).write_text(json.dumps(worker.selection))
+
+    def publish(self) -> None:
+        workload = self.context.workload
+        wait_until(lambda: self.find_leader() is not None, "a scheduler leader")
+        holders = [holder for holder in workload.holders if holder.extents]
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+            list(executor.map(self._publish_holder, holders))
+        command = self._build_command(
+            "publisher", "seal", VERSION_NAME, "--expect-bytes", str(workload.dataset_bytes)
+        )
+        self.context.network.run_command(OPERATOR_HOST, command)
+
+    def get_service_command(self, host: str) -> Command | None:
+        if host == OPERATOR_HOST:
+            return None
+        data_directory = self._get_data_directory(host)
+        return self._build_command(
+            "scheduler", "scheduler", "--name", host, "--data", data_directory
+        )
+
+    def get_holder_command(self, holder: Holder) -> Command:
+        address = f"{self.context.network.get_address(holder.id)}:{HOLDER_PORT}"
+        data_directory = self._get_data_directory(holder.id)
+        return self._build_command("node", "node", "--data", data_directory, "--listen", address)
+
+    def get_worker_command(self, worker: Worker) -> Command:
+        return [
+            *self._build_command("reader", "get", VERSION_NAME),
+            *("--selection", self._get_selection_path(worker.id)),
+            *("--output", self._output_paths[worker.id]),
+            *("--json", "--linger", self._linger),
+        ]
+
+    def get_worker_output(self, worker: Worker) -> Output:
+        return Output(Path(self._output_paths[worker.id]), "packed")
+
+    def is_worker_complete(self, worker: Worker) -> bool:
+        """The output appears by an atomic rename, after it has been verified and synced."""
+        return os.access(self._output_paths[worker.id], os.F_OK)
+
+    def find_leader(self) -> str | None:
+        command = self._build_command("reader", "status", "--json")
+        try:
+            output = self.context.network.run_command(OPERATOR_HOST, command, STATUS_TIMEOUT_S)
+        except subprocess.SubprocessError:
+            return None
+        leader: str | None = json.loads(output)["leader"]
+        return leader
+
+    def _publish_holder(self, holder: Holder) -> None:
+        """Publish the holder's extents, and retry while its node process is still starting."""
+        command = [
+            *self._build_command("publisher", "publish", VERSION_NAME),
+            *(self.context.get_data_path(holder), "--as", FILE_NAME),
+            *("--node", self._get_data_directory(holder.id)),
+            *("--selection", self._get_selection_path(holder.id)),
+        ]
+        deadline = time.monotonic() + PUBLISH_TIMEOUT_S
+        while True:
+            with self.context.network.enter_host(holder.id):
+                result = subprocess.run(
+                    command, capture_output=True, text=True, timeout=PUBLISH_TIMEOUT_S
+                )
+            if result.returncode == 0:
+                return
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"publish on {holder.id} failed: {result.stderr.strip()}")
+            time.sleep(0.2)
+
+    def _build_command(self, role: str, *arguments: str | Path) -> list[str | Path]:
+        return [self._binary, "--config", self._config_directory / f"{role}.toml", *arguments]
+
+    def _get_data_directory(self, host: str) -> Path:
+        return self.context.get_directory(host) / "data"
+
+    def _get_selection_path(self, host: str) -> Path:
+        return self.context.get_directory(host) / "selection.json"
