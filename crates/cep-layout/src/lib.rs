@@ -1,5 +1,35 @@
 //! Selections, range sets, manifests, segments and cells.
+//!
+//! A [`Pattern`] is what a user writes, an [`Extent`] is a symbolic union of patterns in one file,
+//! and a [`Selection`] has an extent for each requested file. [`cut_parts`] turns the published
+//! parts of a file into the segments of a [`Manifest`]. A worker combines its selection with the
+//! manifest's records in a [`RequestLayout`], and expands it to a [`RangeSet`] window by window.
 
+mod cut;
+mod encoding;
+mod error;
+mod extent;
 mod ids;
+mod limits;
+mod manifest;
+mod names;
+mod pattern;
+mod placement;
+mod range_set;
+mod records;
+mod request_layout;
+mod selection;
 
+pub use cut::{CutError, SegmentCut, cut_parts};
+pub use error::LayoutError;
+pub use extent::Extent;
 pub use ids::*;
+pub use limits::*;
+pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry};
+pub use names::{VersionName, validate_file_name};
+pub use pattern::{NamedPattern, Pattern};
+pub use placement::{ClassId, Placement};
+pub use range_set::{RangeSet, intersect_ranges};
+pub use records::{CellGrid, FileRecord, RecordCursor, RecordPage, SegmentRecord, VersionInfo};
+pub use request_layout::RequestLayout;
+pub use selection::{FileRun, Selection, SelectionItem};

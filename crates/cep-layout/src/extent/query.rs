@@ -1,0 +1,215 @@
+//! Counting, searching and expansion. Each takes time in proportion to the depth of the extent
+//! and the size of its result.
+
+use std::ops::Range;
+
+use super::{Extent, Shape, decode_runs, find_child};
+use crate::{LEAF_BYTES, RangeSet, intersect_ranges};
+
+impl Extent {
+    /// Returns the number of bytes below `offset`.
+    pub fn count_bytes_before(&self, offset: u64) -> u64 {
+        let offset = offset.saturating_sub(self.start);
+        match &self.shape {
+            _ if offset >= self.span => self.byte_count,
+            _ if offset == 0 => 0,
+            Shape::Dense => offset,
+            Shape::Runs(bytes) => decode_runs(bytes, 0)
+                .take_while(|run| run.start < offset)
+                .map(|run| run.end.min(offset) - run.start)
+                .sum(),
+            Shape::Repeat(repeat) => {
+                offset / repeat.stride * repeat.body.byte_count
+                    + repeat.body.count_bytes_before(offset % repeat.stride)
+            }
+            Shape::Sequence(children) => {
+                let child = &children[find_child(children, offset)];
+                child.bytes_before + child.extent.count_bytes_before(offset)
+            }
+        }
+    }
+
+    /// Returns the number of bytes in `window`.
+    pub fn count_bytes(&self, window: Range<u64>) -> u64 {
+        self.count_bytes_before(window.end)
+            .saturating_sub(self.count_bytes_before(window.start))
+    }
+
+    /// Returns the offset of the byte that has `rank` bytes before it.
+    pub fn find_byte_by_rank(&self, rank: u64) -> Option<u64> {
+        let offset = match &self.shape {
+            _ if rank >= self.byte_count => return None,
+            Shape::Dense => rank,
+            Shape::Runs(bytes) => {
+                let mut byte_count = 0;
+                decode_runs(bytes, 0).find_map(|run| {
+                    byte_count += run.end - run.start;
+                    (rank < byte_count).then(|| run.end - (byte_count - rank))
+                })?
+            }
+            Shape::Repeat(repeat) => {
+                let body = &repeat.body;
+                rank / body.byte_count * repeat.stride
+                    + body.find_byte_by_rank(rank % body.byte_count)?
+            }
+            Shape::Sequence(children) => {
+                let child = &children[children.partition_point(|c| c.bytes_before <= rank) - 1];
+                child.extent.find_byte_by_rank(rank - child.bytes_before)?
+            }
+        };
+        Some(self.start + offset)
+    }
+
+    /// Returns the first byte at or after `offset`.
+    pub fn find_next(&self, offset: u64) -> Option<u64> {
+        self.find_run(offset).map(|run| run.start)
+    }
+
+    /// Returns the last byte below `end`.
+    pub fn find_previous(&self, end: u64) -> Option<u64> {
+        self.find_byte_by_rank(self.count_bytes_before(end).checked_sub(1)?)
+    }
+
+    /// Returns whether a byte lies in `window`.
+    pub fn overlaps(&self, window: &Range<u64>) -> bool {
+        self.find_next(window.start)
+            .is_some_and(|next| next < window.end)
+    }
+
+    /// Returns the first run of bytes at or after `offset`. The next run may be adjacent to it.
+    pub fn find_run(&self, offset: u64) -> Option<Range<u64>> {
+        let offset = offset.saturating_sub(self.start);
+        let (base, run) = match &self.shape {
+            _ if offset >= self.span => return None,
+            Shape::Dense => (0, offset..self.span),
+            Shape::Runs(bytes) => {
+                let run = decode_runs(bytes, 0).find(|run| run.end > offset)?;
+                (0, run.start.max(offset)..run.end)
+            }
+            Shape::Repeat(repeat) => {
+                let base = offset - offset % repeat.stride;
+                match repeat.body.find_run(offset - base) {
+                    Some(run) => (base, run),
+                    None => (base + repeat.stride, repeat.body.find_run(0)?),
+                }
+            }
+            Shape::Sequence(children) => (
+                0,
+                children[find_child(children, offset)]
+                    .extent
+                    .find_run(offset)?,
+            ),
+        };
+        Some(self.start + base + run.start..self.start + base + run.end)
+    }
+
+    /// Iterates lazily over the runs in `window`. Consecutive runs may be adjacent.
+    pub fn iter_runs(&self, mut window: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        std::iter::from_fn(move || {
+            let run = intersect_ranges(&self.find_run(window.start)?, &window);
+            window.start = run.end;
+            (!run.is_empty()).then_some(run)
+        })
+    }
+
+    /// Returns the bytes in `window` as explicit ranges.
+    pub fn expand(&self, window: Range<u64>) -> RangeSet {
+        self.expand_blocks(window, 0)
+    }
+
+    /// Returns the indexes of the leaves in `leaves` that contain a byte.
+    pub fn expand_leaves(&self, leaves: Range<u64>) -> RangeSet {
+        let window = leaves.start.saturating_mul(LEAF_BYTES)..leaves.end.saturating_mul(LEAF_BYTES);
+        self.expand_blocks(window, LEAF_BYTES.ilog2())
+    }
+
+    /// Returns `offset >> shift` for every byte in `window`. Runs that are closer to each other
+    /// than `1 << shift` are not enumerated.
+    pub fn expand_blocks(&self, window: Range<u64>, shift: u32) -> RangeSet {
+        let mut blocks = RangeSet::new();
+        self.visit(0, &window, (1 << shift) - 1, &mut |range| {
+            blocks.push(range.start >> shift..((range.end - 1) >> shift) + 1);
+        });
+        blocks
+    }
+
+    /// Calls `visitor` with ascending ranges that cover the bytes in `window`, begin and end with
+    /// such a byte, and contain no gap longer than `max_gap`. `self.start` is relative to `base`.
+    fn visit(
+        &self,
+        base: u64,
+        window: &Range<u64>,
+        max_gap: u64,
+        visitor: &mut impl FnMut(Range<u64>),
+    ) {
+        let start = base + self.start;
+        let window = intersect_ranges(window, &(start..start + self.span));
+        match &self.shape {
+            _ if window.is_empty() => {}
+            Shape::Dense => visitor(window),
+            _ if self.max_gap <= max_gap => {
+                let first = self.find_next(window.start - base);
+                if let (Some(first), Some(last)) = (first, self.find_previous(window.end - base))
+                    && first <= last
+                {
+                    visitor(base + first..base + last + 1);
+                }
+            }
+            Shape::Runs(bytes) => decode_runs(bytes, start)
+                .take_while(|run| run.start < window.end)
+                .filter(|run| run.end > window.start)
+                .for_each(|run| visitor(intersect_ranges(&run, &window))),
+            Shape::Repeat(repeat) => {
+                let mut base = window.start - (window.start - start) % repeat.stride;
+                while base < window.end {
+                    repeat.body.visit(base, &window, max_gap, visitor);
+                    base += repeat.stride;
+                }
+            }
+            Shape::Sequence(children) => children[find_child(children, window.start - start)..]
+                .iter()
+                .take_while(|child| start + child.extent.start < window.end)
+                .for_each(|child| child.extent.visit(start, &window, max_gap, visitor)),
+        }
+    }
+
+    /// Iterates over the top-level runs and repeats that end after `offset`.
+    pub(crate) fn iter_pieces(&self, offset: u64) -> impl Iterator<Item = Self> {
+        let (whole, children) = match &self.shape {
+            Shape::Sequence(children) => (
+                None,
+                &children[find_child(children, offset.saturating_sub(self.start))..],
+            ),
+            _ => (Some((self, self.start)), &[][..]),
+        };
+        let children = children
+            .iter()
+            .map(|child| (&child.extent, self.start + child.extent.start));
+        let pieces = whole
+            .into_iter()
+            .chain(children)
+            .flat_map(|(extent, start)| {
+                let (piece, runs) = match &extent.shape {
+                    Shape::Runs(bytes) => (None, &bytes[..]),
+                    _ => (Some(extent.move_to(start)), &[][..]),
+                };
+                piece
+                    .into_iter()
+                    .chain(decode_runs(runs, start).map(Self::from))
+            });
+        pieces.skip_while(move |piece| piece.end() <= offset)
+    }
+
+    /// Returns the number of nested repeats.
+    pub(super) fn measure_depth(&self) -> usize {
+        match &self.shape {
+            Shape::Dense | Shape::Runs(_) => 0,
+            Shape::Repeat(repeat) => 1 + repeat.body.measure_depth(),
+            Shape::Sequence(children) => children
+                .iter()
+                .map(|child| child.extent.measure_depth())
+                .max()
+                .unwrap_or(0),
+        }
+    }
+}

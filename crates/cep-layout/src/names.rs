@@ -1,0 +1,74 @@
+//! Names of versions and files.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LayoutError, MAX_FILE_NAME_BYTES, MAX_VERSION_NAME_BYTES};
+
+/// A validated `NAME@VERSION`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct VersionName(String);
+
+impl VersionName {
+    /// Returns the text `NAME@VERSION`.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for VersionName {
+    type Error = LayoutError;
+
+    fn try_from(text: String) -> Result<Self, LayoutError> {
+        let is_valid = |half: &str| {
+            half.len() <= MAX_VERSION_NAME_BYTES
+                && half.starts_with(char::is_alphanumeric)
+                && half
+                    .chars()
+                    .all(|c| c.is_alphanumeric() || "._-+:".contains(c))
+        };
+        match text.split_once('@') {
+            Some((name, version)) if is_valid(name) && is_valid(version) => Ok(Self(text)),
+            _ => Err(LayoutError::InvalidVersionName(text)),
+        }
+    }
+}
+
+impl FromStr for VersionName {
+    type Err = LayoutError;
+
+    fn from_str(text: &str) -> Result<Self, LayoutError> {
+        text.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for VersionName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Checks that `name` is a relative path that cannot escape the directory it is joined to.
+pub fn validate_file_name(name: &str) -> Result<(), LayoutError> {
+    let reason = if name.len() > MAX_FILE_NAME_BYTES {
+        "it is longer than 4096 bytes"
+    } else if name.contains('\0') {
+        "it contains a NUL character"
+    } else if name
+        .split('/')
+        .any(|component| matches!(component, "" | "." | ".."))
+    {
+        "expected a relative path without empty, \".\" or \"..\" components"
+    } else if name.split('/').any(|component| component.len() > 255) {
+        "a path component is longer than 255 bytes"
+    } else {
+        return Ok(());
+    };
+    Err(LayoutError::InvalidFileName {
+        name: name.to_owned(),
+        reason,
+    })
+}

@@ -1,0 +1,89 @@
+//! Which holders store each segment. Unlike the manifest, this can change after seal.
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LayoutError, NodeId, SegmentId};
+
+/// The index of a set of holders in a [`Placement`].
+pub type ClassId = u32;
+
+/// The holders of every segment. Segments with the same holders share a class.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(Vec<Vec<NodeId>>, Vec<ClassId>)")]
+pub struct Placement {
+    classes: Vec<Vec<NodeId>>,
+    segment_classes: Vec<ClassId>,
+}
+
+impl Placement {
+    /// Returns the sorted holders of each class.
+    pub fn classes(&self) -> &[Vec<NodeId>] {
+        &self.classes
+    }
+
+    /// Returns the class of each segment.
+    pub fn segment_classes(&self) -> &[ClassId] {
+        &self.segment_classes
+    }
+
+    /// Returns the sorted holders of `segment`, or none if it does not exist.
+    pub fn get_holders(&self, segment: SegmentId) -> &[NodeId] {
+        let class = self.segment_classes.get(segment as usize);
+        class.map_or(&[], |&class| &self.classes[class as usize])
+    }
+
+    /// Returns a copy in which `update` has edited the holders of each segment.
+    pub fn map_holders(&self, mut update: impl FnMut(SegmentId, &mut Vec<NodeId>)) -> Self {
+        let get_updated_holders = |segment| {
+            let mut holders = self.get_holders(segment).to_vec();
+            update(segment, &mut holders);
+            holders
+        };
+        (0..self.segment_classes.len() as SegmentId)
+            .map(get_updated_holders)
+            .collect()
+    }
+}
+
+/// Collects the holders of each segment, in the order of the segment IDs.
+impl<H: IntoIterator<Item = NodeId>> FromIterator<H> for Placement {
+    fn from_iter<I: IntoIterator<Item = H>>(holder_sets: I) -> Self {
+        let mut placement = Self::default();
+        let mut class_ids = HashMap::new();
+        let mut holders = Vec::new();
+        for holder_set in holder_sets {
+            holders.clear();
+            holders.extend(holder_set);
+            holders.sort_unstable();
+            holders.dedup();
+            if !class_ids.contains_key(&holders) {
+                class_ids.insert(holders.clone(), placement.classes.len() as ClassId);
+                placement.classes.push(holders.clone());
+            }
+            placement.segment_classes.push(class_ids[&holders]);
+        }
+        placement
+    }
+}
+
+impl TryFrom<(Vec<Vec<NodeId>>, Vec<ClassId>)> for Placement {
+    type Error = LayoutError;
+
+    fn try_from(fields: (Vec<Vec<NodeId>>, Vec<ClassId>)) -> Result<Self, LayoutError> {
+        let (classes, segment_classes) = fields;
+        if segment_classes
+            .iter()
+            .any(|&class| class as usize >= classes.len())
+        {
+            return Err(LayoutError::Malformed(
+                "placement refers to an unknown class",
+            ));
+        }
+        Ok(Self {
+            classes,
+            segment_classes,
+        })
+    }
+}

@@ -1,0 +1,243 @@
+//! An explicit set of integers: bytes, leaves, cells or segment IDs.
+
+use std::fmt;
+use std::ops::Range;
+
+use crate::LayoutError;
+use crate::encoding::{Reader, implement_serde_as_bytes, write_varint};
+
+/// Half-open ranges that are sorted, not empty, disjoint and not adjacent.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct RangeSet(Vec<Range<u64>>);
+
+impl RangeSet {
+    /// Returns the empty set.
+    pub const fn new() -> Self {
+        Self(Vec::new())
+    }
+
+    /// Adds `range`: in constant time if it starts at or after the start of the last range.
+    #[inline]
+    pub fn push(&mut self, range: Range<u64>) {
+        match self.0.last_mut() {
+            _ if range.is_empty() => {}
+            Some(last) if range.start < last.start => self.insert(range),
+            Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
+            _ => self.0.push(range),
+        }
+    }
+
+    /// Adds `range` at any position.
+    pub fn insert(&mut self, mut range: Range<u64>) {
+        if range.is_empty() {
+            return;
+        }
+        let first = self.0.partition_point(|other| other.end < range.start);
+        let end = self.0.partition_point(|other| other.start <= range.end);
+        if first < end {
+            range = range.start.min(self.0[first].start)..range.end.max(self.0[end - 1].end);
+        }
+        self.0.splice(first..end, [range]);
+    }
+
+    /// Removes `range`.
+    pub fn remove(&mut self, range: Range<u64>) {
+        let indexes = self.find_overlapping(&range);
+        if !indexes.is_empty() {
+            let head = self.0[indexes.start].start..range.start;
+            let tail = range.end..self.0[indexes.end - 1].end;
+            let remainders = [head, tail].into_iter().filter(|rest| !rest.is_empty());
+            self.0.splice(indexes, remainders);
+        }
+    }
+
+    /// Iterates over the ranges in ascending order.
+    pub fn iter(&self) -> std::iter::Cloned<std::slice::Iter<'_, Range<u64>>> {
+        self.0.iter().cloned()
+    }
+
+    /// Returns the ranges in ascending order.
+    pub fn ranges(&self) -> &[Range<u64>] {
+        &self.0
+    }
+
+    /// Returns whether the set has no element.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the number of elements: the sum of the ranges' lengths.
+    pub fn count(&self) -> u64 {
+        self.iter().map(|range| range.end - range.start).sum()
+    }
+
+    /// Returns the smallest range that contains the set.
+    pub fn bounds(&self) -> Option<Range<u64>> {
+        Some(self.0.first()?.start..self.0.last()?.end)
+    }
+
+    /// Returns whether `value` is an element.
+    pub fn contains(&self, value: u64) -> bool {
+        self.find_next(value) == Some(value)
+    }
+
+    /// Returns the smallest element that is at least `value`.
+    pub fn find_next(&self, value: u64) -> Option<u64> {
+        let index = self.0.partition_point(|range| range.end <= value);
+        Some(self.0.get(index)?.start.max(value))
+    }
+
+    /// Returns whether an element lies in `range`.
+    pub fn overlaps(&self, range: &Range<u64>) -> bool {
+        self.find_next(range.start)
+            .is_some_and(|next| next < range.end)
+    }
+
+    /// Returns the elements in `window`.
+    pub fn clip(&self, window: Range<u64>) -> Self {
+        Self(self.iter_within(window).collect())
+    }
+
+    /// Iterates over the ranges clipped to `window`.
+    pub fn iter_within(&self, window: Range<u64>) -> impl DoubleEndedIterator<Item = Range<u64>> {
+        let overlapping = &self.0[self.find_overlapping(&window)];
+        overlapping
+            .iter()
+            .map(move |range| intersect_ranges(range, &window))
+    }
+
+    /// Returns the elements of either set.
+    pub fn union(&self, other: &Self) -> Self {
+        let mut union = Self(Vec::with_capacity(self.0.len().max(other.0.len())));
+        let mut others = other.iter().peekable();
+        for range in self {
+            while let Some(earlier) = others.next_if(|next| next.start < range.start) {
+                union.push(earlier);
+            }
+            union.push(range);
+        }
+        others.for_each(|range| union.push(range));
+        union
+    }
+
+    /// Returns the elements of both sets, in time proportional to the smaller one and the result.
+    pub fn intersect(&self, other: &Self) -> Self {
+        if other.0.len() < self.0.len() {
+            return other.intersect(self);
+        }
+        Self(
+            self.iter()
+                .flat_map(|range| other.iter_within(range))
+                .collect(),
+        )
+    }
+
+    /// Returns the elements that are not in `other`.
+    pub fn subtract(&self, other: &Self) -> Self {
+        let mut difference = Self::new();
+        for range in self {
+            let mut start = range.start;
+            for removed in other.iter_within(range.clone()) {
+                difference.push(start..removed.start);
+                start = removed.end;
+            }
+            difference.push(start..range.end);
+        }
+        difference
+    }
+
+    /// Returns the indexes of the ranges that overlap `window`.
+    fn find_overlapping(&self, window: &Range<u64>) -> Range<usize> {
+        if window.is_empty() {
+            return 0..0;
+        }
+        let first = self.0.partition_point(|range| range.end <= window.start);
+        first..first + self.0[first..].partition_point(|range| range.start < window.end)
+    }
+
+    /// Encodes each range as its distance from the previous range and its length.
+    fn encode(&self) -> Vec<u8> {
+        let mut output = Vec::with_capacity(4 * self.0.len());
+        let mut previous_end = 0;
+        for range in self {
+            write_varint(&mut output, range.start - previous_end);
+            write_varint(&mut output, range.end - range.start);
+            previous_end = range.end;
+        }
+        output
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, LayoutError> {
+        let mut reader = Reader(bytes);
+        let mut position = 0u64;
+        let mut set = Self::new();
+        while !reader.is_empty() {
+            let (gap, length) = (reader.read_varint()?, reader.read_varint()?);
+            position = position
+                .checked_add(gap)
+                .and_then(|start| start.checked_add(length))
+                .ok_or(LayoutError::Malformed("range end overflows"))?;
+            set.push(position - length..position);
+        }
+        Ok(set)
+    }
+}
+
+implement_serde_as_bytes!(RangeSet);
+
+/// Returns the common part of two ranges. Its end is never less than its start.
+#[inline]
+pub fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
+    let start = left.start.max(right.start);
+    start..left.end.min(right.end).max(start)
+}
+
+impl From<Range<u64>> for RangeSet {
+    fn from(range: Range<u64>) -> Self {
+        let mut set = Self::new();
+        set.push(range);
+        set
+    }
+}
+
+impl FromIterator<Range<u64>> for RangeSet {
+    fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
+        let mut ranges: Vec<_> = ranges
+            .into_iter()
+            .filter(|range| !range.is_empty())
+            .collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, previous| {
+            let is_merged = next.start <= previous.end;
+            if is_merged {
+                previous.end = previous.end.max(next.end);
+            }
+            is_merged
+        });
+        Self(ranges)
+    }
+}
+
+impl<'a> IntoIterator for &'a RangeSet {
+    type Item = Range<u64>;
+    type IntoIter = std::iter::Cloned<std::slice::Iter<'a, Range<u64>>>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.iter()
+    }
+}
+
+impl IntoIterator for RangeSet {
+    type Item = Range<u64>;
+    type IntoIter = std::vec::IntoIter<Range<u64>>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
+impl fmt::Debug for RangeSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

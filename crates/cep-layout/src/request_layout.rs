@@ -1,0 +1,268 @@
+//! A worker's view of a version: its selection and the records that the selection touches.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::error::check_limit;
+use crate::limits::*;
+use crate::{
+    CellId, Extent, FileId, FileRecord, LayoutError, RangeSet, SegmentId, SegmentRecord, Selection,
+    VersionInfo, validate_file_name,
+};
+
+type Fields = (VersionInfo, Selection, Vec<FileRecord>, Vec<SegmentRecord>);
+
+/// Maps a request's bytes to segments, leaves, cells and offsets in the packed output.
+///
+/// A segment ID that is not among the records has no selected bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "Fields")]
+pub struct RequestLayout {
+    version: VersionInfo,
+    selection: Selection,
+    files: Vec<FileRecord>,
+    segments: Vec<SegmentRecord>,
+    /// The number of selected bytes before each file, and then their total.
+    packed_starts: Vec<u64>,
+    /// The selected bytes of each segment.
+    selected_extents: Vec<Extent>,
+}
+
+impl RequestLayout {
+    /// Checks that the names are safe, that the selection lies within its `files`, and that the
+    /// `segments` cover it. The records may come in any order.
+    pub fn new(
+        version: VersionInfo,
+        selection: Selection,
+        mut files: Vec<FileRecord>,
+        mut segments: Vec<SegmentRecord>,
+    ) -> Result<Self, LayoutError> {
+        check_limit(
+            "cell shift",
+            version.cell_shift.into(),
+            MAX_SEGMENT_BYTES.ilog2().into(),
+        )?;
+        files.sort_by_key(|file| file.id);
+        segments.sort_by_key(|segment| segment.id);
+        let packed_starts = compute_packed_starts(&selection, &files)?;
+        let mut layout = Self {
+            version,
+            selection,
+            files,
+            segments,
+            packed_starts,
+            selected_extents: Vec::new(),
+        };
+        layout.check_segments()?;
+        let select = |segment: &SegmentRecord| match layout.selection.get_extent(segment.file) {
+            Some(extent) => segment.extent.intersect(extent),
+            None => Err(LayoutError::UnknownFile(segment.file)),
+        };
+        layout.selected_extents = layout
+            .segments
+            .iter()
+            .map(select)
+            .collect::<Result<_, _>>()?;
+        let actual = layout.selected_extents.iter().map(Extent::byte_count).sum();
+        match layout.requested_bytes() {
+            expected if expected != actual => {
+                Err(LayoutError::IncompleteRecords { expected, actual })
+            }
+            _ => Ok(layout),
+        }
+    }
+
+    fn check_segments(&self) -> Result<(), LayoutError> {
+        let (mut min_id, mut min_file, mut min_cell) = (0, 0, 0);
+        for segment in &self.segments {
+            let fail = |reason| {
+                Err(LayoutError::InvalidSegmentRecord {
+                    id: segment.id,
+                    reason,
+                })
+            };
+            let file = self
+                .get_file(segment.file)
+                .ok_or(LayoutError::UnknownFile(segment.file))?;
+            let bounds = segment.extent.bounds();
+            let span = bounds.end - bounds.start;
+            if span == 0 || span > MAX_SEGMENT_BYTES || bounds.end > file.length {
+                return fail("its extent is empty, spans more than 1 GiB or exceeds the file");
+            }
+            if segment.id as usize >= MAX_SEGMENT_COUNT || segment.first_cell > CellId::MAX / 2 {
+                return fail("its ID or first cell is out of range");
+            }
+            if segment.id < min_id || segment.file < min_file || segment.first_cell < min_cell {
+                return fail("its ID, file or first cell is out of order");
+            }
+            (min_id, min_file) = (segment.id + 1, segment.file);
+            min_cell = segment
+                .get_cell_grid(self.version.cell_shift)
+                .get_cells()
+                .end;
+        }
+        Ok(())
+    }
+
+    /// Returns the version.
+    pub fn version(&self) -> &VersionInfo {
+        &self.version
+    }
+
+    /// Returns the selection.
+    pub fn selection(&self) -> &Selection {
+        &self.selection
+    }
+
+    /// Returns the selected files in ascending order of ID.
+    pub fn files(&self) -> &[FileRecord] {
+        &self.files
+    }
+
+    /// Returns the segments in ascending order of ID.
+    pub fn segments(&self) -> &[SegmentRecord] {
+        &self.segments
+    }
+
+    /// Returns the number of selected bytes.
+    pub fn requested_bytes(&self) -> u64 {
+        self.packed_starts[self.files.len()]
+    }
+
+    /// Returns the position of `file` in [`Self::files`].
+    pub fn find_file_index(&self, file: FileId) -> Option<usize> {
+        self.files
+            .binary_search_by_key(&file, |record| record.id)
+            .ok()
+    }
+
+    /// Returns the position of `segment` in [`Self::segments`].
+    pub fn find_segment_index(&self, segment: SegmentId) -> Option<usize> {
+        self.segments
+            .binary_search_by_key(&segment, |record| record.id)
+            .ok()
+    }
+
+    /// Returns the record of `file`.
+    pub fn get_file(&self, file: FileId) -> Option<&FileRecord> {
+        Some(&self.files[self.find_file_index(file)?])
+    }
+
+    /// Returns the record of `segment`.
+    pub fn get_segment(&self, segment: SegmentId) -> Option<&SegmentRecord> {
+        Some(&self.segments[self.find_segment_index(segment)?])
+    }
+
+    /// Returns the selected bytes of `segment`. A loop can query this instead of the layout, and
+    /// save the search for the segment.
+    pub fn get_selected_extent(&self, segment: SegmentId) -> &Extent {
+        static EMPTY: Extent = Extent::EMPTY;
+        self.find_segment_index(segment)
+            .map_or(&EMPTY, |index| &self.selected_extents[index])
+    }
+
+    /// Returns the selected bytes of `segment` among the file offsets `window`.
+    pub fn get_selected_bytes(&self, segment: SegmentId, window: Range<u64>) -> RangeSet {
+        self.get_selected_extent(segment).expand(window)
+    }
+
+    /// Returns the number of selected bytes of `segment` among the file offsets `window`.
+    pub fn count_selected_bytes(&self, segment: SegmentId, window: Range<u64>) -> u64 {
+        self.get_selected_extent(segment).count_bytes(window)
+    }
+
+    /// Returns those `leaves` of `segment` that contain a selected byte.
+    pub fn get_selected_leaves(&self, segment: SegmentId, leaves: Range<u64>) -> RangeSet {
+        self.get_selected_extent(segment).expand_leaves(leaves)
+    }
+
+    /// Returns the first selected leaf of `segment` at or after `from_leaf`.
+    pub fn find_selected_leaf(&self, segment: SegmentId, from_leaf: u64) -> Option<u64> {
+        let offset = from_leaf.saturating_mul(LEAF_BYTES);
+        Some(self.get_selected_extent(segment).find_next(offset)? / LEAF_BYTES)
+    }
+
+    /// Returns the last selected leaf of `segment` strictly below `end_leaf`.
+    pub fn find_previous_selected_leaf(&self, segment: SegmentId, end_leaf: u64) -> Option<u64> {
+        let end = end_leaf.saturating_mul(LEAF_BYTES);
+        Some(self.get_selected_extent(segment).find_previous(end)? / LEAF_BYTES)
+    }
+
+    /// Returns the number of selected bytes in earlier files and below `offset` in `file`.
+    pub fn get_packed_offset(&self, file: FileId, offset: u64) -> u64 {
+        let index = self.files.partition_point(|record| record.id < file);
+        let bytes_in_file = self.selection.get_extent(file).map_or(0, |extent| {
+            extent.count_bytes_before(offset.min(self.files[index].length))
+        });
+        self.packed_starts[index] + bytes_in_file
+    }
+
+    /// Returns exactly the cells that contain a selected byte.
+    pub fn get_cells(&self) -> RangeSet {
+        let pairs = self.segments.iter().zip(&self.selected_extents);
+        let shift = self.version.cell_shift;
+        pairs
+            .flat_map(|(segment, extent)| segment.get_cell_grid(shift).find_cells(extent))
+            .collect()
+    }
+
+    /// Iterates over the segments that have a cell in `cells`, each with those cells' file offsets.
+    pub fn split_cells(
+        &self,
+        cells: Range<CellId>,
+    ) -> impl Iterator<Item = (&SegmentRecord, Range<u64>)> {
+        let later = self
+            .segments
+            .partition_point(|segment| segment.first_cell <= cells.start);
+        let shift = self.version.cell_shift;
+        self.segments[later.saturating_sub(1)..]
+            .iter()
+            .take_while(move |segment| segment.first_cell < cells.end)
+            .map(move |segment| {
+                (
+                    segment,
+                    segment.get_cell_grid(shift).get_offsets(cells.clone()),
+                )
+            })
+            .filter(|(_, offsets)| !offsets.is_empty())
+    }
+}
+
+fn compute_packed_starts(
+    selection: &Selection,
+    files: &[FileRecord],
+) -> Result<Vec<u64>, LayoutError> {
+    let mut packed_starts = Vec::with_capacity(files.len() + 1);
+    let mut records = files.iter();
+    let mut byte_count = 0u64;
+    for (file, item) in selection.iter_files() {
+        let record = records.next().filter(|record| record.id == file);
+        let record = record.ok_or(LayoutError::UnknownFile(file))?;
+        validate_file_name(&record.name)?;
+        packed_starts.push(byte_count);
+        byte_count += item.count_file_bytes(&record.name, record.length)?;
+        check_limit("byte count of a selection", byte_count, MAX_FILE_BYTES)?;
+    }
+    if records.next().is_some() {
+        return Err(LayoutError::Malformed(
+            "record of a file that is not selected",
+        ));
+    }
+    packed_starts.push(byte_count);
+    Ok(packed_starts)
+}
+
+impl Serialize for RequestLayout {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.version, &self.selection, &self.files, &self.segments).serialize(serializer)
+    }
+}
+
+impl TryFrom<Fields> for RequestLayout {
+    type Error = LayoutError;
+
+    fn try_from((version, selection, files, segments): Fields) -> Result<Self, LayoutError> {
+        Self::new(version, selection, files, segments)
+    }
+}
