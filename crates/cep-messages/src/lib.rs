@@ -1,5 +1,6 @@
 //! Wire and log messages.
 
 mod codec;
+pub mod dispatch;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};
