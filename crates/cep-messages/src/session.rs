@@ -15,8 +15,16 @@ use crate::admin::{AdminCall, AdminReply};
 use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 
-/// A peer with a session sends a message at least this often.
+/// The largest frame on a session connection.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// The most calls that a replica executes for one connection; further ones wait.
+pub const MAX_CONCURRENT_CALLS: usize = 64;
+/// A client sends to the leader, and the leader to a worker's session, at least this often.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// Both ends of a connection to a replica that is not serving send at least this often.
+pub const STANDBY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(20);
+/// Either end closes a connection on which nothing has arrived for this long.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Matches a reply to its call on one connection.
 pub type CallId = u64;
@@ -26,7 +34,7 @@ pub type CallId = u64;
 pub enum ToScheduler {
     /// Answered by exactly one [`FromScheduler::Reply`] with the same `id`.
     Call { id: CallId, call: Call },
-    /// Input of the session. Every report renews the lease.
+    /// Input of the session. Every message, also a call, renews the lease.
     Report(Report),
 }
 
@@ -189,7 +197,7 @@ pub enum Outcome {
 /// A message from a peer to its session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Report {
-    /// Only renews the lease.
+    /// Only renews the lease. Also sent without a session.
     Heartbeat,
     /// From a worker or a stage.
     Worker(WorkerReport),
@@ -209,7 +217,7 @@ pub enum HolderReport {
 /// A message from a session to its peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
-    /// Only shows that the leader is alive.
+    /// Only shows that the replica is alive. Also sent without a session.
     Heartbeat,
     Worker(WorkerCommand),
     Holder(StageCommand),

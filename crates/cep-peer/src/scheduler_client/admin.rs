@@ -1,0 +1,163 @@
+//! The operator's calls: cluster status, the list of requests, and cancellation.
+
+use std::time::Duration;
+
+use cep_layout::RequestId;
+use cep_messages::admin::{
+    AdminCall, AdminReply, MAX_REQUESTS_PER_PAGE, Overview, ReplicaState, ReplicaStatus,
+    RequestStatus, SchedulerStatus,
+};
+use cep_messages::session::{Call, FromScheduler, Reply, ToScheduler};
+use cep_transport::{Config, Endpoint};
+use futures_util::future::join_all;
+use serde::Serialize;
+
+use super::link::connect_replica;
+use super::{SchedulerClient, describe_wrong_reply};
+use crate::{Error, ErrorKind};
+
+/// How long each replica has to answer a status query.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1200);
+
+/// The merged answers of all replicas.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// The name of the replica that serves as leader, by its own account.
+    pub leader: Option<String>,
+    pub replicas: Vec<ReplicaEntry>,
+    /// From the leader, or else from the most up-to-date replica that answered.
+    pub overview: Option<Overview>,
+}
+
+/// The answer of one replica: either `status` or `error` is set.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReplicaEntry {
+    pub name: String,
+    pub address: String,
+    pub status: Option<ReplicaStatus>,
+    pub error: Option<String>,
+}
+
+/// Queries every replica at once. Needs no leader, and fails only if the credential is rejected.
+pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error> {
+    let endpoint = Endpoint::new(config).map_err(Error::other)?;
+    let queries = config
+        .schedulers
+        .iter()
+        .map(|scheduler| query_status(&endpoint, &scheduler.address));
+    let results = join_all(queries).await;
+    let is_leader = |status: &SchedulerStatus| status.replica.state == ReplicaState::Leader;
+    let best = (results.iter().flatten()).max_by_key(|status| {
+        (
+            is_leader(status).then_some(status.replica.term),
+            status.replica.applied_index,
+        )
+    });
+    let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+    if let (None, Some(error)) = (best, errors.find(|error| error.kind() != ErrorKind::Retry)) {
+        return Err(error.clone());
+    }
+    let replicas = config
+        .schedulers
+        .iter()
+        .zip(&results)
+        .map(|(scheduler, result)| ReplicaEntry {
+            name: scheduler.name.clone(),
+            address: scheduler.address.clone(),
+            status: result.as_ref().ok().map(|status| status.replica.clone()),
+            error: result.as_ref().err().map(Error::to_string),
+        });
+    Ok(ClusterStatus {
+        leader: best
+            .filter(|status| is_leader(status))
+            .map(|status| status.replica.name.clone()),
+        replicas: replicas.collect(),
+        overview: best.map(|status| status.overview.clone()),
+    })
+}
+
+async fn query_status(endpoint: &Endpoint, address: &str) -> Result<SchedulerStatus, Error> {
+    let query = call_replica(endpoint, address, AdminCall::GetStatus);
+    match tokio::time::timeout(STATUS_TIMEOUT, query).await {
+        Ok(Ok(AdminReply::Status(status))) => Ok(*status),
+        Ok(Ok(_)) => Err(describe_wrong_reply("status")),
+        Ok(Err(error)) => Err(error),
+        Err(_) => Err(Error::retry(format_args!(
+            "no answer within {STATUS_TIMEOUT:?}"
+        ))),
+    }
+}
+
+/// Executes `call` once on the replica at `address`, whether or not it leads.
+pub async fn call_replica(
+    endpoint: &Endpoint,
+    address: &str,
+    call: AdminCall,
+) -> Result<AdminReply, Error> {
+    let exchange = async {
+        let mut connection = connect_replica(endpoint, address).await?;
+        // The first read reports a rejected credential, which a write could mask with a reset.
+        connection.reader.read::<FromScheduler>().await?;
+        connection
+            .writer
+            .send(&ToScheduler::Call {
+                id: 0,
+                call: Call::Admin(call),
+            })
+            .await?;
+        loop {
+            if let FromScheduler::Reply { result, .. } = connection.reader.read().await? {
+                return Ok(result);
+            }
+        }
+    };
+    let result = exchange.await.map_err(|error: cep_transport::Error| {
+        let kind = if error.is_permanent() {
+            ErrorKind::Other
+        } else {
+            ErrorKind::Retry
+        };
+        Error::new(kind, error)
+    })?;
+    unwrap_admin_reply(result?)
+}
+
+fn unwrap_admin_reply(reply: Reply) -> Result<AdminReply, Error> {
+    match reply {
+        Reply::Admin(reply) => Ok(reply),
+        _ => Err(describe_wrong_reply("admin")),
+    }
+}
+
+impl SchedulerClient {
+    /// Executes an operator's call like [`Self::call`].
+    pub async fn call_admin(&self, call: AdminCall) -> Result<AdminReply, Error> {
+        unwrap_admin_reply(self.call(Call::Admin(call)).await?)
+    }
+
+    /// Returns the active and the recently ended requests, in the order of their registration.
+    pub async fn list_requests(&self) -> Result<Vec<RequestStatus>, Error> {
+        let mut requests: Vec<RequestStatus> = Vec::new();
+        loop {
+            let after = requests.last().map(|request| request.id);
+            let AdminReply::Requests(page) =
+                self.call_admin(AdminCall::ListRequests { after }).await?
+            else {
+                return Err(describe_wrong_reply("listing"));
+            };
+            let is_last = page.len() < MAX_REQUESTS_PER_PAGE;
+            requests.extend(page);
+            if is_last {
+                requests.sort_by_key(|request| request.registered_at);
+                return Ok(requests);
+            }
+        }
+    }
+
+    /// Cancels an active request. Its worker stops and keeps its state.
+    pub async fn cancel_request(&self, request: RequestId) -> Result<(), Error> {
+        self.call_admin(AdminCall::CancelRequest(request))
+            .await
+            .map(drop)
+    }
+}

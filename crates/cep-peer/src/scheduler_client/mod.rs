@@ -1,0 +1,182 @@
+//! The client of the scheduler replicas: calls with retries, and a session that survives failover.
+//!
+//! A background task ([`discovery`]) keeps a [`link`] to the leader, as the [`locator`] directs.
+//! Calls and the [`session`] wait for that link and start again when it is replaced.
+
+mod admin;
+mod discovery;
+mod link;
+mod locator;
+mod session;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_messages::catalog::{CatalogCall, CatalogReply};
+use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Reply};
+use cep_transport::{Config, Endpoint};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use admin::{ClusterStatus, ReplicaEntry, get_cluster_status};
+use discovery::{LeaderLink, LeaderView};
+pub use session::{Session, SessionEnd, SessionEvent};
+
+use crate::{Error, ErrorKind};
+
+/// A call fails once it has waited this long, in total, for a leader that accepts it.
+pub const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The bounds of the delay before a call is repeated on the same leader.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The largest encoded call. The rest of a frame is left for its envelope.
+const MAX_CALL_BYTES: usize = MAX_FRAME_BYTES - 64;
+
+/// A handle to the scheduler replicas. Its connections close when the last clone is dropped.
+#[derive(Clone)]
+pub struct SchedulerClient {
+    view: watch::Receiver<LeaderView>,
+}
+
+impl SchedulerClient {
+    /// Starts to connect to the cluster of `config`. Must be called within a tokio runtime.
+    pub fn new(config: &Config) -> Result<Self, Error> {
+        let endpoint = Endpoint::new(config).map_err(Error::other)?;
+        Ok(Self::with_endpoint(config, endpoint))
+    }
+
+    /// Like [`Self::new`], with an `endpoint` that was already built from `config`.
+    pub fn with_endpoint(config: &Config, endpoint: Endpoint) -> Self {
+        Self {
+            view: discovery::start_discovery(endpoint, config.schedulers.clone()),
+        }
+    }
+
+    /// Executes `call` on the leader, and repeats it after a leader change or a temporary refusal.
+    ///
+    /// There is no timeout while a live leader is executing the call; see [`LEADER_TIMEOUT`].
+    pub async fn call(&self, call: Call) -> Result<Reply, Error> {
+        check_call_size(&call)?;
+        let mut remaining = LEADER_TIMEOUT;
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            let start = Instant::now();
+            let leader = self.wait_for_leader(remaining).await?;
+            remaining = remaining.saturating_sub(start.elapsed());
+            let result = tokio::select! {
+                biased;
+                result = leader.link.call(call.clone()) => result,
+                () = self.wait_for_replacement(&leader) => continue,
+            };
+            match result {
+                Err(CallError::Retry(_)) if remaining > delay => {
+                    remaining -= self.back_off(&leader, &mut delay).await.min(remaining);
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// Like [`Self::call`], but fails with [`ErrorKind::Retry`] after `limit`.
+    pub async fn call_with_timeout(&self, call: Call, limit: Duration) -> Result<Reply, Error> {
+        let result = timeout(limit, self.call(call)).await;
+        result.unwrap_or_else(|_| Err(self.describe_timeout(limit)))
+    }
+
+    /// Executes a catalog call like [`Self::call`].
+    pub async fn call_catalog(&self, call: CatalogCall) -> Result<CatalogReply, Error> {
+        match self.call(Call::Catalog(call)).await? {
+            Reply::Catalog(reply) => Ok(reply),
+            _ => Err(describe_wrong_reply("catalog")),
+        }
+    }
+
+    /// Returns the local address of the connection to the leader.
+    pub async fn get_local_ip(&self) -> Result<IpAddr, Error> {
+        Ok(self.wait_for_leader(LEADER_TIMEOUT).await?.link.local_ip())
+    }
+
+    /// Opens the session of this client and its clones. There can be only one at a time.
+    pub fn open_session(&self, registration: Registration) -> Session {
+        Session::open(self.clone(), registration)
+    }
+
+    /// Returns the error for an operation that no leader has answered within `limit`.
+    pub fn describe_timeout(&self, limit: Duration) -> Error {
+        let replicas = &self.view.borrow().description;
+        Error::retry(format_args!(
+            "no answer from a scheduler leader within {limit:.0?} ({replicas})"
+        ))
+    }
+
+    /// Returns the link to the leader. Fails at once if the replicas reject the credential.
+    async fn wait_for_leader(&self, limit: Duration) -> Result<Arc<LeaderLink>, Error> {
+        let result = timeout(limit, self.wait_for_view(LeaderView::get_result)).await;
+        result.unwrap_or_else(|_| Err(self.describe_timeout(LEADER_TIMEOUT)))
+    }
+
+    /// Returns once `leader` is no longer the link to the leader.
+    async fn wait_for_replacement(&self, leader: &Arc<LeaderLink>) {
+        let is_current = |view: &LeaderView| {
+            view.leader
+                .as_ref()
+                .is_some_and(|link| Arc::ptr_eq(link, leader))
+        };
+        self.wait_for_view(|view| (!is_current(view)).then_some(()))
+            .await;
+    }
+
+    /// Returns the first value that `select` extracts from the view.
+    async fn wait_for_view<T>(&self, select: impl Fn(&LeaderView) -> Option<T>) -> T {
+        let mut view = self.view.clone();
+        loop {
+            if let Some(value) = select(&view.borrow_and_update()) {
+                return value;
+            }
+            if view.changed().await.is_err() {
+                // The discovery task ends only with the runtime that would poll this future.
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// Waits for about `delay` or for another leader, doubles `delay`, and returns the time waited.
+    async fn back_off(&self, leader: &Arc<LeaderLink>, delay: &mut Duration) -> Duration {
+        let start = Instant::now();
+        tokio::select! {
+            () = sleep(delay.mul_f64(rand::random_range(0.5..1.0))) => {}
+            () = self.wait_for_replacement(leader) => {}
+        }
+        *delay = (*delay * 2).min(MAX_RETRY_DELAY);
+        start.elapsed()
+    }
+}
+
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        let kind = match error {
+            CallError::Invalid(_) => ErrorKind::Invalid,
+            CallError::Denied(_) => ErrorKind::Other,
+            CallError::NotFound(_) => ErrorKind::NotFound,
+            CallError::Retry(_) => ErrorKind::Retry,
+        };
+        Self::new(kind, error)
+    }
+}
+
+/// Refuses a call that does not fit a frame, which would otherwise close the connection.
+fn check_call_size(call: &Call) -> Result<(), Error> {
+    match cep_messages::encode(call).len() {
+        length if length > MAX_CALL_BYTES => Err(Error::invalid(format_args!(
+            "the request encodes to {length} bytes, above the limit of {MAX_CALL_BYTES}"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn describe_wrong_reply(call_name: &str) -> Error {
+    Error::other(format_args!(
+        "the scheduler answered a {call_name} call with a reply of another type"
+    ))
+}

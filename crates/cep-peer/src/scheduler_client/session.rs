@@ -1,0 +1,300 @@
+//! A peer's session: it registers once, and reattaches to every new leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::PeerId;
+use cep_messages::dispatch::{StageCommand, WorkerCommand};
+use cep_messages::session::{
+    Call, CallError, CloseReason, InstanceId, Notice, Outcome, Registration, Reply, Report,
+    Subject, ToScheduler,
+};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
+
+use super::discovery::LeaderLink;
+use super::link::{ATTACH_CALL_ID, SessionInput};
+use super::{MIN_RETRY_DELAY, SchedulerClient, check_call_size, describe_wrong_reply};
+use crate::Error;
+
+/// The delay before a superseded session registers again. It limits the log writes of two
+/// processes that use copies of one state directory.
+const SUPERSEDED_DELAY: Duration = Duration::from_secs(1);
+
+/// What happens in a session.
+#[derive(Debug)]
+pub enum SessionEvent {
+    /// A leader has acknowledged the registration and knows nothing else about this peer: send it
+    /// the snapshot or the holdings. `peer` changes only if the registration had to be repeated.
+    Attached {
+        peer: PeerId,
+    },
+    /// Reports are dropped until the next [`SessionEvent::Attached`].
+    Detached,
+    Worker(WorkerCommand),
+    Holder(StageCommand),
+    /// The last event.
+    Ended(SessionEnd),
+}
+
+/// Why a session has ended for good.
+#[derive(Debug)]
+pub enum SessionEnd {
+    Cancelled,
+    VersionRemoved,
+    /// The credential or the registration was refused.
+    Rejected(Error),
+}
+
+/// What [`Session::finish`] and the session's task share.
+#[derive(Clone, Copy, Default)]
+struct Incarnation {
+    peer: Option<PeerId>,
+    outcome: Option<Outcome>,
+}
+
+/// A session with whichever replica leads. The leader notices its end when the client is dropped.
+pub struct Session {
+    client: SchedulerClient,
+    subject: Subject,
+    incarnation: watch::Sender<Incarnation>,
+    /// Each event comes with the link that is attached after it.
+    events: mpsc::UnboundedReceiver<(SessionEvent, Option<Arc<LeaderLink>>)>,
+    leader: Option<Arc<LeaderLink>>,
+    task: JoinHandle<()>,
+}
+
+impl Session {
+    pub(super) fn open(client: SchedulerClient, registration: Registration) -> Self {
+        let (sender, events) = mpsc::unbounded_channel();
+        let incarnation = watch::Sender::new(Incarnation::default());
+        let subject = registration.get_subject();
+        let task = SessionTask {
+            client: client.clone(),
+            subject,
+            register: Call::Register {
+                instance: InstanceId(rand::random()),
+                registration,
+            },
+            can_reattach: false,
+            incarnation: incarnation.clone(),
+            events: sender,
+            attached: None,
+        };
+        let task = tokio::spawn(task.run());
+        Self {
+            client,
+            subject,
+            incarnation,
+            events,
+            leader: None,
+            task,
+        }
+    }
+
+    /// Returns the next event. Cancel-safe. Never returns after [`SessionEvent::Ended`].
+    pub async fn next_event(&mut self) -> SessionEvent {
+        let Some((event, leader)) = self.events.recv().await else {
+            return std::future::pending().await;
+        };
+        self.leader = leader;
+        event
+    }
+
+    /// Sends `report` if the events returned so far leave the session attached.
+    pub fn send(&self, report: Report) {
+        if let Some(leader) = &self.leader {
+            leader.link.send(ToScheduler::Report(report));
+        }
+    }
+
+    /// Commits the outcome of a worker's request. The session continues, for relaying.
+    ///
+    /// Does nothing unless a request has been acknowledged.
+    pub fn finish(&self, outcome: Outcome) -> impl Future<Output = Result<(), Error>> + use<> {
+        self.incarnation
+            .send_modify(|incarnation| incarnation.outcome = Some(outcome));
+        commit_outcome(
+            self.client.clone(),
+            self.subject,
+            *self.incarnation.borrow(),
+        )
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn commit_outcome(
+    client: SchedulerClient,
+    subject: Subject,
+    incarnation: Incarnation,
+) -> Result<(), Error> {
+    if let (Subject::Request(request), Some(peer), Some(outcome)) =
+        (subject, incarnation.peer, incarnation.outcome)
+    {
+        client
+            .call(Call::Finish {
+                request,
+                peer,
+                outcome,
+            })
+            .await?;
+    }
+    Ok(())
+}
+
+struct SessionTask {
+    client: SchedulerClient,
+    subject: Subject,
+    register: Call,
+    /// Whether the incarnation is believed to be in the log.
+    can_reattach: bool,
+    incarnation: watch::Sender<Incarnation>,
+    events: mpsc::UnboundedSender<(SessionEvent, Option<Arc<LeaderLink>>)>,
+    attached: Option<Arc<LeaderLink>>,
+}
+
+impl SessionTask {
+    async fn run(mut self) {
+        let Err(end) = self.follow_leaders().await;
+        self.attached = None;
+        self.emit(SessionEvent::Ended(end));
+    }
+
+    async fn follow_leaders(&mut self) -> Result<std::convert::Infallible, SessionEnd> {
+        check_call_size(&self.register).map_err(SessionEnd::Rejected)?;
+        let client = self.client.clone();
+        loop {
+            // Once acknowledged, a peer outlasts a rejection: a transfer can finish without a leader.
+            let is_acknowledged = self.incarnation.borrow().peer.is_some();
+            let leader = client
+                .wait_for_view(|view| {
+                    view.get_result()
+                        .filter(|result| result.is_ok() || !is_acknowledged)
+                })
+                .await
+                .map_err(SessionEnd::Rejected)?;
+            tokio::select! {
+                biased;
+                result = self.follow_leader(&leader) => result?,
+                () = client.wait_for_replacement(&leader) => {}
+            }
+            self.detach();
+        }
+    }
+
+    /// Attaches to `leader`, and again whenever it closes the session.
+    async fn follow_leader(&mut self, leader: &Arc<LeaderLink>) -> Result<(), SessionEnd> {
+        let mut inputs = leader.link.subscribe();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        self.request_attachment(leader);
+        while let Some(input) = inputs.recv().await {
+            match (input, self.attached.is_some()) {
+                // Also while attached: a delayed call has reset the leader's view of this peer.
+                (SessionInput::AttachReply(Ok(reply)), _) => {
+                    self.handle_attach_reply(leader, reply)?
+                }
+                (SessionInput::AttachReply(Err(error)), false) => {
+                    match error {
+                        CallError::Retry(_) => {
+                            drop(self.client.back_off(leader, &mut retry_delay).await)
+                        }
+                        CallError::NotFound(_) if self.can_reattach => self.can_reattach = false,
+                        CallError::NotFound(_) => return Err(SessionEnd::VersionRemoved),
+                        error => return Err(SessionEnd::Rejected(error.into())),
+                    }
+                    self.request_attachment(leader);
+                }
+                (SessionInput::Notice(Notice::Worker(command)), true) => {
+                    self.emit(SessionEvent::Worker(command))
+                }
+                (SessionInput::Notice(Notice::Holder(command)), true) => {
+                    self.emit(SessionEvent::Holder(command))
+                }
+                (SessionInput::Notice(Notice::Closed(reason)), true) => {
+                    self.handle_closure(reason).await?;
+                    self.request_attachment(leader);
+                }
+                // Left over from an earlier attachment on this link.
+                _ => {}
+            }
+        }
+        Err(SessionEnd::Rejected(Error::other(
+            "another session was opened on the same scheduler client",
+        )))
+    }
+
+    fn request_attachment(&self, leader: &LeaderLink) {
+        let call = match self.incarnation.borrow().peer {
+            Some(peer) if self.can_reattach => Call::Reattach {
+                subject: self.subject,
+                peer,
+            },
+            _ => self.register.clone(),
+        };
+        leader.link.send(ToScheduler::Call {
+            id: ATTACH_CALL_ID,
+            call,
+        });
+    }
+
+    fn handle_attach_reply(
+        &mut self,
+        leader: &Arc<LeaderLink>,
+        reply: Reply,
+    ) -> Result<(), SessionEnd> {
+        let peer = match reply {
+            Reply::Acknowledged { peer } => peer,
+            Reply::Cancelled => return Err(SessionEnd::Cancelled),
+            _ => return Err(SessionEnd::Rejected(describe_wrong_reply("registration"))),
+        };
+        self.can_reattach = !matches!(self.subject, Subject::Stage { .. });
+        self.attached = Some(leader.clone());
+        let is_new = self
+            .incarnation
+            .send_if_modified(|incarnation| incarnation.peer.replace(peer) != Some(peer));
+        let incarnation = *self.incarnation.borrow();
+        if is_new && incarnation.outcome.is_some() {
+            // The registration has reopened a finished request.
+            tokio::spawn(commit_outcome(
+                self.client.clone(),
+                self.subject,
+                incarnation,
+            ));
+        }
+        self.emit(SessionEvent::Attached { peer });
+        Ok(())
+    }
+
+    async fn handle_closure(&mut self, reason: CloseReason) -> Result<(), SessionEnd> {
+        match reason {
+            CloseReason::Cancelled => return Err(SessionEnd::Cancelled),
+            CloseReason::VersionRemoved => return Err(SessionEnd::VersionRemoved),
+            CloseReason::LeaseExpired => self.detach(),
+            CloseReason::Superseded => {
+                tracing::warn!(
+                    "the session of {:?} was superseded; registering again",
+                    self.subject
+                );
+                self.detach();
+                tokio::time::sleep(SUPERSEDED_DELAY).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn detach(&mut self) {
+        if self.attached.take().is_some() {
+            self.emit(SessionEvent::Detached);
+        }
+    }
+
+    fn emit(&self, event: SessionEvent) {
+        // The receiver outlives this task, which is aborted when the session is dropped.
+        let _ = self.events.send((event, self.attached.clone()));
+    }
+}
