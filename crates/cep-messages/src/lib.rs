@@ -2,5 +2,6 @@
 
 mod codec;
 pub mod dispatch;
+pub mod pull;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};

@@ -5,8 +5,7 @@
 //! disjoint, so a list of levels describes them: each belongs to the first requested leaf that the
 //! previous anchor does not cover.
 
-use std::ops::Range;
-
+use cep_layout::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::node::{MAX_LEVEL, Node};
@@ -26,15 +25,15 @@ impl Anchors {
 
     /// Returns the lowest known nodes above `leaves` for a receiver that has verified `verified`.
     ///
-    /// Both lists are sorted and disjoint. Outside the bounds of `leaves`, only the nearest
+    /// Outside the bounds of `leaves`, only the nearest
     /// verified leaf on each side matters.
-    pub fn select(leaves: &[Range<u64>], verified: &[Range<u64>]) -> Self {
+    pub fn select(leaves: &RangeSet, verified: &RangeSet) -> Self {
         if verified.is_empty() {
             return Self::root();
         }
         let mut levels = Vec::new();
         let mut covered_end = 0;
-        while let Some(leaf) = find_leaf(leaves, covered_end) {
+        while let Some(leaf) = leaves.find_next(covered_end) {
             let level = get_unverified_level(leaf, verified);
             levels.push(level);
             covered_end = Node::covering(leaf, level).get_leaves().end;
@@ -44,14 +43,14 @@ impl Anchors {
 
     /// Returns the anchors of a request for `leaves` in file order, or `None` if they overlap or do
     /// not cover exactly those leaves.
-    pub fn resolve(&self, leaves: &[Range<u64>]) -> Option<Vec<Node>> {
+    pub fn resolve(&self, leaves: &RangeSet) -> Option<Vec<Node>> {
         if self.levels.is_empty() {
             return Some(vec![Node::covering(0, MAX_LEVEL)]);
         }
         let mut nodes = Vec::with_capacity(self.levels.len());
         let mut covered_end = 0;
         for &level in &self.levels {
-            let leaf = find_leaf(leaves, covered_end)?;
+            let leaf = leaves.find_next(covered_end)?;
             if level > MAX_LEVEL || leaf >> MAX_LEVEL != 0 {
                 return None;
             }
@@ -62,19 +61,14 @@ impl Anchors {
             covered_end = node.get_leaves().end;
             nodes.push(node);
         }
-        find_leaf(leaves, covered_end).is_none().then_some(nodes)
+        leaves.find_next(covered_end).is_none().then_some(nodes)
     }
-}
-
-/// Returns the first member of `leaves` that is at least `minimum`.
-fn find_leaf(leaves: &[Range<u64>], minimum: u64) -> Option<u64> {
-    let run = leaves.get(leaves.partition_point(|run| run.end <= minimum))?;
-    Some(run.start.max(minimum))
 }
 
 /// Returns the level of the largest node above `leaf` that contains no other verified leaf, or 0 if
 /// `leaf` itself is verified.
-fn get_unverified_level(leaf: u64, verified: &[Range<u64>]) -> u8 {
+fn get_unverified_level(leaf: u64, verified: &RangeSet) -> u8 {
+    let verified = verified.ranges();
     let (before, after) = verified.split_at(verified.partition_point(|run| run.end <= leaf));
     let previous = before.last().map(|run| run.end - 1);
     let next = after.first().map(|run| run.start.max(leaf));

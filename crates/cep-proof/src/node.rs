@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use cep_layout::{GROUP_BYTES, LEAF_BYTES};
+
 /// The base-2 logarithm of the leaf size in bytes.
-pub(crate) const LEAF_SHIFT: u8 = 8;
+pub(crate) const LEAF_SHIFT: u8 = LEAF_BYTES.ilog2() as u8;
 /// The level whose nodes cover one 16 KiB group. Stores keep the hashes from this level up.
-pub const GROUP_LEVEL: u8 = 6;
+pub const GROUP_LEVEL: u8 = GROUP_BYTES.ilog2() as u8 - LEAF_SHIFT;
 /// The level whose single node covers every possible file offset.
 pub const MAX_LEVEL: u8 = 64 - LEAF_SHIFT;
 

@@ -1,1 +1,6 @@
 //! Files of holders and workers.
+
+pub mod files;
+mod source;
+
+pub use source::BlockSource;

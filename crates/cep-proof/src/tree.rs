@@ -1,0 +1,67 @@
+//! The shape of a tree, which depends only on the extent that it covers.
+
+use cep_layout::{Extent, RangeSet};
+
+use crate::node::{Node, get_covering_leaves, get_leaf_bytes};
+use crate::row::{get_parents, get_run_siblings};
+
+/// The shape of the tree over the bytes of a segment or a part.
+///
+/// A node exists if the extent has bytes under it. A node with one child equals that child.
+#[derive(Clone, Copy, Debug)]
+pub struct Tree<'a> {
+    extent: &'a Extent,
+}
+
+impl<'a> Tree<'a> {
+    pub fn new(extent: &'a Extent) -> Self {
+        Self { extent }
+    }
+
+    /// Returns the lowest node that covers the whole extent.
+    pub fn get_root(&self) -> Node {
+        let leaves = get_covering_leaves(self.extent.bounds());
+        let differing_bits = leaves.start ^ leaves.end.saturating_sub(1);
+        Node::covering(
+            leaves.start,
+            (u64::BITS - differing_bits.leading_zeros()) as u8,
+        )
+    }
+
+    /// Returns whether the extent has bytes under `node`.
+    pub fn contains(&self, node: Node) -> bool {
+        self.extent.overlaps(&node.get_bytes())
+    }
+
+    /// Returns the file offsets of the extent's bytes in `leaves`.
+    pub fn get_offsets(&self, leaves: &RangeSet) -> RangeSet {
+        let mut offsets = RangeSet::new();
+        for run in leaves {
+            let runs = self.extent.iter_runs(get_leaf_bytes(run));
+            runs.for_each(|run| offsets.push(run));
+        }
+        offsets
+    }
+
+    /// Returns the existing nodes, in order, that are not above `leaves` but whose parents are.
+    pub fn list_siblings(&self, leaves: &RangeSet) -> Vec<Node> {
+        let mut siblings = Vec::new();
+        let mut indexes = leaves.clone();
+        for level in 0..self.get_root().level {
+            for run in indexes.ranges() {
+                let (left, right) = get_run_siblings(run);
+                let nodes = left.into_iter().chain(right);
+                let nodes = nodes.map(|index| Node { level, index });
+                siblings.extend(nodes.filter(|&node| self.contains(node)));
+            }
+            indexes = get_parents(&indexes);
+        }
+        siblings
+    }
+}
+
+/// Returns the leaves that overlap the file offsets `offsets`.
+pub fn get_leaves(offsets: &RangeSet) -> RangeSet {
+    let ranges = offsets.ranges().iter().cloned();
+    ranges.map(get_covering_leaves).collect()
+}

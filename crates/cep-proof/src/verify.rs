@@ -1,0 +1,143 @@
+//! Verifies a payload against the root, and keeps the hashes that a relay needs.
+
+use cep_layout::{Hash, RangeSet};
+
+use crate::block::{Block, ProofError};
+use crate::node::{GROUP_LEVEL, Node};
+use crate::row::{Row, get_parents, list_nodes};
+use crate::tree::{Tree, get_leaves};
+
+/// A payload that matches the root.
+#[derive(Debug)]
+pub struct VerifiedBlock<'p> {
+    /// The bytes at [`Block::offsets`].
+    pub data: &'p [u8],
+    pub hashes: BlockHashes,
+}
+
+impl Block<'_> {
+    /// Verifies `payload` against `root`.
+    ///
+    /// `get_verified_hash` supplies the siblings that the anchors leave out; it is not called for
+    /// [`Anchors::root`](crate::Anchors::root). The whole path is hashed again, so a wrong local
+    /// hash can reject a block but never admit one.
+    pub fn verify<'p>(
+        &self,
+        root: &Hash,
+        payload: &'p [u8],
+        mut get_verified_hash: impl FnMut(Node) -> Option<Hash>,
+    ) -> Result<VerifiedBlock<'p>, ProofError> {
+        let expected_bytes = self.count_payload_bytes();
+        if payload.len() != expected_bytes {
+            return Err(ProofError::PayloadLength {
+                actual_bytes: payload.len(),
+                expected_bytes,
+            });
+        }
+        let (data, proof) = payload.split_at(self.offsets.count() as usize);
+        let mut sent_hashes = proof.as_chunks().0.iter().copied();
+        let mut siblings = self.siblings.iter().peekable();
+        let mut entries = Vec::with_capacity(self.siblings.len() + data.len() / 8192);
+        let mut row = Row::from_bytes(&self.offsets, data);
+        loop {
+            if row.level() >= GROUP_LEVEL {
+                entries.extend(row.iter());
+            }
+            if row.level() == self.tree.get_root().level {
+                break;
+            }
+            row = row.hash_parents(|node| {
+                let hash = match siblings.next_if(|(sibling, _)| *sibling == node) {
+                    None => return Ok(None),
+                    Some((_, true)) => sent_hashes.next(),
+                    Some((_, false)) => get_verified_hash(node),
+                };
+                let hash = hash.ok_or(ProofError::UnknownNode(node))?;
+                entries.push((node, hash));
+                Ok(Some(hash))
+            })?;
+        }
+        if !self.leaves.is_empty() && row.hashes() != [*root] {
+            return Err(ProofError::RootMismatch);
+        }
+        entries.sort_by_key(|&(node, _)| node);
+        let (nodes, hashes) = entries.into_iter().unzip();
+        let hashes = BlockHashes { nodes, hashes };
+        Ok(VerifiedBlock { data, hashes })
+    }
+}
+
+/// The siblings of a verified block up to the root, and its own nodes from [`GROUP_LEVEL`] up.
+///
+/// With the block's bytes, they prove any subset of its leaves to any receiver.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockHashes {
+    /// Sorted.
+    nodes: Vec<Node>,
+    hashes: Vec<Hash>,
+}
+
+impl BlockHashes {
+    /// Decodes the hashes of the block `leaves` from the start of `bytes`, and returns the rest of
+    /// `bytes` too. Returns `None` if `bytes` is too short. `leaves` must form a valid [`Block`].
+    pub fn decode<'b>(tree: &Tree, leaves: &RangeSet, bytes: &'b [u8]) -> Option<(Self, &'b [u8])> {
+        let mut nodes = tree.list_siblings(leaves);
+        let mut indexes = leaves.clone();
+        for level in 0..=tree.get_root().level {
+            if level >= GROUP_LEVEL {
+                nodes.extend(list_nodes(level, &indexes));
+            }
+            indexes = get_parents(&indexes);
+        }
+        nodes.sort();
+        let (hashes, rest) = bytes.split_at_checked(nodes.len() * blake3::OUT_LEN)?;
+        let hashes = hashes.as_chunks().0.to_vec();
+        Some((Self { nodes, hashes }, rest))
+    }
+
+    /// The encoding that [`decode`](Self::decode) reads.
+    pub fn as_bytes(&self) -> &[u8] {
+        self.hashes.as_flattened()
+    }
+
+    pub fn get_hash(&self, node: Node) -> Option<Hash> {
+        let position = self.nodes.binary_search(&node).ok()?;
+        Some(self.hashes[position])
+    }
+
+    /// Hashes a stored copy of the block again, and returns the leaves in its intact groups.
+    ///
+    /// `data` has the bytes at `offsets`, which are those of the whole block. No leaf is intact if
+    /// the stored hashes do not lead to `root`.
+    pub fn find_intact_leaves(
+        &self,
+        tree: &Tree,
+        root: &Hash,
+        offsets: &RangeSet,
+        data: &[u8],
+    ) -> RangeSet {
+        let root_level = tree.get_root().level;
+        let fold_to = |mut row: Row, level: u8| {
+            while row.level() < level {
+                let Ok(parents) =
+                    row.hash_parents(|node| Ok::<_, std::convert::Infallible>(self.get_hash(node)));
+                row = parents;
+            }
+            row
+        };
+        let groups = fold_to(Row::from_bytes(offsets, data), GROUP_LEVEL.min(root_level));
+        let expected_hashes: Vec<Hash> = groups
+            .iter()
+            .map(|(node, _)| self.get_hash(node).unwrap_or(*root))
+            .collect();
+        let intact_groups: RangeSet = (groups.iter().zip(&expected_hashes))
+            .filter(|((_, hash), expected_hash)| hash == *expected_hash)
+            .map(|((node, _), _)| node.get_leaves())
+            .collect();
+        let expected_groups = Row::new(groups.level(), groups.indexes().clone(), expected_hashes);
+        match fold_to(expected_groups, root_level).hashes() == [*root] {
+            true => get_leaves(offsets).intersect(&intact_groups),
+            false => RangeSet::new(),
+        }
+    }
+}
