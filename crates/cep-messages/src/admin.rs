@@ -68,6 +68,18 @@ pub enum ReplicaState {
     Leader,
 }
 
+impl ReplicaState {
+    /// Returns the spelling in `cep status` and on the status page.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Recovering => "recovering",
+            Self::Follower => "follower",
+            Self::Candidate => "candidate",
+            Self::Leader => "leader",
+        }
+    }
+}
+
 /// Nodes, versions and requests. The optional fields inside are known only to the leader.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Overview {
@@ -80,6 +92,23 @@ pub struct Overview {
     pub oldest_requests: Vec<RequestStatus>,
     /// The number of attached workers, including those that only relay.
     pub worker_session_count: Option<u64>,
+    /// The failed proofs that receivers have reported to this leader.
+    pub checksum_failure_count: Option<u64>,
+}
+
+impl Overview {
+    /// Returns the nonzero request counts as text, for example `2 active, 5 complete`.
+    pub fn describe_request_counts(&self) -> String {
+        let counts: Vec<String> = (self.request_counts.iter())
+            .filter(|(_, count)| *count > 0)
+            .map(|(state, count)| format!("{count} {state}"))
+            .collect();
+        if counts.is_empty() {
+            "none".to_owned()
+        } else {
+            counts.join(", ")
+        }
+    }
 }
 
 /// A registered holder.
@@ -91,6 +120,17 @@ pub struct NodeStatus {
     /// Whether it has a lease.
     pub is_alive: Option<bool>,
     pub load: Option<NodeLoad>,
+}
+
+impl NodeStatus {
+    /// Returns `alive`, `dead`, or `unknown` on a replica that does not lead.
+    pub fn describe_liveness(&self) -> &'static str {
+        match self.is_alive {
+            Some(true) => "alive",
+            Some(false) => "dead",
+            None => "unknown",
+        }
+    }
 }
 
 /// The work of a live holder.
@@ -199,6 +239,17 @@ pub struct RequestProgress {
     pub cell_count: u64,
     pub done_cell_count: u64,
     pub bottleneck: Bottleneck,
+}
+
+impl RequestProgress {
+    /// Returns the share of the cells that the worker has finished, from 0 to 100.
+    pub fn get_done_percent(&self) -> u64 {
+        let percent = self
+            .done_cell_count
+            .saturating_mul(100)
+            .checked_div(self.cell_count);
+        percent.unwrap_or(0).min(100)
+    }
 }
 
 /// What limits the progress of a request. Its `Display` form is a sentence for the operator.
