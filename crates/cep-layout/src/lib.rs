@@ -13,6 +13,7 @@ mod ids;
 mod limits;
 mod manifest;
 mod names;
+mod parse;
 mod pattern;
 mod placement;
 mod range_set;
@@ -27,6 +28,9 @@ pub use ids::*;
 pub use limits::*;
 pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry};
 pub use names::{VersionName, validate_file_name};
+pub use parse::{
+    MAX_SELECTION_FILE_BYTES, ParseError, parse_duration, parse_selection_file, parse_size,
+};
 pub use pattern::{NamedPattern, Pattern};
 pub use placement::{ClassId, Placement};
 pub use range_set::{RangeSet, intersect_ranges};

@@ -1,0 +1,122 @@
+use cep_layout::*;
+use rand::prelude::*;
+
+use crate::oracle::*;
+
+const LENGTH: u64 = 4000;
+
+fn assert_equivalent(extent: &Extent, bitmap: &Bitmap, rng: &mut StdRng) {
+    assert_eq!(
+        extent.expand(0..u64::MAX).ranges(),
+        bitmap.get_ranges(),
+        "{extent:?}"
+    );
+    assert_eq!(
+        extent.bounds(),
+        extent.expand(0..LENGTH).bounds().unwrap_or(0..0)
+    );
+    assert_eq!(&round_trip(extent), extent);
+    for _ in 0..4 {
+        let window = generate_window(rng, LENGTH + 10);
+        let get_offsets = |range| bitmap.iter_offsets(range);
+        let expected = bitmap.get_blocks(window.clone(), 0);
+        assert_eq!(
+            extent.count_bytes(window.clone()),
+            get_offsets(window.clone()).count() as u64
+        );
+        assert_eq!(
+            extent.find_next(window.start),
+            get_offsets(window.start..LENGTH).next()
+        );
+        assert_eq!(
+            extent.find_previous(window.end),
+            get_offsets(0..window.end).next_back()
+        );
+        assert_eq!(
+            extent.clip(window.clone()).expand(0..LENGTH).ranges(),
+            expected
+        );
+        assert_eq!(
+            extent
+                .iter_runs(window.clone())
+                .collect::<RangeSet>()
+                .ranges(),
+            expected
+        );
+        let shift = rng.random_range(0..9);
+        let blocks = extent.expand_blocks(window.clone(), shift);
+        assert_eq!(blocks.ranges(), bitmap.get_blocks(window, shift));
+    }
+}
+
+#[test]
+fn queries_and_set_operations_match_bitmap() {
+    check_seeds(2000, |rng| {
+        let (left, left_bitmap) = generate_extent(rng, LENGTH);
+        let (right, right_bitmap) = generate_extent(rng, LENGTH);
+        let combine = |operation| left_bitmap.combine(&right_bitmap, operation);
+        assert_equivalent(&left, &left_bitmap, rng);
+        assert_equivalent(&left.union(&right).unwrap(), &combine(|l, r| l || r), rng);
+        assert_equivalent(
+            &left.subtract(&right).unwrap(),
+            &combine(|l, r| l && !r),
+            rng,
+        );
+        let common = combine(|l, r| l && r);
+        assert_equivalent(&left.intersect(&right).unwrap(), &common, rng);
+        let window = generate_window(rng, LENGTH);
+        let expected = common.iter_offsets(window.clone()).count() as u64;
+        assert_eq!(left.count_overlap(&right, window), expected);
+    });
+}
+
+#[test]
+fn trillions_of_overlapping_runs_stay_symbolic() {
+    let west = parse_extent(&["100:1000:14400:1000:34560000:1000000000"]);
+    let east = parse_extent(&["600:1000:34560000:1000000000:14400:1000"]);
+    let union = west.union(&east).unwrap();
+    assert_eq!(union.byte_count(), 1500 * 1_000_000_000_000);
+    assert!(postcard::to_stdvec(&union).unwrap().len() < 200);
+    assert_eq!(
+        west.count_overlap(&east, 0..u64::MAX),
+        500 * 1_000_000_000_000
+    );
+    assert_eq!(union.expand_blocks(0..u64::MAX, 28).ranges().len(), 1);
+
+    // The sums of multiples of 2 and 3 are all numbers except 1, counted from either end.
+    let sums = parse_extent(&["0:1:2:1000000000000:3:1000000000000"]);
+    assert_eq!(sums.byte_count(), sums.bounds().end - 2);
+}
+
+#[test]
+fn unrelated_strides_are_refused_at_the_step_limit() {
+    let left = parse_extent(&["0:1:1000000007:1000000000"]);
+    let right = parse_extent(&["5:1:1000000009:1000000000"]);
+    assert!(matches!(
+        left.union(&right),
+        Err(LayoutError::TooComplex { .. })
+    ));
+    assert!(left.count_overlap(&right, 0..1 << 59) > 0);
+}
+
+#[test]
+fn overflowing_patterns_are_rejected() {
+    for (offset, length, stride, count) in [
+        (u64::MAX, 1, 0, 1),
+        (1, u64::MAX, 0, 1),
+        (0, 1, 1 << 63, 3),
+        (0, 1, 1 << 32, 1 << 33),
+    ] {
+        let result = Pattern::new(offset, length, [(stride, count)]);
+        assert!(
+            matches!(result, Err(LayoutError::Overflow { .. })),
+            "{result:?}"
+        );
+    }
+    assert_eq!(
+        Pattern::new(0, 1, [(2, 2); 17]),
+        Err(LayoutError::TooManyDimensions(17))
+    );
+    let repeated = Pattern::new(7, 3, [(0, u64::MAX), (u64::MAX, 1)]).unwrap();
+    assert_eq!(Extent::from_patterns([repeated]).unwrap(), (7..10).into());
+}

@@ -1,0 +1,120 @@
+use std::time::Duration;
+
+use cep_layout::*;
+
+fn format_patterns(bytes: &[u8]) -> String {
+    let format =
+        |named: NamedPattern| format!("{}={}", named.file.unwrap_or_default(), named.pattern);
+    match parse_selection_file(bytes) {
+        Ok(patterns) => patterns
+            .into_iter()
+            .map(format)
+            .collect::<Vec<_>>()
+            .join(" "),
+        Err(error) => error.to_string(),
+    }
+}
+
+#[test]
+fn equivalent_files_give_the_same_patterns() {
+    let expected = "a.nc=1024:2000000 b.nc=0:640:2880:120";
+    let files = [
+        r#"[["a.nc", 1024, 2000000], ["b.nc", 0, 640, 2880, 120]]"#,
+        "\u{feff} [[\"a.nc\", 1024.0, 2e6], [\"b.nc\", 0, \"640\", 2880, 120]]",
+        "a.nc,1024,2000000\nb.nc,0,640,2880,120",
+        "Ranges for run 7\n\na.nc, 1KiB, \"2 MB\",,\n# basin\nb.nc,0,640,2880,120\n",
+        "\u{feff}file,offset,length,stride,count\r\na.nc,1024.0,\"2,000,000\",,\r\n,,,,\r\nb.nc,0,640,2880,120\r\n",
+        "Run 7, basin;;\nCOUNT;Length;File name;Stride;Offset (bytes);Note\n;2.000.000;a.nc;;1024,00;all\n120;640;b.nc;2 880;0",
+        "\tfile\toffset\tlength\tstride_1\tcount_1\r0\ta.nc\t1024\t2000000\r1\tb.nc\t0\t640\t2880\t120\r",
+    ];
+    for file in files {
+        assert_eq!(format_patterns(file.as_bytes()), expected, "{file:?}");
+    }
+    let utf16: Vec<_> = files[4].encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(format_patterns(&utf16), expected);
+    assert_eq!(
+        format_patterns(b"0,5\n10,5,20,2,100,3"),
+        "=0:5 =10:5:20:2:100:3"
+    );
+    assert_eq!(
+        format_patterns(b"count2,count1,stride1,stride2,offset,length\n3,2,20,100,10,5"),
+        "=10:5:20:2:100:3"
+    );
+}
+
+#[test]
+fn ambiguous_or_invalid_files_name_line_and_value() {
+    let cases: [(&[u8], &str); 12] = [
+        (
+            b"offset;length\r\n\r\n0;1.234\r\n",
+            "line 3: ambiguous number \"1.234\"",
+        ),
+        (b"0;1,234", "line 1: ambiguous number \"1,234\""),
+        (
+            b"0,1\n1.2E+11,5",
+            "line 2: number \"1.2E+11\" is in scientific notation",
+        ),
+        (b"0,1.5", "line 1: invalid number \"1.5\""),
+        (b"0,-1", "line 1: invalid number \"-1\""),
+        (b"0,1,2", "line 1: invalid range \"0:1:2\""),
+        (b"start,end\n10,20", "line 1: row \"start,end\" is neither"),
+        (
+            b"offset,length,step,repeat\n0,1,2,3",
+            "line 2: column \"step\" has the number \"2\"",
+        ),
+        (b"offset,length,stride\n0,1,2", "line 1: header has"),
+        (
+            b"offset,length\n0,1,234",
+            "line 2: column \"3\" has the number \"234\"",
+        ),
+        (b"\xe9.nc,0,1", "line 1: file name"),
+        (b"[[0, 1],\n[0, 1, 9223372036854775808, 3]]", "overflows"),
+    ];
+    for (file, expected) in cases {
+        let message = format_patterns(file);
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+}
+
+#[test]
+fn sizes_ranges_and_durations_accept_units() {
+    let sizes = [
+        ("64MiB", 64 << 20),
+        ("64MB", 64_000_000),
+        ("1.125 gb", 1_125_000_000),
+        ("1_000", 1000),
+    ];
+    for (text, expected) in sizes {
+        assert_eq!(parse_size(text).unwrap(), expected);
+    }
+    assert_eq!(parse_size("1152921504606846975.0").unwrap(), (1 << 60) - 1);
+    for text in [
+        "",
+        "MB",
+        "-1",
+        "1.5",
+        "1,500MB",
+        "5 parsecs",
+        "20EiB",
+        "18446744073709551616",
+        "0x10",
+    ] {
+        assert!(parse_size(text).is_err(), "{text:?}");
+    }
+    assert_eq!(
+        "1KiB:2:1k:3".parse::<Pattern>().unwrap(),
+        Pattern::new(1024, 2, [(1000, 3)]).unwrap()
+    );
+    assert!(
+        ["5", "1:2:3", "1:"]
+            .iter()
+            .all(|text| text.parse::<Pattern>().is_err())
+    );
+    for (text, expected_ms) in [("0", 0), ("1.5", 1500), ("250ms", 250), ("1m 30s", 90_000)] {
+        assert_eq!(
+            parse_duration(text).unwrap(),
+            Duration::from_millis(expected_ms)
+        );
+    }
+    assert!(parse_duration("-1s").is_err());
+}
