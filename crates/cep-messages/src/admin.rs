@@ -12,6 +12,9 @@ use crate::log::UnixSeconds;
 pub const MAX_REQUESTS_PER_PAGE: usize = 4096;
 /// The most requests in [`Overview::oldest_requests`].
 pub const MAX_OVERVIEW_REQUESTS: usize = 100;
+/// The most versions in [`Overview::versions`], and the most of them that have a map.
+pub const MAX_OVERVIEW_VERSIONS: usize = 1024;
+pub const MAX_VERSION_MAPS: usize = 8;
 /// The most slices in [`VersionStatus::map`].
 pub const MAX_MAP_SLICES: usize = 256;
 
@@ -84,7 +87,7 @@ impl ReplicaState {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Overview {
     pub nodes: Vec<NodeStatus>,
-    /// The sealed versions.
+    /// The sealed versions: those with the most active requests first, then the newest.
     pub versions: Vec<VersionStatus>,
     /// The number of requests in the table, for every state.
     pub request_counts: Vec<(RequestState, u64)>,
@@ -134,14 +137,16 @@ impl NodeStatus {
 }
 
 /// The work of a live holder.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeLoad {
-    /// Assignments in progress with this holder as their source.
-    pub assignment_count: u64,
-    /// Bytes of the assignments that it has completed under this leader.
     pub sent_bytes: u64,
-    /// The observed upload rate.
-    pub bytes_per_second: u64,
+    /// The bytes of the assignments in progress that have this holder as their source.
+    pub assigned_bytes: u64,
+    /// The requested bytes that have yet to leave a holder, and are planned to leave this one.
+    pub first_copy_bytes: u64,
+    pub upload_bytes_per_s: u64,
+    pub receiver_count: u32,
+    pub stage_count: u32,
 }
 
 /// A sealed version.
@@ -153,7 +158,7 @@ pub struct VersionStatus {
     pub byte_count: u64,
     pub active_request_count: u64,
     pub availability: Option<Availability>,
-    /// Consecutive slices of about equal size, in file order. Empty unless this replica leads.
+    /// Consecutive slices of about equal size, in file order. Only the leader has maps.
     pub map: Vec<MapSlice>,
 }
 
@@ -190,6 +195,18 @@ pub struct RequestStatus {
     pub ended_at: Option<UnixSeconds>,
     /// Present for an active request, on the leader.
     pub progress: Option<RequestProgress>,
+}
+
+impl RequestStatus {
+    /// Returns the share of the requested bytes that the worker holds, from 0 to 100.
+    pub fn get_done_percent(&self) -> Option<u64> {
+        let held_bytes = u128::from(self.progress?.held_bytes);
+        Some(
+            (held_bytes * 100)
+                .checked_div(self.requested_bytes.into())
+                .map_or(100, |percent| percent.min(100) as u64),
+        )
+    }
 }
 
 /// The state of a request's latest incarnation.
@@ -233,63 +250,50 @@ impl fmt::Display for RequestState {
     }
 }
 
-/// The leader's view of an active request. The cell counts are zero while its worker is detached.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The leader's view of an active request. The numbers are zero while its worker is detached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestProgress {
-    pub cell_count: u64,
-    pub done_cell_count: u64,
+    pub held_bytes: u64,
+    /// The bytes of its assignments in progress.
+    pub assigned_bytes: u64,
+    pub source_count: u32,
+    pub download_bytes_per_s: u64,
     pub bottleneck: Bottleneck,
 }
 
-impl RequestProgress {
-    /// Returns the share of the cells that the worker has finished, from 0 to 100.
-    pub fn get_done_percent(&self) -> u64 {
-        let percent = self
-            .done_cell_count
-            .saturating_mul(100)
-            .checked_div(self.cell_count);
-        percent.unwrap_or(0).min(100)
-    }
-}
-
-/// What limits the progress of a request. Its `Display` form is a sentence for the operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What limits the progress of a request. Its `Display` form is a phrase for the operator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
-    /// The worker has no session.
-    WorkerDetached { seconds: u64 },
-    /// Some of the missing cells have no live holder.
-    NoLiveHolder { cell_count: u64 },
-    /// Nothing is assigned, because the sources of the missing cells have no free capacity.
-    SourcesBusy,
-    /// Assignments are in progress, so a link or a disk is the limit.
-    Transferring { assignment_count: u64 },
-    /// Every cell has arrived.
-    Finalizing,
+    None,
+    #[default]
+    NotReported,
+    WorkerDetached {
+        seconds: u64,
+    },
+    DownloadLink,
+    BusySources,
+    FailingSources,
+    NoSource,
 }
 
 impl fmt::Display for Bottleneck {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
+        formatter.write_str(match self {
+            Self::None => {
+                "no bytes are missing; the worker is verifying or synchronizing its output"
+            }
+            Self::NotReported => "the worker has not yet reported to this leader",
             Self::WorkerDetached { seconds } => {
-                write!(
+                return write!(
                     formatter,
                     "the worker has been disconnected for {seconds} s"
-                )
+                );
             }
-            Self::NoLiveHolder { cell_count } => {
-                write!(formatter, "{cell_count} missing cells have no live holder")
-            }
-            Self::SourcesBusy => {
-                write!(formatter, "queued: its sources are serving other requests")
-            }
-            Self::Transferring { assignment_count } => {
-                write!(
-                    formatter,
-                    "transferring, with {assignment_count} assignments in progress"
-                )
-            }
-            Self::Finalizing => write!(formatter, "the worker is synchronizing its output"),
-        }
+            Self::DownloadLink => "limited by the worker's own link or disk",
+            Self::BusySources => "its sources are busy with other requests",
+            Self::FailingSources => "the worker's pulls from its sources are failing",
+            Self::NoSource => "some missing bytes have no live source",
+        })
     }
 }

@@ -1,7 +1,12 @@
 //! Wire and log messages.
 
+pub mod admin;
+pub mod catalog;
 mod codec;
 pub mod dispatch;
+pub mod log;
+pub mod publication;
 pub mod pull;
+pub mod session;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};

@@ -34,6 +34,7 @@ pub enum RequestCommand {
         owner: String,
         instance: InstanceId,
         registration: WorkerRegistration,
+        requested_bytes: u64,
     },
     /// Records the outcome, if `peer` is the request's active incarnation.
     Finish {
@@ -56,7 +57,7 @@ pub enum RequestCommand {
 pub enum Applied {
     Done,
     Registered(PeerId),
-    Catalog(CatalogReply),
+    Catalog(Box<CatalogReply>),
 }
 
 /// The result of applying a [`Command`]. A failed command changes nothing.

@@ -59,6 +59,8 @@ pub struct Leadership {
     pub is_serving: bool,
     /// The name of the leader, if known.
     pub leader: Option<String>,
+    /// The leader's `HOST:PORT`, which differs from the configuration if it has been replaced.
+    pub leader_address: Option<String>,
 }
 
 /// A request that has a reply. Every call is idempotent, so a client may repeat it.
@@ -96,7 +98,7 @@ pub enum Reply {
     Cancelled,
     /// The outcome is durable, or belongs to an incarnation that has already ended.
     Finished,
-    Catalog(CatalogReply),
+    Catalog(Box<CatalogReply>),
     Admin(AdminReply),
 }
 
@@ -158,8 +160,6 @@ pub struct WorkerRegistration {
     pub request: RequestId,
     pub version: VersionId,
     pub selection: Arc<Selection>,
-    /// The size of the selection, for status output only.
-    pub requested_bytes: u64,
     /// The worker's range server, or `None` if it accepts no inbound connection.
     pub address: Option<SocketAddr>,
 }
@@ -201,6 +201,8 @@ pub enum Report {
     Heartbeat,
     /// From a worker or a stage.
     Worker(WorkerReport),
+    /// A worker or a stage has received a block that failed verification. It is only counted.
+    ChecksumFailure,
     Holder(HolderReport),
 }
 

@@ -2,6 +2,11 @@
 
 mod error;
 mod options;
+mod scheduler_client;
 
 pub use error::{Error, ErrorKind};
 pub use options::PeerOptions;
+pub use scheduler_client::{
+    ClusterStatus, LEADER_TIMEOUT, ReplicaEntry, SchedulerClient, Session, SessionEnd,
+    SessionEvent, get_cluster_status,
+};

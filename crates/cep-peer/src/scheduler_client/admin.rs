@@ -89,7 +89,7 @@ async fn query_status(endpoint: &Endpoint, address: &str) -> Result<SchedulerSta
 }
 
 /// Executes `call` once on the replica at `address`, whether or not it leads.
-pub async fn call_replica(
+async fn call_replica(
     endpoint: &Endpoint,
     address: &str,
     call: AdminCall,

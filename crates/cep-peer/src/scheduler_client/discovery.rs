@@ -49,6 +49,8 @@ struct Discovery {
     endpoint: Endpoint,
     schedulers: Vec<SchedulerAddress>,
     observations: Vec<Option<Observation>>,
+    /// The address of each replica according to the other replicas.
+    hinted_addresses: Vec<Option<String>>,
     locator: Locator,
     origin: Instant,
     /// Dropping it closes the links.
@@ -64,6 +66,7 @@ pub(super) fn start_discovery(
     let discovery = Discovery {
         endpoint,
         observations: schedulers.iter().map(|_| None).collect(),
+        hinted_addresses: vec![None; schedulers.len()],
         locator: Locator::new(schedulers.len(), rand::random()),
         schedulers,
         origin: Instant::now(),
@@ -99,7 +102,14 @@ impl Discovery {
 
     fn start_link(&mut self, index: usize, sender: mpsc::UnboundedSender<(usize, Observation)>) {
         let endpoint = self.endpoint.clone();
-        let address = self.schedulers[index].address.clone();
+        // The replicas' address may be newer, but only the configured one may be routable from here.
+        let has_failed = matches!(self.observations[index], Some(Observation::Failed(_)));
+        let hinted_address = self.hinted_addresses[index]
+            .as_ref()
+            .filter(|_| has_failed && rand::random());
+        let address = hinted_address
+            .unwrap_or(&self.schedulers[index].address)
+            .clone();
         self.tasks.spawn(async move {
             let report = |observation| drop(sender.send((index, observation)));
             let report_leadership =
@@ -122,6 +132,7 @@ impl Discovery {
                     term,
                     is_serving,
                     leader,
+                    leader_address,
                 },
             ) => {
                 let is_leader =
@@ -131,6 +142,9 @@ impl Discovery {
                 } else {
                     self.schedulers.iter().position(is_leader)
                 };
+                if let (Some(leader), Some(address), false) = (leader, leader_address, is_serving) {
+                    self.hinted_addresses[leader] = Some(address.clone());
+                }
                 self.locator.handle_claim(
                     now,
                     index,

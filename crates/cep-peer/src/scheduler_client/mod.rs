@@ -87,7 +87,7 @@ impl SchedulerClient {
     /// Executes a catalog call like [`Self::call`].
     pub async fn call_catalog(&self, call: CatalogCall) -> Result<CatalogReply, Error> {
         match self.call(Call::Catalog(call)).await? {
-            Reply::Catalog(reply) => Ok(reply),
+            Reply::Catalog(reply) => Ok(*reply),
             _ => Err(describe_wrong_reply("catalog")),
         }
     }

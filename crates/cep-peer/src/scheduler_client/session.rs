@@ -201,7 +201,7 @@ impl SessionTask {
                 (SessionInput::AttachReply(Err(error)), false) => {
                     match error {
                         CallError::Retry(_) => {
-                            drop(self.client.back_off(leader, &mut retry_delay).await)
+                            self.client.back_off(leader, &mut retry_delay).await;
                         }
                         CallError::NotFound(_) if self.can_reattach => self.can_reattach = false,
                         CallError::NotFound(_) => return Err(SessionEnd::VersionRemoved),
