@@ -6,6 +6,7 @@
 mod config;
 pub mod credentials;
 mod endpoint;
+mod entropy;
 mod error;
 mod frame;
 mod heartbeat;

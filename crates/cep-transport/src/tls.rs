@@ -20,13 +20,15 @@ use rustls::{
     version::TLS13,
 };
 
+use crate::entropy::{KernelRandom, KernelSeededX25519};
 use crate::{Config, ConfigError, Error, Service};
 
 /// Builds both configurations, after checking the credential against its own authority.
 pub(crate) fn build_configs(config: &Config) -> Result<(ClientConfig, ServerConfig), Error> {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        kx_groups: vec![&KernelSeededX25519],
+        secure_random: &KernelRandom,
         ..aws_lc_rs::default_provider()
     });
     let verifier = AuthorityVerifier::new(config, &provider)?;
