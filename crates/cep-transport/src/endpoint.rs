@@ -28,6 +28,19 @@ pub enum Service {
 impl Service {
     pub(crate) const ALL: [Service; 3] = [Service::Raft, Service::Session, Service::Data];
 
+    /// Waits for the first bytes on an accepted socket and returns whether they offer this service.
+    ///
+    /// This is only a hint for choosing a runtime: the handshake decides and authenticates.
+    pub async fn is_offered_on(self, socket: &TcpStream) -> Result<bool, Error> {
+        let mut client_hello = [0; 512];
+        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut client_hello)).await;
+        let length = result.map_err(|_| Error::HandshakeTimeout)??;
+        let alpn = self.to_alpn();
+        Ok(client_hello[..length]
+            .windows(alpn.len())
+            .any(|window| window == alpn))
+    }
+
     pub(crate) fn to_alpn(self) -> Vec<u8> {
         format!("cep/{PROTOCOL_VERSION}/{self}").into_bytes()
     }
