@@ -1,1 +1,2 @@
 //! State machines of schedulers and peers, without I/O.
+pub mod recovery;

@@ -23,30 +23,60 @@ pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
 pub enum CatalogCall {
     /// Looks up files and directories of a sealed version: [`CatalogReply::Resolved`]. The empty
     /// path is the root directory.
-    Resolve { name: VersionName, paths: Vec<String> },
+    Resolve {
+        name: VersionName,
+        paths: Vec<String>,
+    },
     /// Lists the records that `selection` touches, from `start` on: [`CatalogReply::Records`].
-    GetRecords { version: VersionId, selection: Arc<Selection>, start: RecordCursor },
+    GetRecords {
+        version: VersionId,
+        selection: Arc<Selection>,
+        start: RecordCursor,
+    },
     /// Lists the versions whose names follow `after`: [`CatalogReply::Versions`].
     ListVersions { after: Option<VersionName> },
     /// Lists the children of the directory `path`, or with `is_recursive` all files below it,
     /// from the file `start` on: [`CatalogReply::Directory`]. A file lists itself.
-    ListDirectory { version: VersionId, path: String, is_recursive: bool, start: FileId },
+    ListDirectory {
+        version: VersionId,
+        path: String,
+        is_recursive: bool,
+        start: FileId,
+    },
     /// Makes `node` adopt a publication from its data directory: [`CatalogReply::Done`], or
     /// [`CatalogReply::Sealed`] if the version is sealed and `replica` is not set.
     Publish(PublishRequest),
     /// Seals an open version: [`CatalogReply::Sealed`], also if it was sealed already.
-    Seal { name: VersionName, options: SealOptions },
+    Seal {
+        name: VersionName,
+        options: SealOptions,
+    },
     /// Removes a version, open or sealed: [`CatalogReply::Done`]. A repetition has the same `nonce`.
     Remove { name: VersionName, nonce: u64 },
     /// Waits for a task of `node` that is not in `running`, or for a catalog generation other than
     /// `generation`, but not for long: [`CatalogReply::Tasks`].
-    PollTasks { node: NodeId, running: Vec<TaskId>, generation: Option<u64> },
+    PollTasks {
+        node: NodeId,
+        running: Vec<TaskId>,
+        generation: Option<u64>,
+    },
     /// Delivers the result of a task: [`CatalogReply::Done`].
-    CompleteTask { node: NodeId, task: TaskId, result: TaskResult },
+    CompleteTask {
+        node: NodeId,
+        task: TaskId,
+        result: TaskResult,
+    },
     /// Tells a node what has become of its versions: [`CatalogReply::NodeVersions`].
-    GetNodeVersions { node: NodeId, versions: Vec<VersionId> },
+    GetNodeVersions {
+        node: NodeId,
+        versions: Vec<VersionId>,
+    },
     /// Lists the records of the segments that are placed on `node`: [`CatalogReply::Records`].
-    GetNodeRecords { node: NodeId, version: VersionId, start: RecordCursor },
+    GetNodeRecords {
+        node: NodeId,
+        version: VersionId,
+        start: RecordCursor,
+    },
 }
 
 /// The result of a successful [`CatalogCall`] or [`CatalogCommand`].
@@ -62,7 +92,10 @@ pub enum CatalogReply {
     Opened(VersionId),
     Sealed(VersionInfo),
     /// `generation` changes whenever a version is sealed, removed or given a replica.
-    Tasks { tasks: Vec<(TaskId, Task)>, generation: u64 },
+    Tasks {
+        tasks: Vec<(TaskId, Task)>,
+        generation: u64,
+    },
     /// One entry for each version of the call.
     NodeVersions(Vec<NodeVersion>),
 }
@@ -163,15 +196,39 @@ pub enum NodeVersion {
 pub enum CatalogCommand {
     /// Creates an open version, unless one has this name: [`CatalogReply::Opened`], or
     /// [`CatalogReply::Sealed`] if it is sealed. It invalidates every seal in progress.
-    Open { name: VersionName },
+    Open {
+        name: VersionName,
+    },
     /// Records that `node` has durably adopted `publication` into an open version.
-    AddPublication { version: VersionId, node: NodeId, source: String, publication: PublicationId },
+    AddPublication {
+        version: VersionId,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
+    },
     /// Adds a piece of an encoded manifest. Chunk 0 discards the pieces of any other attempt.
-    AddManifestChunk { version: VersionId, attempt: u64, index: u32, bytes: Vec<u8> },
+    AddManifestChunk {
+        version: VersionId,
+        attempt: u64,
+        index: u32,
+        bytes: Vec<u8>,
+    },
     /// Seals the version with the chunks of `attempt`, if the version still has `revision`:
     /// [`CatalogReply::Sealed`].
-    CommitSeal { version: VersionId, attempt: u64, revision: u64, digest: cep_layout::Hash },
+    CommitSeal {
+        version: VersionId,
+        attempt: u64,
+        revision: u64,
+        digest: cep_layout::Hash,
+    },
     /// Adds `node` to the holders of some segments of a sealed version.
-    AddReplica { version: VersionId, node: NodeId, segments: RangeSet },
-    Remove { name: VersionName, nonce: u64 },
+    AddReplica {
+        version: VersionId,
+        node: NodeId,
+        segments: RangeSet,
+    },
+    Remove {
+        name: VersionName,
+        nonce: u64,
+    },
 }

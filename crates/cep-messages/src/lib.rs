@@ -7,6 +7,7 @@ pub mod dispatch;
 pub mod log;
 pub mod publication;
 pub mod pull;
+pub mod raft;
 pub mod session;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};

@@ -35,11 +35,20 @@ pub type PartIndex = u32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Durably moves a publication into `version`: [`TaskOutput::Adopted`].
-    Adopt { version: VersionId, publication: PublicationId },
+    Adopt {
+        version: VersionId,
+        publication: PublicationId,
+    },
     /// Checks the files of the parts from `start` on, and lists them: [`TaskOutput::Parts`].
-    ListParts { version: VersionId, start: PartIndex },
+    ListParts {
+        version: VersionId,
+        start: PartIndex,
+    },
     /// Computes the root of each segment from the part that covers it: [`TaskOutput::Roots`].
-    ComputeRoots { version: VersionId, segments: Vec<(PartIndex, Extent)> },
+    ComputeRoots {
+        version: VersionId,
+        segments: Vec<(PartIndex, Extent)>,
+    },
     /// Fetches the node's records of a sealed version and starts to serve it: [`TaskOutput::Done`].
     Bind { version: VersionId },
 }

@@ -34,7 +34,10 @@ pub struct BlockRequest {
 pub enum BlockOutcome {
     Complete,
     /// Only `served`, which may be empty.
-    Partial { served: RangeSet, reason: Absence },
+    Partial {
+        served: RangeSet,
+        reason: Absence,
+    },
 }
 
 impl BlockOutcome {
