@@ -1,1 +1,3 @@
 //! Driver of a scheduler replica.
+
+pub mod http;

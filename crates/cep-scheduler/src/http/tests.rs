@@ -1,0 +1,126 @@
+//! Requests to a server with a fixed status. `crates/cep/tests` loads a real page in a browser.
+
+use cep_layout::{NodeId, VersionId};
+use cep_messages::admin::{
+    Availability, MapSlice, NodeStatus, Overview, ReplicaStatus, VersionStatus,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::*;
+
+const MARKUP_NAME: &str = "\"><b>\\\n";
+
+fn build_status(state: ReplicaState) -> SchedulerStatus {
+    let is_leader = state == ReplicaState::Leader;
+    let node = NodeStatus {
+        id: NodeId(1),
+        name: MARKUP_NAME.to_owned(),
+        address: "127.0.0.1:7100".parse().unwrap(),
+        is_alive: is_leader.then_some(false),
+        load: None,
+    };
+    let version = VersionStatus {
+        id: VersionId(2),
+        name: "ocean@v1".to_owned(),
+        byte_count: 900,
+        active_request_count: 0,
+        availability: is_leader.then_some(Availability {
+            single_copy_bytes: 5,
+            unavailable_bytes: 7,
+        }),
+        map: vec![MapSlice {
+            first_file: MARKUP_NAME.to_owned(),
+            byte_count: 900,
+            live_replica_count: 9,
+            waiting_request_count: 0,
+        }],
+    };
+    SchedulerStatus {
+        replica: ReplicaStatus {
+            name: "first".to_owned(),
+            state,
+            term: 3,
+            leader: is_leader.then(|| "first".to_owned()),
+            applied_index: 11,
+            awaited_replicas: vec!["second".to_owned()],
+        },
+        overview: Overview {
+            nodes: vec![node],
+            versions: vec![version],
+            ..Overview::default()
+        },
+    }
+}
+
+/// Returns the whole response of a replica in `state` to `request_line`.
+async fn send_request(state: ReplicaState, request_line: &str, host: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut stream = TcpStream::connect(listener.local_addr().unwrap())
+        .await
+        .unwrap();
+    tokio::spawn(serve(listener, move || async move { build_status(state) }));
+    let request = format!("{request_line} HTTP/1.0\r\nHost: {host}\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+#[tokio::test]
+async fn page_escapes_names() {
+    let response = send_request(ReplicaState::Leader, "GET /", "localhost:80").await;
+    assert!(!response.contains("<b>"), "{response}");
+    assert_eq!(
+        response.matches("&quot;&gt;&lt;b&gt;").count(),
+        2,
+        "{response}"
+    );
+}
+
+#[tokio::test]
+async fn metrics_escape_labels_and_omit_what_only_the_leader_knows() {
+    let leader = send_request(ReplicaState::Leader, "GET /metrics", "[::1]:80").await;
+    for line in [
+        "cep_is_leader 1",
+        r#"cep_unavailable_bytes{version="ocean@v1"} 7"#,
+        r#"cep_node_alive{node="\"><b>\\\n",id="0000000000000001"} 0"#,
+    ] {
+        assert!(
+            leader.lines().any(|actual| actual == line),
+            "{line} is not in {leader}"
+        );
+    }
+    let follower = send_request(ReplicaState::Follower, "GET /metrics", "127.0.0.1").await;
+    assert!(follower.contains("cep_is_leader 0"), "{follower}");
+    assert!(!follower.contains("cep_unavailable_bytes{"), "{follower}");
+}
+
+#[tokio::test]
+async fn readiness_requires_recovery_and_a_leader() {
+    for (state, status, body) in [
+        (ReplicaState::Leader, " 200 ", "ready\n"),
+        (ReplicaState::Follower, " 503 ", "no leader\n"),
+        (ReplicaState::Recovering, " 503 ", "waiting for second\n"),
+    ] {
+        let response = send_request(state, "GET /ready", "localhost").await;
+        assert!(
+            response.contains(status) && response.ends_with(body),
+            "{response}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn other_methods_and_foreign_host_names_are_refused() {
+    assert!(
+        send_request(ReplicaState::Leader, "POST /", "localhost")
+            .await
+            .contains(" 405 ")
+    );
+    assert!(
+        send_request(ReplicaState::Leader, "GET /", "site.invalid")
+            .await
+            .contains(" 421 ")
+    );
+}
