@@ -53,8 +53,9 @@ pub struct Assignment {
     pub priority: u8,
     pub cells: RangeSet,
     pub source: Source,
-    /// The sources of whatever the previous source did not deliver, in order. They complete the
-    /// edges of a partial relay without a round trip to the leader, and under the same rank.
+    /// The sources of whatever the previous source will never have, in order. They complete the
+    /// edges of a partial relay without a round trip to the leader, and under the same rank. What
+    /// a failed or unready source leaves goes back to the leader instead.
     pub fallbacks: Vec<Source>,
 }
 
@@ -120,7 +121,7 @@ pub struct Snapshot {
 /// The changes since the previous report of this session.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The cells that are now held, including assigned cells without any selected byte.
+    /// The cells that are now held.
     pub completed_cells: RangeSet,
     /// Every assignment ends exactly once, also if it was revoked or had nothing to pull.
     pub ended_assignments: Vec<AssignmentResult>,

@@ -1,0 +1,151 @@
+//! The progress of one assignment through its source and its fallbacks.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use cep_layout::{NodeId, PeerId, RangeSet};
+use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
+
+use super::coverage::Coverage;
+use super::positions::{PositionSet, clip};
+
+/// The priority of a direct pull from a holder, which no leader has ordered.
+const DIRECT_PRIORITY: u8 = 128;
+
+/// Orders the active assignments of a worker. The sequence number is local.
+pub(super) type AssignmentKey = (u8, u64);
+
+/// One source of an assignment, and the positions that have yet to be requested from it.
+pub(super) struct Leg {
+    pub address: SocketAddr,
+    pub peer: Option<PeerId>,
+    pub node: Option<NodeId>,
+    pub pending: PositionSet,
+    pub received_bytes: u64,
+    /// The number of consecutive responses without data.
+    pub empty_response_count: u32,
+    shortfalls: BTreeMap<ShortfallCause, PositionSet>,
+}
+
+impl Leg {
+    fn new(address: SocketAddr, peer: Option<PeerId>, node: Option<NodeId>) -> Self {
+        Self {
+            address,
+            peer,
+            node,
+            pending: PositionSet::new(),
+            received_bytes: 0,
+            empty_response_count: 0,
+            shortfalls: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_shortfall(&mut self, cause: ShortfallCause, positions: &RangeSet) {
+        let ranges = positions.ranges().iter().cloned();
+        self.shortfalls.entry(cause).or_default().extend(ranges);
+    }
+
+    /// Removes and returns the pending positions within `range`.
+    pub fn take_pending(&mut self, range: Range<u64>) -> RangeSet {
+        let positions = clip(&self.pending, range.clone()).collect();
+        self.pending.remove(range);
+        positions
+    }
+
+    /// Stops using the source, and records everything pending as its shortfall.
+    pub fn abandon(&mut self, cause: ShortfallCause) {
+        let pending = std::mem::take(&mut self.pending);
+        self.shortfalls.entry(cause).or_default().extend(pending);
+    }
+}
+
+pub(super) struct ActiveAssignment {
+    /// The leader's message, or none for a direct pull.
+    pub message: Option<Assignment>,
+    pub positions: RangeSet,
+    /// The source, followed by the fallbacks.
+    pub legs: Vec<Leg>,
+    pub pull_count: usize,
+}
+
+impl ActiveAssignment {
+    pub fn from_leader(message: Assignment, coverage: &Coverage) -> Self {
+        let sources = std::iter::once(&message.source).chain(&message.fallbacks);
+        let legs = sources.map(|source| Leg::new(source.address, Some(source.peer), source.node));
+        let positions = coverage.positions.expand_cells(&message.cells);
+        Self::new(legs.collect(), positions, Some(message))
+    }
+
+    pub fn direct(node: NodeId, address: SocketAddr, positions: RangeSet) -> Self {
+        Self::new(vec![Leg::new(address, None, Some(node))], positions, None)
+    }
+
+    fn new(mut legs: Vec<Leg>, positions: RangeSet, message: Option<Assignment>) -> Self {
+        legs[0].pending.extend(positions.ranges().iter().cloned());
+        Self { message, positions, legs, pull_count: 0 }
+    }
+
+    pub fn get_priority(&self) -> u8 {
+        self.message.as_ref().map_or(DIRECT_PRIORITY, |message| message.priority)
+    }
+
+    pub fn get_rank(&self) -> Option<Rank> {
+        self.message.as_ref().map(|message| message.rank)
+    }
+
+    /// Whether a child of rank `child_rank` may wait for this assignment. A direct pull comes
+    /// from a holder, which never waits, so it cannot close a cycle.
+    pub fn precedes(&self, child_rank: Rank) -> bool {
+        self.get_rank().is_none_or(|rank| rank < child_rank)
+    }
+
+    pub fn has_pending(&self) -> bool {
+        self.legs.iter().any(|leg| !leg.pending.is_empty())
+    }
+
+    /// Also waits for the pulls of other assignments within its cells, so that the leader does
+    /// not reassign cells that are about to complete.
+    pub fn has_ended(&self, coverage: &Coverage) -> bool {
+        self.pull_count == 0 && !self.has_pending() && !coverage.has_in_flight(&self.positions)
+    }
+
+    pub fn revoke(&mut self, positions: &RangeSet) {
+        self.positions = self.positions.subtract(positions);
+        for leg in &mut self.legs {
+            for range in positions.ranges() {
+                leg.pending.remove(range.clone());
+            }
+        }
+    }
+
+    /// Records that the source of `leg_index` will never have `positions`, and passes them to
+    /// the next fallback.
+    pub fn pass_on(&mut self, leg_index: usize, positions: &RangeSet) {
+        self.legs[leg_index].add_shortfall(ShortfallCause::Exhausted, positions);
+        if let Some(fallback) = self.legs.get_mut(leg_index + 1) {
+            fallback.pending.extend(positions.ranges().iter().cloned());
+        }
+    }
+
+    /// Returns the result for the leader, or none for a direct pull.
+    pub fn into_result(self, coverage: &Coverage) -> Option<AssignmentResult> {
+        let mut result = AssignmentResult {
+            id: self.message?.id,
+            source_bytes: self.legs[0].received_bytes,
+            fallback_bytes: self.legs[1..].iter().map(|leg| leg.received_bytes).sum(),
+            shortfalls: Vec::new(),
+        };
+        for leg in self.legs {
+            let peer = leg.peer?;
+            for (cause, positions) in leg.shortfalls {
+                let missing = coverage.intersect_missing(&positions.into_iter().collect());
+                let cells = coverage.positions.collect_cells(missing.ranges().iter().cloned());
+                if !cells.is_empty() {
+                    result.shortfalls.push(Shortfall { peer, cause, cells });
+                }
+            }
+        }
+        Some(result)
+    }
+}

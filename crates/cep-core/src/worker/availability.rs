@@ -1,0 +1,281 @@
+//! Decides, on the worker's own clock, which missing ranges have no reachable source.
+//!
+//! *Evidence* for a range is a verified block or a probe reply from one of its holders, or the
+//! leader's word that such a holder has a lease or that a relay has the range. A holder's
+//! *denial* of a range cancels its evidence for that range.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet};
+use cep_messages::dispatch::SourceStatus;
+use rangemap::RangeMap;
+
+use super::coverage::Coverage;
+use super::positions::Positions;
+
+/// The holders of a range are probed after this long without evidence.
+const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
+/// A holder that answers is pulled from directly after this long without the leader's word.
+const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
+/// A range is reported after this long without evidence. The leader's last word can be a lease
+/// period late, and the sum must stay below 30 s.
+pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
+/// The interval between the probes of one holder.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval at which a holder is asked again for the ranges that it has denied.
+const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(4);
+
+/// Why a range is unavailable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UnavailableReason {
+    /// No holder of the range answers.
+    Unreachable,
+    /// A holder answers, but no longer has the range.
+    Missing,
+    /// A holder answers, but its copy is corrupt, changed or truncated.
+    Corrupt,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Denial {
+    /// The whole seconds of the time of the first denial, so that adjacent denials merge.
+    since_s: u64,
+    reason: UnavailableReason,
+}
+
+#[derive(Default)]
+struct Holder {
+    address: Option<SocketAddr>,
+    positions: RangeSet,
+    evidence_at: Duration,
+    vouched_at: Duration,
+    answered_at: Option<Duration>,
+    /// Whether this worker's last attempt to reach the holder failed.
+    is_failing: bool,
+    /// Whether an attempt has failed since this process was last paused.
+    has_recent_failure: bool,
+    next_probe_at: Duration,
+    next_retry_at: Duration,
+    denials: RangeMap<u64, Denial>,
+}
+
+impl Holder {
+    /// Returns the denials that are at least `age` old, with their reasons.
+    fn list_denials(&self, now: Duration, age: Duration) -> impl Iterator<Item = (&Range<u64>, &Denial)> {
+        let denials = self.denials.iter();
+        denials.filter(move |(_, denial)| Duration::from_secs(denial.since_s) + age <= now)
+    }
+
+    fn get_denied(&self, now: Duration, age: Duration) -> RangeSet {
+        self.list_denials(now, age).map(|(range, _)| range.clone()).collect()
+    }
+}
+
+/// What the worker should do about ranges that lack evidence.
+#[derive(Default)]
+pub(super) struct Recovery {
+    pub probes: Vec<SocketAddr>,
+    pub direct_pulls: Vec<(NodeId, SocketAddr, RangeSet)>,
+    /// The missing positions that the leader cannot be relied on to assign.
+    pub unplanned: RangeSet,
+}
+
+#[derive(Default)]
+pub(super) struct Availability {
+    holders: BTreeMap<NodeId, Holder>,
+    /// The positions that the leader reports no live holder for.
+    lost: RangeSet,
+    /// The positions that the leader reports a relay for, and the time of that report.
+    relayed: (RangeSet, Duration),
+}
+
+impl Availability {
+    /// Adds that `node` holds `positions`. A holder that is new counts as evidence at `now`.
+    pub fn add_holdings(&mut self, now: Duration, node: NodeId, positions: &RangeSet) {
+        let holder = self.holders.entry(node).or_insert_with(|| Holder {
+            evidence_at: now,
+            vouched_at: now,
+            ..Holder::default()
+        });
+        holder.positions = holder.positions.union(positions);
+    }
+
+    pub fn set_address(&mut self, node: NodeId, address: SocketAddr) {
+        if let Some(holder) = self.holders.get_mut(&node)
+            && holder.address.replace(address) != Some(address)
+        {
+            holder.has_recent_failure = false;
+        }
+    }
+
+    pub fn handle_status(&mut self, now: Duration, status: &SourceStatus, positions: &Positions) {
+        for (node, holder) in &mut self.holders {
+            if !status.silent_holders.contains(node) {
+                holder.vouched_at = now;
+                if !holder.is_failing {
+                    holder.evidence_at = now;
+                }
+            }
+        }
+        self.lost = positions.expand_cells(&status.lost_cells);
+        self.relayed = (positions.expand_cells(&status.relayed_cells), now);
+    }
+
+    /// Records a response of the source at `address`.
+    pub fn handle_answer(&mut self, now: Duration, address: SocketAddr) {
+        for holder in self.holders.values_mut().filter(|holder| holder.address == Some(address)) {
+            holder.evidence_at = now;
+            holder.answered_at = Some(now);
+            holder.is_failing = false;
+            holder.has_recent_failure = false;
+        }
+    }
+
+    /// Records that the source at `address` has not answered since `attempt_at`.
+    pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr) {
+        for holder in self.holders.values_mut().filter(|holder| holder.address == Some(address)) {
+            holder.evidence_at = holder.evidence_at.min(attempt_at);
+            holder.answered_at = None;
+            holder.is_failing = true;
+            holder.has_recent_failure = true;
+        }
+    }
+
+    /// Records that verified bytes of `positions` have arrived from any source.
+    ///
+    /// The leader's word counts again for a holder that this worker cannot reach while that
+    /// holder's bytes arrive through other peers.
+    pub fn handle_delivery(&mut self, positions: &RangeSet) {
+        let Some(bounds) = positions.bounds() else { return };
+        for holder in self.holders.values_mut() {
+            if holder.is_failing && holder.positions.overlaps(&bounds) {
+                holder.evidence_at = holder.evidence_at.max(holder.vouched_at);
+            }
+        }
+    }
+
+    pub fn handle_denial(&mut self, now: Duration, node: NodeId, positions: &RangeSet, reason: UnavailableReason) {
+        let Some(holder) = self.holders.get_mut(&node) else { return };
+        let denial = Denial { since_s: now.as_secs(), reason };
+        for range in positions.ranges() {
+            for gap in holder.denials.gaps(range).collect::<Vec<_>>() {
+                holder.denials.insert(gap, denial);
+            }
+        }
+    }
+
+    /// Withdraws the denials of `node` that its service of `positions` in `segment` contradicts.
+    pub fn handle_service(&mut self, node: NodeId, segment: Range<u64>, positions: &RangeSet) {
+        let Some(holder) = self.holders.get_mut(&node) else { return };
+        for range in positions.ranges() {
+            match holder.denials.get(&range.start).map(|denial| denial.reason) {
+                Some(UnavailableReason::Missing) => holder.denials.remove(segment.clone()),
+                Some(_) => holder.denials.remove(range.clone()),
+                None => {}
+            }
+        }
+    }
+
+    /// Excludes a pause of this process from the time without evidence.
+    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
+        for holder in self.holders.values_mut() {
+            holder.evidence_at = now.min(holder.evidence_at + pause);
+            holder.vouched_at = now.min(holder.vouched_at + pause);
+            holder.has_recent_failure = false;
+            holder.denials.clear();
+        }
+    }
+
+    /// Returns the missing positions whose holders are all quiet or have denied them for `age`.
+    fn find_unsupported(
+        &self,
+        now: Duration,
+        coverage: &Coverage,
+        age: Duration,
+        is_quiet: impl Fn(&Holder) -> bool,
+    ) -> RangeSet {
+        let mut unsupported = RangeSet::new();
+        for holder in self.holders.values() {
+            if is_quiet(holder) {
+                unsupported = unsupported.union(&coverage.intersect_missing(&holder.positions));
+            } else if !holder.denials.is_empty() {
+                unsupported = unsupported.union(&coverage.intersect_missing(&holder.get_denied(now, age)));
+            }
+        }
+        for holder in self.holders.values().filter(|holder| !is_quiet(holder)) {
+            if unsupported.is_empty() {
+                break;
+            }
+            unsupported = unsupported.subtract(&holder.positions.subtract(&holder.get_denied(now, age)));
+        }
+        unsupported
+    }
+
+    /// Returns the probes and direct pulls that are due.
+    pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
+        let since = |time: Duration| now.saturating_sub(time);
+        // The leader assigns neither what only unvouched holders have, nor what it knows as lost.
+        let unplanned = self
+            .find_unsupported(now, coverage, Duration::ZERO, |holder| {
+                since(holder.vouched_at.min(holder.evidence_at)) >= PROBE_THRESHOLD
+            })
+            .union(&coverage.intersect_missing(&self.lost));
+        let mut recovery = Recovery::default();
+        for (&node, holder) in &mut self.holders {
+            let Some(address) = holder.address else { continue };
+            if unplanned.is_empty() && !holder.is_failing {
+                continue;
+            }
+            let needed = unplanned.intersect(&holder.positions);
+            let is_stale = since(holder.evidence_at) >= PROBE_THRESHOLD && !needed.is_empty();
+            let is_failing = holder.is_failing && coverage.has_missing(&holder.positions);
+            if (is_stale || is_failing) && now >= holder.next_probe_at {
+                holder.next_probe_at = now + PROBE_INTERVAL;
+                recovery.probes.push(address);
+            }
+            let is_vouched_for = since(holder.vouched_at) < PROBE_THRESHOLD;
+            let is_unleased = since(holder.vouched_at) >= DIRECT_THRESHOLD && holder.answered_at.is_some();
+            let is_leased = is_vouched_for && since(holder.evidence_at) < PROBE_THRESHOLD;
+            if needed.is_empty() || holder.is_failing || !(is_unleased || is_leased) {
+                continue;
+            }
+            let untried = needed.subtract(&holder.get_denied(now, Duration::ZERO));
+            if now >= holder.next_retry_at {
+                holder.next_retry_at = now + DENIAL_RETRY_INTERVAL;
+                recovery.direct_pulls.push((node, address, needed));
+            } else if !untried.is_empty() {
+                recovery.direct_pulls.push((node, address, untried));
+            }
+        }
+        Recovery { unplanned, ..recovery }
+    }
+
+    /// Returns the unavailable positions by reason.
+    pub fn find_unavailable(&self, now: Duration, coverage: &Coverage) -> Vec<(UnavailableReason, RangeSet)> {
+        let mut unavailable = self.find_unsupported(now, coverage, UNAVAILABLE_THRESHOLD, |holder| {
+            now.saturating_sub(holder.evidence_at) >= UNAVAILABLE_THRESHOLD
+                && (holder.has_recent_failure || holder.address.is_none())
+        });
+        let (relayed, relayed_at) = &self.relayed;
+        if now.saturating_sub(*relayed_at) < UNAVAILABLE_THRESHOLD {
+            unavailable = unavailable.subtract(relayed);
+        }
+        let mut groups = Vec::new();
+        for reason in [UnavailableReason::Corrupt, UnavailableReason::Missing] {
+            if unavailable.is_empty() {
+                break;
+            }
+            let denials = self.holders.values().flat_map(|holder| holder.denials.iter());
+            let denied = denials.filter(|(_, denial)| denial.reason == reason);
+            let denied: RangeSet = denied.map(|(range, _)| range.clone()).collect();
+            groups.push((reason, unavailable.intersect(&denied)));
+            unavailable = unavailable.subtract(&denied);
+        }
+        groups.push((UnavailableReason::Unreachable, unavailable));
+        groups.retain(|(_, positions)| !positions.is_empty());
+        groups
+    }
+}

@@ -1,0 +1,231 @@
+//! Records which selected leaves are missing, in flight, or awaiting verification after a resume.
+//!
+//! A leaf is pulled only while it is missing and not in flight, so no byte moves twice.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cep_layout::{RangeSet, RequestLayout, SegmentId};
+
+use super::positions::{PositionSet, Positions, SegmentPositions, clip};
+
+/// The leaves of one block, and the positions that are in flight for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClaimedBlock {
+    pub segment: SegmentId,
+    pub leaves: RangeSet,
+    /// `leaves` and the unselected gaps between them.
+    pub(super) positions: RangeSet,
+}
+
+/// Every set may also contain unselected positions.
+pub(super) struct Coverage {
+    pub positions: Positions,
+    /// The cells with selected bytes.
+    pub cells: RangeSet,
+    /// Not held. Includes `in_flight`.
+    missing: PositionSet,
+    in_flight: PositionSet,
+    unverified: PositionSet,
+    /// Removed from `missing` or `unverified` since the last call of `take_completed_cells`.
+    resolved: PositionSet,
+}
+
+impl Coverage {
+    pub fn new(layout: Arc<RequestLayout>) -> Self {
+        let positions = Positions::new(layout);
+        let cells = positions.layout().get_cells();
+        let mut missing = PositionSet::new();
+        for range in positions.expand_cells(&cells).ranges() {
+            for (segment, part) in positions.split(range.clone()) {
+                if positions.layout().find_selected_leaf(segment.record.id, 0).is_some() {
+                    missing.insert(part);
+                }
+            }
+        }
+        Self {
+            positions,
+            cells,
+            missing,
+            in_flight: PositionSet::new(),
+            unverified: PositionSet::new(),
+            resolved: PositionSet::new(),
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing.is_empty() && self.unverified.is_empty()
+    }
+
+    pub fn is_verifying(&self) -> bool {
+        !self.unverified.is_empty()
+    }
+
+    pub fn has_missing(&self, positions: &RangeSet) -> bool {
+        positions.ranges().iter().any(|range| self.missing.overlaps(range))
+    }
+
+    pub fn has_in_flight(&self, positions: &RangeSet) -> bool {
+        self.in_flight.iter().any(|range| positions.overlaps(range))
+    }
+
+    pub fn get_missing(&self) -> RangeSet {
+        self.missing.iter().cloned().collect()
+    }
+
+    pub fn intersect_missing(&self, positions: &RangeSet) -> RangeSet {
+        intersect(&self.missing, positions)
+    }
+
+    pub fn intersect_in_flight(&self, positions: &RangeSet) -> RangeSet {
+        intersect(&self.in_flight, positions)
+    }
+
+    pub fn intersect_unverified(&self, positions: &RangeSet) -> RangeSet {
+        intersect(&self.unverified, positions)
+    }
+
+    /// Returns those of `cells` that have no missing or unverified position.
+    pub fn filter_held_cells(&self, cells: &RangeSet) -> RangeSet {
+        let positions = self.positions.expand_cells(cells);
+        let unheld = self
+            .intersect_missing(&positions)
+            .union(&self.intersect_unverified(&positions));
+        cells.subtract(&self.positions.collect_cells(unheld.ranges().iter().cloned()))
+    }
+
+    pub fn has_resolved(&self) -> bool {
+        !self.resolved.is_empty()
+    }
+
+    pub fn take_completed_cells(&mut self) -> RangeSet {
+        let resolved = std::mem::take(&mut self.resolved);
+        self.filter_held_cells(&self.positions.collect_cells(resolved).intersect(&self.cells))
+    }
+
+    /// Marks leaves from an earlier run as neither missing nor held.
+    pub fn add_unverified(&mut self, segment: SegmentId, leaves: &RangeSet) {
+        for range in self.positions.absorb_gaps(segment, leaves).ranges() {
+            self.missing.remove(range.clone());
+            self.unverified.insert(range.clone());
+        }
+    }
+
+    /// Ends the verification of `leaves`, which become held or missing.
+    pub fn end_verification(&mut self, segment: SegmentId, leaves: &RangeSet, is_intact: bool) {
+        for range in self.positions.absorb_gaps(segment, leaves).ranges() {
+            self.unverified.remove(range.clone());
+            let destination = if is_intact { &mut self.resolved } else { &mut self.missing };
+            destination.insert(range.clone());
+        }
+    }
+
+    /// Marks `leaves` as held.
+    pub fn add_held(&mut self, segment: SegmentId, leaves: &RangeSet) {
+        for range in self.positions.absorb_gaps(segment, leaves).ranges() {
+            self.resolve(range.clone());
+        }
+    }
+
+    fn resolve(&mut self, positions: Range<u64>) {
+        self.missing.remove(positions.clone());
+        self.resolved.insert(positions);
+    }
+
+    /// Ends the flight of `block`.
+    pub fn release(&mut self, block: &ClaimedBlock) {
+        for range in block.positions.ranges() {
+            self.in_flight.remove(range.clone());
+        }
+    }
+
+    /// Claims about `leaf_budget` leaves from the start of `pending`, in at most `block_limit`
+    /// blocks. Removes from `pending` what it claims, and what is held or already in flight.
+    pub fn claim(
+        &mut self,
+        pending: &mut PositionSet,
+        leaf_budget: u64,
+        block_limit: usize,
+    ) -> Vec<ClaimedBlock> {
+        let mut blocks: Vec<ClaimedBlock> = Vec::new();
+        let mut remaining_leaves = leaf_budget;
+        while blocks.len() < block_limit && remaining_leaves > 0 {
+            let Some(free) = self.find_free(pending) else { break };
+            let Some((segment, range)) = self.positions.split(free).next() else { break };
+            let (segment_id, is_first) = (segment.record.id, blocks.is_empty());
+            let (leaves, span) = self.select_leaves(segment, &range, leaf_budget, remaining_leaves);
+            if span.is_empty() {
+                debug_assert!(!is_first, "a whole budget admits a block");
+                break;
+            }
+            pending.remove(span.clone());
+            if leaves.is_empty() {
+                self.resolve(span);
+                continue;
+            }
+            self.in_flight.insert(span.clone());
+            // A cut inside `range` is at an aligned leaf, where the next pull should start.
+            let is_cut = span.end < range.end;
+            remaining_leaves = if is_cut { 0 } else { remaining_leaves - leaves.count() };
+            match blocks.last_mut() {
+                Some(block) if block.segment == segment_id => {
+                    leaves.ranges().iter().for_each(|run| block.leaves.push(run.clone()));
+                    block.positions.push(span);
+                }
+                _ => blocks.push(ClaimedBlock { segment: segment_id, leaves, positions: span.into() }),
+            }
+        }
+        blocks
+    }
+
+    /// Returns the first range of `pending` that is missing and not in flight, and removes the
+    /// positions before it from `pending`.
+    fn find_free(&self, pending: &mut PositionSet) -> Option<Range<u64>> {
+        while let Some(first) = pending.first().cloned() {
+            let free = clip(&self.missing, first.clone())
+                .find_map(|missing| self.in_flight.gaps(&missing).next());
+            let skipped = first.start..free.as_ref().map_or(first.end, |free| free.start);
+            if !skipped.is_empty() {
+                pending.remove(skipped);
+            }
+            if free.is_some() {
+                return free;
+            }
+        }
+        None
+    }
+
+    /// Returns at most `leaf_limit` selected leaves from the start of `range`, and the prefix of
+    /// `range` that they account for.
+    ///
+    /// The prefix ends at a multiple of `alignment`, so that the blocks of a relay and of its
+    /// children have the same boundaries and a holder reads whole groups.
+    fn select_leaves(
+        &self,
+        segment: SegmentPositions<'_>,
+        range: &Range<u64>,
+        alignment: u64,
+        leaf_limit: u64,
+    ) -> (RangeSet, Range<u64>) {
+        let (layout, id) = (self.positions.layout(), segment.record.id);
+        let bounds = segment.to_leaves(range);
+        let find_next = |leaf| layout.find_selected_leaf(id, leaf).unwrap_or(u64::MAX).min(bounds.end);
+        let (mut leaves, mut leaf_count) = (RangeSet::new(), 0);
+        let mut next = find_next(bounds.start);
+        while next < bounds.end && leaf_count < leaf_limit {
+            let step = layout.get_selected_leaves(id, next..(next + 1).next_multiple_of(alignment).min(bounds.end));
+            if leaf_count + step.count() > leaf_limit {
+                break;
+            }
+            leaf_count += step.count();
+            step.ranges().iter().for_each(|run| leaves.push(run.clone()));
+            next = find_next((next + 1).next_multiple_of(alignment));
+        }
+        (leaves, segment.to_positions(&(bounds.start..next)))
+    }
+}
+
+fn intersect(set: &PositionSet, positions: &RangeSet) -> RangeSet {
+    let ranges = positions.ranges().iter();
+    ranges.flat_map(|range| clip(set, range.clone())).collect()
+}

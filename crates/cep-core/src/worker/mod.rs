@@ -1,0 +1,253 @@
+//! The state machine of a receiver: what to pull, when to report, and what is unavailable.
+//!
+//! The driver passes every event to a `handle_*` method, then calls [`Worker::poll_action`] until
+//! it returns none, and sleeps no longer than [`Worker::poll_timeout`]. It verifies and stores a
+//! response before it calls [`Worker::handle_delivery`].
+
+mod assignment;
+mod availability;
+mod coverage;
+mod positions;
+mod pulls;
+mod relay;
+mod reporter;
+mod reports;
+mod sources;
+mod supervision;
+mod window;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
+use cep_messages::dispatch::{AssignmentId, UploadLoad, WorkerCommand, WorkerReport};
+
+use assignment::{ActiveAssignment, AssignmentKey};
+use availability::Availability;
+pub use availability::{UNAVAILABLE_THRESHOLD, UnavailableReason};
+pub use coverage::ClaimedBlock;
+use coverage::Coverage;
+use pulls::OutstandingPull;
+pub use pulls::{Delivery, PlannedPull};
+pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
+use reporter::Reporter;
+use sources::Sources;
+pub use supervision::UnavailableRange;
+use window::{DeliveryWindow, RateMeter};
+
+/// What the driver must do.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send a pull, after connecting if necessary.
+    Pull(PlannedPull),
+    /// Send a probe, after connecting if necessary.
+    Probe(SocketAddr),
+    /// Close the connection. Its pulls have ended, so nothing more from it may be stored.
+    Disconnect(SocketAddr),
+    /// Send a report to the leader.
+    Report(WorkerReport),
+    /// Fetch the request's records again and pass them to [`Worker::set_holders`].
+    RefreshHolders,
+    /// The result of [`Worker::list_unavailable`] has changed.
+    AnnounceUnavailable,
+}
+
+/// How a request has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Completion {
+    /// Every selected byte is held.
+    Complete,
+    /// Every selected byte is held or unavailable, and some are unavailable.
+    Unavailable,
+}
+
+/// One request of one receiver.
+pub struct Worker {
+    coverage: Coverage,
+    held_bytes: u64,
+    assignments: BTreeMap<AssignmentKey, ActiveAssignment>,
+    assignment_count: u64,
+    last_assignment: Option<AssignmentId>,
+    pulls: BTreeMap<u64, OutstandingPull>,
+    pull_count: u64,
+    sources: Sources,
+    window: DeliveryWindow,
+    rate_meter: RateMeter,
+    download_limit: Option<u64>,
+    /// The earliest time of the next pull under `download_limit`.
+    next_pull_at: Duration,
+    /// Whether an event since the last attempt may have made another pull possible.
+    may_pull: bool,
+    availability: Availability,
+    unavailable: Vec<(UnavailableReason, RangeSet)>,
+    /// Whether every missing selected byte was unavailable at the last check.
+    is_exhausted: bool,
+    reporter: Reporter,
+    upload_load: UploadLoad,
+    /// Whether a leader has acknowledged the request in this run.
+    is_acknowledged: bool,
+    checked_at: Duration,
+    next_refresh_at: Duration,
+    actions: VecDeque<Action>,
+}
+
+impl Worker {
+    /// Creates the state of a request of which nothing is held. `download_limit` is in bytes per
+    /// second. Call [`Worker::set_holders`] next.
+    pub fn new(now: Duration, layout: Arc<RequestLayout>, download_limit: Option<u64>) -> Self {
+        Self {
+            coverage: Coverage::new(layout),
+            held_bytes: 0,
+            assignments: BTreeMap::new(),
+            assignment_count: 0,
+            last_assignment: None,
+            pulls: BTreeMap::new(),
+            pull_count: 0,
+            sources: Sources::default(),
+            window: DeliveryWindow::default(),
+            rate_meter: RateMeter::default(),
+            download_limit,
+            next_pull_at: now,
+            may_pull: false,
+            availability: Availability::default(),
+            unavailable: Vec::new(),
+            is_exhausted: false,
+            reporter: Reporter::new(now),
+            upload_load: UploadLoad::default(),
+            is_acknowledged: false,
+            checked_at: now,
+            next_refresh_at: now,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Adds the holders of `segments`, and sets the addresses of holders.
+    pub fn set_holders(
+        &mut self,
+        now: Duration,
+        segments: &[SegmentRecord],
+        addresses: impl IntoIterator<Item = (NodeId, SocketAddr)>,
+    ) {
+        let mut holdings: BTreeMap<NodeId, RangeSet> = BTreeMap::new();
+        for segment in segments {
+            let positions = self.coverage.positions.locate(segment).get_range();
+            for &node in &segment.holders {
+                holdings.entry(node).or_default().insert(positions.clone());
+            }
+        }
+        for (node, positions) in holdings {
+            self.availability.add_holdings(now, node, &positions);
+        }
+        for (node, address) in addresses {
+            self.availability.set_address(node, address);
+        }
+    }
+
+    /// Declares leaves from an earlier run. They are neither pulled nor reported until
+    /// [`Worker::handle_verification`] is called with the same leaves.
+    pub fn add_unverified(&mut self, segment: SegmentId, leaves: &RangeSet) {
+        self.coverage.add_unverified(segment, leaves);
+    }
+
+    /// Ends the verification of resumed leaves. `intact_bytes` is the number of their selected
+    /// bytes, or none if they are corrupt and must be pulled again.
+    pub fn handle_verification(&mut self, segment: SegmentId, leaves: &RangeSet, intact_bytes: Option<u64>) {
+        self.coverage.end_verification(segment, leaves, intact_bytes.is_some());
+        match intact_bytes {
+            Some(byte_count) => self.held_bytes += byte_count,
+            None => self.reporter.request_snapshot(),
+        }
+    }
+
+    /// A leader has acknowledged the request on a new session.
+    pub fn handle_attached(&mut self) {
+        self.is_acknowledged = true;
+        self.reporter.set_attached(true);
+    }
+
+    /// The session has ended. Assignments in progress continue.
+    pub fn handle_detached(&mut self) {
+        self.reporter.set_attached(false);
+    }
+
+    pub fn handle_command(&mut self, now: Duration, command: WorkerCommand) {
+        match command {
+            WorkerCommand::SourceStatus(status) => {
+                self.availability.handle_status(now, &status, &self.coverage.positions);
+            }
+            WorkerCommand::Assign { assignments, revocations, report_interval_ms } => {
+                self.reporter.set_interval(Duration::from_millis(report_interval_ms.into()));
+                for revocation in revocations {
+                    let positions = self.coverage.positions.expand_cells(&revocation.cells);
+                    if let Some(assignment) = self.find_assignment(revocation.id) {
+                        assignment.revoke(&positions);
+                    }
+                }
+                for message in assignments {
+                    if self.find_assignment(message.id).is_some() {
+                        continue;
+                    }
+                    if let Some(node) = message.source.node {
+                        self.availability.set_address(node, message.source.address);
+                    }
+                    self.last_assignment = self.last_assignment.max(Some(message.id));
+                    self.add_assignment(ActiveAssignment::from_leader(message, &self.coverage));
+                }
+                self.may_pull = true;
+            }
+        }
+    }
+
+    /// Sets the upload counters for the next report.
+    pub fn set_upload_load(&mut self, load: UploadLoad) {
+        self.upload_load = load;
+    }
+
+    /// Returns the next action that is due at `now`.
+    pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.check_sources(now);
+            if self.may_pull && now >= self.next_pull_at {
+                self.issue_pulls(now);
+                self.end_assignments();
+            }
+            self.report(now);
+        }
+        self.actions.pop_front()
+    }
+
+    /// Returns the time at which [`Worker::poll_action`] must be called again.
+    pub fn poll_timeout(&self) -> Duration {
+        let report_at = self.get_next_report().map(|(_, time)| time);
+        let pull_at = self.may_pull.then_some(self.next_pull_at);
+        let timeouts = report_at.into_iter().chain(pull_at);
+        timeouts.fold(self.get_next_check(), Duration::min)
+    }
+
+    /// Returns how the request has ended, if it has.
+    pub fn get_completion(&self) -> Option<Completion> {
+        if self.coverage.is_complete() {
+            Some(Completion::Complete)
+        } else {
+            self.is_exhausted.then_some(Completion::Unavailable)
+        }
+    }
+
+    /// Returns the number of selected bytes that are held.
+    pub fn get_held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    fn find_assignment(&mut self, id: AssignmentId) -> Option<&mut ActiveAssignment> {
+        let mut assignments = self.assignments.values_mut();
+        assignments.find(|assignment| assignment.message.as_ref().is_some_and(|message| message.id == id))
+    }
+
+    fn add_assignment(&mut self, assignment: ActiveAssignment) {
+        self.assignment_count += 1;
+        self.assignments.insert((assignment.get_priority(), self.assignment_count), assignment);
+        self.may_pull = true;
+    }
+}

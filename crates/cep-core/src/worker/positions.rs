@@ -1,0 +1,143 @@
+//! Maps the leaves of all segments into one linear space.
+//!
+//! The position of a leaf is its cell ID times the leaves per cell, plus its index in that cell.
+//! A run of cells is therefore one range of positions, across any number of files.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cep_layout::{LEAF_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord};
+
+/// A set of positions with logarithmic updates.
+pub(super) type PositionSet = rangemap::RangeSet<u64>;
+
+/// Returns the members of `set` within `range`.
+pub(super) fn clip(set: &PositionSet, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let Range { start, end } = range;
+    set.overlapping(start..end)
+        .map(move |member| member.start.max(start)..member.end.min(end))
+        .filter(|member| !member.is_empty())
+}
+
+/// The positions of one request.
+pub(super) struct Positions {
+    layout: Arc<RequestLayout>,
+    /// The base-2 logarithm of the leaves per cell.
+    shift: u32,
+}
+
+/// The positions of one segment.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentPositions<'a> {
+    pub record: &'a SegmentRecord,
+    first_position: u64,
+    first_leaf: u64,
+    leaf_count: u64,
+}
+
+impl SegmentPositions<'_> {
+    /// Returns the positions of the segment's cells.
+    pub fn get_range(&self) -> Range<u64> {
+        self.first_position..self.first_position + self.leaf_count
+    }
+
+    pub fn to_leaves(self, positions: &Range<u64>) -> Range<u64> {
+        let convert = |position| position - self.first_position + self.first_leaf;
+        convert(positions.start)..convert(positions.end)
+    }
+
+    /// Converts `leaves`, clipped to the segment's cells.
+    pub fn to_positions(self, leaves: &Range<u64>) -> Range<u64> {
+        let convert = |leaf: u64| {
+            self.first_position + leaf.saturating_sub(self.first_leaf).min(self.leaf_count)
+        };
+        convert(leaves.start)..convert(leaves.end)
+    }
+}
+
+impl Positions {
+    pub fn new(layout: Arc<RequestLayout>) -> Self {
+        let shift = u32::from(layout.version().cell_shift) - LEAF_BYTES.ilog2();
+        Self { layout, shift }
+    }
+
+    pub fn layout(&self) -> &RequestLayout {
+        &self.layout
+    }
+
+    pub fn locate<'a>(&self, record: &'a SegmentRecord) -> SegmentPositions<'a> {
+        let bytes = record.extent.bounds();
+        let cells = self.to_cells(&(bytes.start / LEAF_BYTES..bytes.end.div_ceil(LEAF_BYTES)));
+        SegmentPositions {
+            record,
+            first_position: u64::from(record.first_cell) << self.shift,
+            first_leaf: cells.start << self.shift,
+            leaf_count: (cells.end - cells.start) << self.shift,
+        }
+    }
+
+    pub fn get_segment(&self, segment: SegmentId) -> Option<SegmentPositions<'_>> {
+        Some(self.locate(self.layout.get_segment(segment)?))
+    }
+
+    /// Returns the request's segments that overlap `positions`, each with its part of them.
+    pub fn split(
+        &self,
+        positions: Range<u64>,
+    ) -> impl Iterator<Item = (SegmentPositions<'_>, Range<u64>)> {
+        let Range { start, end } = positions;
+        let records = self.layout.segments();
+        let first_cell = start >> self.shift;
+        let following = records.partition_point(|record| u64::from(record.first_cell) <= first_cell);
+        records[following.saturating_sub(1)..]
+            .iter()
+            .map(|record| self.locate(record))
+            .take_while(move |segment| segment.first_position < end)
+            .map(move |segment| {
+                let range = segment.get_range();
+                (segment, range.start.max(start)..range.end.min(end))
+            })
+            .filter(|(_, range)| !range.is_empty())
+    }
+
+    pub fn has_selected_leaf(&self, segment: SegmentPositions<'_>, positions: &Range<u64>) -> bool {
+        let leaves = segment.to_leaves(positions);
+        let next = self.layout.find_selected_leaf(segment.record.id, leaves.start);
+        next.is_some_and(|leaf| leaf < leaves.end)
+    }
+
+    /// Returns the cells that `positions` touch.
+    pub fn to_cells(&self, positions: &Range<u64>) -> Range<u64> {
+        positions.start >> self.shift..positions.end.div_ceil(1 << self.shift)
+    }
+
+    pub fn collect_cells(&self, positions: impl IntoIterator<Item = Range<u64>>) -> RangeSet {
+        let cells = positions.into_iter().map(|range| self.to_cells(&range));
+        cells.collect()
+    }
+
+    /// Returns the positions of `cells`. Values that are no cell IDs are dropped.
+    pub fn expand_cells(&self, cells: &RangeSet) -> RangeSet {
+        let valid_cells = cells.clip(0..1 << u32::BITS);
+        let ranges = valid_cells.ranges().iter();
+        ranges
+            .map(|range| range.start << self.shift..range.end << self.shift)
+            .collect()
+    }
+
+    /// Returns the positions of `leaves` together with the unselected leaves around them.
+    ///
+    /// Absorbing the gaps keeps sets of positions small for strided selections.
+    pub fn absorb_gaps(&self, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
+        let (Some(positions), Some(bounds)) = (self.get_segment(segment), leaves.bounds()) else {
+            return RangeSet::new();
+        };
+        let previous = self.layout.find_selected_leaf_before(segment, bounds.start);
+        let next = self.layout.find_selected_leaf(segment, bounds.end);
+        let span = RangeSet::from(previous.map_or(0, |leaf| leaf + 1)..next.unwrap_or(u64::MAX));
+        let holes = self.layout.get_selected_leaves(segment, bounds).subtract(leaves);
+        let absorbed = span.subtract(&holes);
+        let ranges = absorbed.ranges().iter();
+        ranges.map(|range| positions.to_positions(range)).collect()
+    }
+}

@@ -1,0 +1,263 @@
+//! Issues pulls within the windows, and applies their results.
+//!
+//! Two windows bound the outstanding bytes. The receiver's window prevents incast on its own
+//! link. Each source's window keeps a slow source from occupying all of that.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cep_layout::{GROUP_BYTES, LEAF_BYTES, PeerId};
+use cep_messages::dispatch::{Rank, ShortfallCause};
+use cep_messages::pull::{Absence, BlockOutcome, MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
+
+use super::assignment::AssignmentKey;
+use super::{Action, ClaimedBlock, UnavailableReason, Worker};
+
+/// The receiver's window before any delivery. Later windows add the recent deliveries.
+const BASE_WINDOW_BYTES: u64 = 40 << 10;
+/// A source's window before any delivery: two blocks, so that one is always on its way.
+const BASE_SOURCE_WINDOW_BYTES: u64 = 24 << 10;
+/// The limit of the recent deliveries that count toward the receiver's window.
+const MAX_WINDOW_BYTES: u64 = 64 << 20;
+/// The limit of the outstanding pulls of one source.
+const MAX_SOURCE_PULL_COUNT: usize = 32;
+/// The bounds of the data in one pull.
+const MIN_PULL_BYTES: u64 = GROUP_BYTES;
+const MAX_PULL_BYTES: u64 = 1 << 20;
+/// A source's window is divided into about this many pulls.
+const PULLS_PER_WINDOW: u64 = 3;
+/// A pull stops counting toward the receiver's window when it is this much older than the
+/// window's horizon. Its source is then slow or stalled, and others should get the link.
+const OVERDUE_AGE: Duration = Duration::from_millis(400);
+/// The unused time that a download limit carries over.
+const LIMIT_BURST: Duration = Duration::from_millis(20);
+
+/// A pull for the driver to complete with anchors and send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlannedPull {
+    pub id: u64,
+    pub address: SocketAddr,
+    pub source: Option<PeerId>,
+    pub is_from_holder: bool,
+    pub rank: Option<Rank>,
+    pub priority: u8,
+    pub blocks: Vec<ClaimedBlock>,
+}
+
+/// A response whose served leaves are verified and stored.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub id: u64,
+    /// One entry per block of the pull.
+    pub outcomes: Vec<BlockOutcome>,
+    /// The selected bytes among the served leaves.
+    pub selected_bytes: u64,
+    /// The size of the response.
+    pub wire_bytes: u64,
+    /// How long the pull waited in the source.
+    pub source_wait: Duration,
+}
+
+pub(super) struct OutstandingPull {
+    pub address: SocketAddr,
+    pub assignment: AssignmentKey,
+    leg_index: usize,
+    pub blocks: Vec<ClaimedBlock>,
+    byte_count: u64,
+    sent_at: Duration,
+    is_deferred: bool,
+}
+
+impl Worker {
+    /// Gives the free window to the assignments in order of priority.
+    pub(super) fn issue_pulls(&mut self, now: Duration) {
+        self.may_pull = false;
+        let overdue_age = self.window.get_horizon() + OVERDUE_AGE;
+        let counted = self.pulls.values().filter(|pull| !pull.is_deferred && now < pull.sent_at + overdue_age);
+        let counted_bytes: u64 = counted.map(|pull| pull.byte_count).sum();
+        let window_bytes = BASE_WINDOW_BYTES + self.window.get_bytes(now).min(MAX_WINDOW_BYTES);
+        let mut free_bytes = window_bytes.saturating_sub(counted_bytes);
+        // Children may be waiting for the edges that a fallback supplies, so later legs go first.
+        let legs = self.assignments.iter().flat_map(|(&key, assignment)| {
+            let legs = assignment.legs.iter().enumerate().rev();
+            legs.filter(|(_, leg)| !leg.pending.is_empty()).map(move |(index, _)| (key, index))
+        });
+        for (key, leg_index) in legs.collect::<Vec<_>>() {
+            while free_bytes > 0 {
+                if now < self.next_pull_at {
+                    self.may_pull = true;
+                    return;
+                }
+                let Some(byte_count) = self.issue_pull(now, key, leg_index) else { break };
+                free_bytes = free_bytes.saturating_sub(byte_count);
+                if let Some(limit) = self.download_limit {
+                    let duration = Duration::from_secs_f64(byte_count as f64 / limit as f64);
+                    self.next_pull_at = self.next_pull_at.max(now.saturating_sub(LIMIT_BURST)) + duration;
+                }
+            }
+        }
+    }
+
+    /// Issues the next pull of a leg if its source's window allows, and returns its size.
+    fn issue_pull(&mut self, now: Duration, key: AssignmentKey, leg_index: usize) -> Option<u64> {
+        let assignment = self.assignments.get_mut(&key)?;
+        let (rank, priority) = (assignment.get_rank(), assignment.get_priority());
+        let leg = &mut assignment.legs[leg_index];
+        if leg.pending.is_empty() {
+            return None;
+        }
+        let source = self.sources.open(now, leg.address)?;
+        let recent_bytes = source.window.get_bytes(now);
+        let is_full = source.outstanding_bytes >= BASE_SOURCE_WINDOW_BYTES + recent_bytes;
+        // Deferred pulls of one assignment must not block another, whose rank may be lower.
+        let is_blocked_by_others = || {
+            let mut pulls = self.pulls.values().filter(|pull| pull.address == leg.address);
+            pulls.all(|pull| pull.is_deferred && pull.assignment != key)
+        };
+        if source.pull_count >= MAX_SOURCE_PULL_COUNT || (is_full && !is_blocked_by_others()) {
+            return None;
+        }
+        let pull_bytes = (recent_bytes / PULLS_PER_WINDOW).clamp(MIN_PULL_BYTES, MAX_PULL_BYTES);
+        // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
+        let shift = (pull_bytes / LEAF_BYTES).ilog2() + leg.empty_response_count;
+        let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
+        let blocks = self.coverage.claim(&mut leg.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+        let byte_count = blocks.iter().map(|block| block.leaves.count() * LEAF_BYTES).sum();
+        self.actions.extend(self.sources.take_evicted().into_iter().map(Action::Disconnect));
+        if blocks.is_empty() {
+            return None;
+        }
+        let (address, is_from_holder) = (leg.address, leg.node.is_some());
+        let source = self.sources.get_mut(address)?;
+        source.is_holder |= is_from_holder;
+        source.pull_count += 1;
+        source.outstanding_bytes += byte_count;
+        self.pull_count += 1;
+        let id = self.pull_count;
+        self.actions.push_back(Action::Pull(PlannedPull {
+            id,
+            address,
+            source: leg.peer,
+            is_from_holder,
+            rank,
+            priority,
+            blocks: blocks.clone(),
+        }));
+        assignment.pull_count += 1;
+        let pull = OutstandingPull { address, assignment: key, leg_index, blocks, byte_count, sent_at: now, is_deferred: false };
+        self.pulls.insert(id, pull);
+        Some(byte_count)
+    }
+
+    /// The source has deferred pull `id`, which therefore no longer occupies the link.
+    pub fn handle_deferred(&mut self, now: Duration, id: u64) {
+        if let Some(pull) = self.pulls.get_mut(&id) {
+            pull.is_deferred = true;
+            let address = pull.address;
+            self.handle_activity(now, address);
+            self.may_pull = true;
+        }
+    }
+
+    /// Ends a pull. A delivery for a pull that has already ended is ignored.
+    pub fn handle_delivery(&mut self, now: Duration, delivery: &Delivery) {
+        let Some(pull) = self.end_pull(delivery.id) else { return };
+        let round_trip = now.saturating_sub(pull.sent_at).saturating_sub(delivery.source_wait);
+        self.window.record_delivery(now, delivery.wire_bytes, round_trip);
+        self.rate_meter.record_delivery(now, delivery.wire_bytes);
+        if let Some(source) = self.sources.get_mut(pull.address) {
+            source.window.record_delivery(now, delivery.wire_bytes, round_trip);
+            source.heard_at = now;
+            source.delivered_at = now;
+        }
+        self.availability.handle_answer(now, pull.address);
+        self.held_bytes += delivery.selected_bytes;
+        for (block, outcome) in pull.blocks.iter().zip(&delivery.outcomes) {
+            self.apply_outcome(now, &pull, block, outcome);
+        }
+        if let Some(assignment) = self.assignments.get_mut(&pull.assignment) {
+            let leg = &mut assignment.legs[pull.leg_index];
+            leg.received_bytes += delivery.selected_bytes;
+            leg.empty_response_count = match delivery.selected_bytes {
+                0 if leg.node.is_some() => (leg.empty_response_count + 1).min(u64::BITS),
+                _ => 0,
+            };
+        }
+    }
+
+    fn apply_outcome(&mut self, now: Duration, pull: &OutstandingPull, block: &ClaimedBlock, outcome: &BlockOutcome) {
+        let (served, absence) = match outcome {
+            BlockOutcome::Complete => (&block.leaves, None),
+            BlockOutcome::Partial { served, reason } => (served, Some(*reason)),
+        };
+        self.coverage.add_held(block.segment, served);
+        let Some(assignment) = self.assignments.get_mut(&pull.assignment) else { return };
+        let leg = &mut assignment.legs[pull.leg_index];
+        let segment = self.coverage.positions.get_segment(block.segment).map(|segment| segment.get_range());
+        if !served.is_empty() {
+            self.availability.handle_delivery(&block.positions);
+        }
+        let Some(absence) = absence else {
+            if let (Some(node), Some(segment)) = (leg.node, segment) {
+                self.availability.handle_service(node, segment, &block.positions);
+            }
+            return;
+        };
+        let mut unserved = self.coverage.intersect_missing(&block.positions);
+        match (absence, leg.node, segment) {
+            (Absence::Unready, ..) => {
+                leg.add_shortfall(ShortfallCause::Unready, &unserved);
+                leg.abandon(ShortfallCause::Unready);
+                return;
+            }
+            // A holder has all of a segment or none of it.
+            (Absence::NotHeld, Some(node), Some(segment)) => {
+                unserved = unserved.union(&leg.take_pending(segment.clone()));
+                self.availability.handle_denial(now, node, &segment.into(), UnavailableReason::Missing);
+            }
+            (Absence::Damaged, Some(node), _) => {
+                self.availability.handle_denial(now, node, &unserved, UnavailableReason::Corrupt);
+            }
+            _ => {}
+        }
+        assignment.pass_on(pull.leg_index, &unserved);
+    }
+
+    /// Removes pull `id` from every record.
+    fn end_pull(&mut self, id: u64) -> Option<OutstandingPull> {
+        let pull = self.pulls.remove(&id)?;
+        pull.blocks.iter().for_each(|block| self.coverage.release(block));
+        if let Some(source) = self.sources.get_mut(pull.address) {
+            source.pull_count -= 1;
+            source.outstanding_bytes -= pull.byte_count;
+        }
+        if let Some(assignment) = self.assignments.get_mut(&pull.assignment) {
+            assignment.pull_count -= 1;
+        }
+        self.may_pull = true;
+        Some(pull)
+    }
+
+    /// The connection to `address` has failed or has carried an invalid response. Ends its pulls
+    /// and stops every assignment from using it.
+    pub fn handle_source_failure(&mut self, address: SocketAddr) {
+        let Some(source) = self.sources.remove(address) else { return };
+        if source.is_idle() {
+            return;
+        }
+        self.availability.handle_failure(source.heard_at, address);
+        let pulls = self.pulls.iter().filter(|(_, pull)| pull.address == address);
+        for id in pulls.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let Some(pull) = self.end_pull(id) else { continue };
+            let Some(assignment) = self.assignments.get_mut(&pull.assignment) else { continue };
+            for block in &pull.blocks {
+                assignment.legs[pull.leg_index].add_shortfall(ShortfallCause::Failed, &block.positions);
+            }
+        }
+        let legs = self.assignments.values_mut().flat_map(|assignment| &mut assignment.legs);
+        for leg in legs.filter(|leg| leg.address == address) {
+            leg.abandon(ShortfallCause::Failed);
+        }
+        self.may_pull = true;
+    }
+}

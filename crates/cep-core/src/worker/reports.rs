@@ -1,0 +1,77 @@
+//! Ends assignments and builds the reports for the leader.
+
+use std::time::Duration;
+
+use cep_layout::LEAF_BYTES;
+use cep_messages::dispatch::{Assignment, Progress, ShortfallCause, Snapshot, WorkerReport};
+
+use super::reporter::ReportKind;
+use super::{Action, Worker};
+
+impl Worker {
+    /// Removes the assignments that have ended, and queues their results.
+    pub(super) fn end_assignments(&mut self) {
+        let ended = self.assignments.extract_if(.., |_, assignment| assignment.has_ended(&self.coverage));
+        let results: Vec<_> = ended.filter_map(|(_, assignment)| assignment.into_result(&self.coverage)).collect();
+        if results.is_empty() {
+            return;
+        }
+        let mut shortfalls = results.iter().flat_map(|result| &result.shortfalls);
+        if shortfalls.any(|shortfall| shortfall.cause != ShortfallCause::Exhausted) || self.is_low_on_work() {
+            self.reporter.request_urgent_report();
+        }
+        self.reporter.ended_assignments.extend(results);
+    }
+
+    /// Whether the unrequested part of the assignments may not last until the next regular report.
+    fn is_low_on_work(&self) -> bool {
+        let legs = self.assignments.values().flat_map(|assignment| &assignment.legs);
+        let leaf_count: u64 = legs.flat_map(|leg| leg.pending.iter()).map(|range| range.end - range.start).sum();
+        let interval_bytes = self.rate_meter.get_bytes_per_s() as f64 * self.reporter.get_interval().as_secs_f64();
+        leaf_count.saturating_mul(LEAF_BYTES) as f64 <= interval_bytes
+    }
+
+    pub(super) fn get_next_report(&self) -> Option<(ReportKind, Duration)> {
+        let has_news = self.coverage.has_resolved() || self.upload_load.sent_bytes != self.reporter.reported_sent_bytes;
+        let is_starved = !self.coverage.is_complete() && self.assignments.values().all(|assignment| assignment.message.is_none());
+        self.reporter.get_next(has_news, is_starved)
+    }
+
+    /// Queues a report if one is due.
+    pub(super) fn report(&mut self, now: Duration) {
+        let report = match self.get_next_report() {
+            Some((ReportKind::Snapshot, time)) if time <= now => WorkerReport::Snapshot(self.take_snapshot()),
+            Some((ReportKind::Progress, time)) if time <= now => WorkerReport::Progress(self.take_progress()),
+            _ => return,
+        };
+        self.reporter.record_report(now, &report);
+        self.actions.push_back(Action::Report(report));
+    }
+
+    fn take_snapshot(&mut self) -> Snapshot {
+        self.reporter.ended_assignments.clear();
+        self.coverage.take_completed_cells();
+        let coverage = &self.coverage;
+        let list_missing_cells = |positions| coverage.positions.collect_cells(coverage.intersect_missing(positions).ranges().iter().cloned());
+        let assignments = self.assignments.values().filter_map(|assignment| {
+            let message = assignment.message.clone()?;
+            Some(Assignment { cells: list_missing_cells(&assignment.positions), ..message })
+        });
+        Snapshot {
+            missing_cells: list_missing_cells(&coverage.get_missing()).intersect(&coverage.cells),
+            held_cells: coverage.filter_held_cells(&coverage.cells),
+            assignments: assignments.collect(),
+            last_assignment: self.last_assignment,
+        }
+    }
+
+    fn take_progress(&mut self) -> Progress {
+        Progress {
+            completed_cells: self.coverage.take_completed_cells(),
+            ended_assignments: std::mem::take(&mut self.reporter.ended_assignments),
+            held_bytes: self.held_bytes,
+            download_bytes_per_s: self.rate_meter.get_bytes_per_s(),
+            upload: self.upload_load,
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Tracks each source connection: its outstanding bytes, and whether it has stalled.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::window::DeliveryWindow;
+
+/// The limit of open source connections, which keeps a worker below 256 descriptors.
+pub const MAX_SOURCE_COUNT: usize = 64;
+/// A source that owes a response is probed after this much silence.
+const PROBE_DELAY: Duration = Duration::from_millis(800);
+/// A source that owes a response has failed after this much silence.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A relay that answers probes has failed after this long without a block. It exceeds the time
+/// for which a correct relay defers a pull.
+const RELAY_DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// One connection, which the driver opens on first use.
+#[derive(Default)]
+pub(super) struct SourceState {
+    pub window: DeliveryWindow,
+    pub pull_count: usize,
+    /// The bytes of all outstanding pulls, deferred ones included.
+    pub outstanding_bytes: u64,
+    pub is_holder: bool,
+    pub is_probe_pending: bool,
+    /// When the source last sent anything, or started to owe a response.
+    pub heard_at: Duration,
+    /// When the source last answered a pull, or started to owe one.
+    pub delivered_at: Duration,
+}
+
+impl SourceState {
+    pub fn is_idle(&self) -> bool {
+        self.pull_count == 0 && !self.is_probe_pending
+    }
+}
+
+/// What a silent source needs next.
+pub(super) enum Silence {
+    NeedsProbe,
+    Stalled,
+}
+
+#[derive(Default)]
+pub(super) struct Sources {
+    states: BTreeMap<SocketAddr, SourceState>,
+    /// The idle connections that were closed to make room, for the driver.
+    evicted: Vec<SocketAddr>,
+}
+
+impl Sources {
+    pub fn get_mut(&mut self, address: SocketAddr) -> Option<&mut SourceState> {
+        self.states.get_mut(&address)
+    }
+
+    /// Returns the state of `address` for a new request. Returns none if the source is new and
+    /// all [`MAX_SOURCE_COUNT`] connections are in use.
+    pub fn open(&mut self, now: Duration, address: SocketAddr) -> Option<&mut SourceState> {
+        if self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address) {
+            let idle = self.states.iter().filter(|(_, state)| state.is_idle());
+            let (&oldest, _) = idle.min_by_key(|(_, state)| state.heard_at)?;
+            self.states.remove(&oldest);
+            self.evicted.push(oldest);
+        }
+        let state = self.states.entry(address).or_default();
+        if state.is_idle() {
+            state.heard_at = now;
+        }
+        if state.pull_count == 0 {
+            state.delivered_at = now;
+        }
+        Some(state)
+    }
+
+    pub fn remove(&mut self, address: SocketAddr) -> Option<SourceState> {
+        self.states.remove(&address)
+    }
+
+    pub fn take_evicted(&mut self) -> Vec<SocketAddr> {
+        std::mem::take(&mut self.evicted)
+    }
+
+    /// Excludes a pause of this process from every source's silence.
+    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
+        for state in self.states.values_mut() {
+            state.heard_at = now.min(state.heard_at + pause);
+            state.delivered_at = now.min(state.delivered_at + pause);
+        }
+    }
+
+    pub fn find_silent(&self, now: Duration) -> Vec<(SocketAddr, Silence)> {
+        let classify = |state: &SourceState| {
+            let silence = now.saturating_sub(state.heard_at);
+            let is_withholding = !state.is_holder
+                && state.pull_count > 0
+                && now.saturating_sub(state.delivered_at) >= RELAY_DELIVERY_TIMEOUT;
+            if state.is_idle() {
+                None
+            } else if silence >= STALL_TIMEOUT || is_withholding {
+                Some(Silence::Stalled)
+            } else {
+                (silence >= PROBE_DELAY && !state.is_probe_pending).then_some(Silence::NeedsProbe)
+            }
+        };
+        let states = self.states.iter();
+        states.filter_map(|(&address, state)| Some((address, classify(state)?))).collect()
+    }
+}

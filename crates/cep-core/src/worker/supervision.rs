@@ -1,0 +1,147 @@
+//! The periodic check for stalled sources and unavailable ranges.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use cep_layout::{FileId, LEAF_BYTES, RangeSet};
+
+use super::assignment::ActiveAssignment;
+use super::sources::Silence;
+use super::{Action, UnavailableReason, Worker};
+
+/// The interval of the check while the request is incomplete, and afterwards.
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A check that is this late shows that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+/// The interval at which the holder list is fetched again while ranges lack evidence.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The leaves that are expanded at once when unavailable ranges are listed.
+const LISTING_LEAF_COUNT: u64 = 1 << 18;
+
+/// Selected bytes without a reachable, intact source.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnavailableRange {
+    pub file: FileId,
+    pub bytes: Range<u64>,
+    pub reason: UnavailableReason,
+}
+
+impl Worker {
+    /// Part of a response has arrived from `address`.
+    pub fn handle_activity(&mut self, now: Duration, address: SocketAddr) {
+        if let Some(source) = self.sources.get_mut(address) {
+            source.heard_at = now;
+        }
+    }
+
+    /// The source at `address` has answered a probe.
+    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr, is_readable: bool) {
+        if !is_readable {
+            self.disconnect(address);
+        } else if let Some(source) = self.sources.get_mut(address) {
+            source.is_probe_pending = false;
+            source.heard_at = now;
+            self.availability.handle_answer(now, address);
+        }
+    }
+
+    /// Calls `visit` with the unavailable selected bytes. The ranges are disjoint, but neither
+    /// sorted nor merged.
+    pub fn list_unavailable(&self, mut visit: impl FnMut(UnavailableRange)) {
+        let positions = &self.coverage.positions;
+        for (reason, set) in &self.unavailable {
+            let missing = self.coverage.intersect_missing(set);
+            for (segment, range) in missing.ranges().iter().flat_map(|range| positions.split(range.clone())) {
+                let leaves = segment.to_leaves(&range);
+                for start in leaves.clone().step_by(LISTING_LEAF_COUNT as usize) {
+                    let window = start * LEAF_BYTES..leaves.end.min(start + LISTING_LEAF_COUNT) * LEAF_BYTES;
+                    for bytes in positions.layout().get_selected_bytes(segment.record.id, window).ranges() {
+                        visit(UnavailableRange { file: segment.record.file, bytes: bytes.clone(), reason: *reason });
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn get_next_check(&self) -> Duration {
+        self.checked_at + if self.coverage.is_complete() { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL }
+    }
+
+    /// Runs the check if it is due.
+    pub(super) fn check_sources(&mut self, now: Duration) {
+        let Some(delay) = now.checked_sub(self.get_next_check()) else { return };
+        self.checked_at = now;
+        if delay >= PAUSE_THRESHOLD {
+            self.sources.skip_pause(now, delay);
+            self.availability.skip_pause(now, delay);
+        }
+        for (address, silence) in self.sources.find_silent(now) {
+            match silence {
+                Silence::NeedsProbe => self.probe(now, address),
+                Silence::Stalled => self.disconnect(address),
+            }
+        }
+        // Pulls may have become overdue, which frees window.
+        self.may_pull |= !self.assignments.is_empty();
+        if self.is_acknowledged && !self.coverage.is_complete() {
+            self.recover_ranges(now);
+            self.update_unavailable(now);
+        }
+    }
+
+    fn probe(&mut self, now: Duration, address: SocketAddr) {
+        let is_new = self.sources.open(now, address).is_some_and(|source| !std::mem::replace(&mut source.is_probe_pending, true));
+        self.actions.extend(self.sources.take_evicted().into_iter().map(Action::Disconnect));
+        if is_new {
+            self.actions.push_back(Action::Probe(address));
+        }
+    }
+
+    fn disconnect(&mut self, address: SocketAddr) {
+        self.handle_source_failure(address);
+        self.actions.push_back(Action::Disconnect(address));
+    }
+
+    /// Probes the holders of ranges without evidence, and pulls directly from those that answer.
+    fn recover_ranges(&mut self, now: Duration) {
+        let recovery = self.availability.plan_recovery(now, &self.coverage);
+        for address in recovery.probes {
+            self.probe(now, address);
+        }
+        if !recovery.unplanned.is_empty() && now >= self.next_refresh_at {
+            self.next_refresh_at = now + REFRESH_INTERVAL;
+            self.actions.push_back(Action::RefreshHolders);
+        }
+        // A direct pull ends as soon as the leader can plan its range again.
+        for assignment in self.assignments.values_mut().filter(|assignment| assignment.message.is_none()) {
+            assignment.revoke(&assignment.positions.subtract(&recovery.unplanned));
+        }
+        for (node, address, positions) in recovery.direct_pulls {
+            let mut assignments = self.assignments.values();
+            if !assignments.any(|assignment| assignment.message.is_none() && assignment.legs[0].node == Some(node)) {
+                self.add_assignment(ActiveAssignment::direct(node, address, positions));
+            }
+        }
+    }
+
+    fn update_unavailable(&mut self, now: Duration) {
+        let mut unavailable = self.availability.find_unavailable(now, &self.coverage);
+        unavailable.retain(|(_, positions)| self.has_selected_leaf(positions));
+        self.is_exhausted = !unavailable.is_empty() && !self.coverage.is_verifying() && {
+            let sets = unavailable.iter().map(|(_, positions)| positions);
+            !self.has_selected_leaf(&sets.fold(self.coverage.get_missing(), |rest, positions| rest.subtract(positions)))
+        };
+        if unavailable != self.unavailable {
+            self.unavailable = unavailable;
+            self.actions.push_back(Action::AnnounceUnavailable);
+        }
+    }
+
+    fn has_selected_leaf(&self, set: &RangeSet) -> bool {
+        let positions = &self.coverage.positions;
+        let mut parts = set.ranges().iter().flat_map(|range| positions.split(range.clone()));
+        parts.any(|(segment, range)| positions.has_selected_leaf(segment, &range))
+    }
+}

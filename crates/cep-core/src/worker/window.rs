@@ -1,0 +1,71 @@
+//! Sizes a window of outstanding bytes from recent deliveries, without a configured link rate.
+//!
+//! The window is what arrived during the last round trip plus [`QUEUE_TARGET`]. While the path is
+//! idle, every delivery enlarges it, as in slow start. Once a link is saturated it keeps that much
+//! time in the link's queue, whatever the rate.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The queueing delay that a window aims for.
+const QUEUE_TARGET: Duration = Duration::from_millis(30);
+/// The shortest interval of one sample of the sustained rate.
+const RATE_INTERVAL: Duration = Duration::from_millis(250);
+/// The weight of the previous peak against each new, lower sample of the rate.
+const PEAK_DECAY: f64 = 0.98;
+
+/// The bytes that were delivered within the last horizon.
+#[derive(Default)]
+pub(super) struct DeliveryWindow {
+    deliveries: VecDeque<(Duration, u64)>,
+    delivered_bytes: u64,
+    min_round_trip: Option<Duration>,
+}
+
+impl DeliveryWindow {
+    pub fn record_delivery(&mut self, now: Duration, byte_count: u64, round_trip: Duration) {
+        self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+        self.deliveries.push_back((now, byte_count));
+        self.delivered_bytes += byte_count;
+    }
+
+    pub fn get_horizon(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default() + QUEUE_TARGET
+    }
+
+    pub fn get_bytes(&mut self, now: Duration) -> u64 {
+        let horizon = self.get_horizon();
+        while let Some((_, byte_count)) = self.deliveries.pop_front_if(|(time, _)| *time + horizon < now) {
+            self.delivered_bytes -= byte_count;
+        }
+        self.delivered_bytes
+    }
+}
+
+/// The highest recently sustained download rate.
+#[derive(Default)]
+pub(super) struct RateMeter {
+    sample: Option<(Duration, u64)>,
+    peak_bytes_per_s: f64,
+}
+
+impl RateMeter {
+    pub fn record_delivery(&mut self, now: Duration, byte_count: u64) {
+        // The first delivery only starts a sample: its bytes arrived before that time.
+        let Some((start, sample_bytes)) = &mut self.sample else {
+            self.sample = Some((now, 0));
+            return;
+        };
+        *sample_bytes += byte_count;
+        let elapsed = now.saturating_sub(*start);
+        if elapsed >= RATE_INTERVAL {
+            let rate = *sample_bytes as f64 / elapsed.as_secs_f64();
+            self.peak_bytes_per_s = rate.max(self.peak_bytes_per_s * PEAK_DECAY);
+            self.sample = Some((now, 0));
+        }
+    }
+
+    pub fn get_bytes_per_s(&self) -> u64 {
+        self.peak_bytes_per_s as u64
+    }
+}
