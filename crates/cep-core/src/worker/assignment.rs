@@ -83,11 +83,18 @@ impl ActiveAssignment {
 
     fn new(mut legs: Vec<Leg>, positions: RangeSet, message: Option<Assignment>) -> Self {
         legs[0].pending.extend(positions.ranges().iter().cloned());
-        Self { message, positions, legs, pull_count: 0 }
+        Self {
+            message,
+            positions,
+            legs,
+            pull_count: 0,
+        }
     }
 
     pub fn get_priority(&self) -> u8 {
-        self.message.as_ref().map_or(DIRECT_PRIORITY, |message| message.priority)
+        self.message
+            .as_ref()
+            .map_or(DIRECT_PRIORITY, |message| message.priority)
     }
 
     pub fn get_rank(&self) -> Option<Rank> {
@@ -140,7 +147,9 @@ impl ActiveAssignment {
             let peer = leg.peer?;
             for (cause, positions) in leg.shortfalls {
                 let missing = coverage.intersect_missing(&positions.into_iter().collect());
-                let cells = coverage.positions.collect_cells(missing.ranges().iter().cloned());
+                let cells = coverage
+                    .positions
+                    .collect_cells(missing.ranges().iter().cloned());
                 if !cells.is_empty() {
                     result.shortfalls.push(Shortfall { peer, cause, cells });
                 }

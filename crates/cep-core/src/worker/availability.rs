@@ -64,13 +64,19 @@ struct Holder {
 
 impl Holder {
     /// Returns the denials that are at least `age` old, with their reasons.
-    fn list_denials(&self, now: Duration, age: Duration) -> impl Iterator<Item = (&Range<u64>, &Denial)> {
+    fn list_denials(
+        &self,
+        now: Duration,
+        age: Duration,
+    ) -> impl Iterator<Item = (&Range<u64>, &Denial)> {
         let denials = self.denials.iter();
         denials.filter(move |(_, denial)| Duration::from_secs(denial.since_s) + age <= now)
     }
 
     fn get_denied(&self, now: Duration, age: Duration) -> RangeSet {
-        self.list_denials(now, age).map(|(range, _)| range.clone()).collect()
+        self.list_denials(now, age)
+            .map(|(range, _)| range.clone())
+            .collect()
     }
 }
 
@@ -126,7 +132,11 @@ impl Availability {
 
     /// Records a response of the source at `address`.
     pub fn handle_answer(&mut self, now: Duration, address: SocketAddr) {
-        for holder in self.holders.values_mut().filter(|holder| holder.address == Some(address)) {
+        for holder in self
+            .holders
+            .values_mut()
+            .filter(|holder| holder.address == Some(address))
+        {
             holder.evidence_at = now;
             holder.answered_at = Some(now);
             holder.is_failing = false;
@@ -136,7 +146,11 @@ impl Availability {
 
     /// Records that the source at `address` has not answered since `attempt_at`.
     pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr) {
-        for holder in self.holders.values_mut().filter(|holder| holder.address == Some(address)) {
+        for holder in self
+            .holders
+            .values_mut()
+            .filter(|holder| holder.address == Some(address))
+        {
             holder.evidence_at = holder.evidence_at.min(attempt_at);
             holder.answered_at = None;
             holder.is_failing = true;
@@ -149,7 +163,9 @@ impl Availability {
     /// The leader's word counts again for a holder that this worker cannot reach while that
     /// holder's bytes arrive through other peers.
     pub fn handle_delivery(&mut self, positions: &RangeSet) {
-        let Some(bounds) = positions.bounds() else { return };
+        let Some(bounds) = positions.bounds() else {
+            return;
+        };
         for holder in self.holders.values_mut() {
             if holder.is_failing && holder.positions.overlaps(&bounds) {
                 holder.evidence_at = holder.evidence_at.max(holder.vouched_at);
@@ -157,9 +173,20 @@ impl Availability {
         }
     }
 
-    pub fn handle_denial(&mut self, now: Duration, node: NodeId, positions: &RangeSet, reason: UnavailableReason) {
-        let Some(holder) = self.holders.get_mut(&node) else { return };
-        let denial = Denial { since_s: now.as_secs(), reason };
+    pub fn handle_denial(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        positions: &RangeSet,
+        reason: UnavailableReason,
+    ) {
+        let Some(holder) = self.holders.get_mut(&node) else {
+            return;
+        };
+        let denial = Denial {
+            since_s: now.as_secs(),
+            reason,
+        };
         for range in positions.ranges() {
             for gap in holder.denials.gaps(range).collect::<Vec<_>>() {
                 holder.denials.insert(gap, denial);
@@ -169,7 +196,9 @@ impl Availability {
 
     /// Withdraws the denials of `node` that its service of `positions` in `segment` contradicts.
     pub fn handle_service(&mut self, node: NodeId, segment: Range<u64>, positions: &RangeSet) {
-        let Some(holder) = self.holders.get_mut(&node) else { return };
+        let Some(holder) = self.holders.get_mut(&node) else {
+            return;
+        };
         for range in positions.ranges() {
             match holder.denials.get(&range.start).map(|denial| denial.reason) {
                 Some(UnavailableReason::Missing) => holder.denials.remove(segment.clone()),
@@ -202,14 +231,16 @@ impl Availability {
             if is_quiet(holder) {
                 unsupported = unsupported.union(&coverage.intersect_missing(&holder.positions));
             } else if !holder.denials.is_empty() {
-                unsupported = unsupported.union(&coverage.intersect_missing(&holder.get_denied(now, age)));
+                unsupported =
+                    unsupported.union(&coverage.intersect_missing(&holder.get_denied(now, age)));
             }
         }
         for holder in self.holders.values().filter(|holder| !is_quiet(holder)) {
             if unsupported.is_empty() {
                 break;
             }
-            unsupported = unsupported.subtract(&holder.positions.subtract(&holder.get_denied(now, age)));
+            unsupported =
+                unsupported.subtract(&holder.positions.subtract(&holder.get_denied(now, age)));
         }
         unsupported
     }
@@ -225,7 +256,9 @@ impl Availability {
             .union(&coverage.intersect_missing(&self.lost));
         let mut recovery = Recovery::default();
         for (&node, holder) in &mut self.holders {
-            let Some(address) = holder.address else { continue };
+            let Some(address) = holder.address else {
+                continue;
+            };
             if unplanned.is_empty() && !holder.is_failing {
                 continue;
             }
@@ -237,7 +270,8 @@ impl Availability {
                 recovery.probes.push(address);
             }
             let is_vouched_for = since(holder.vouched_at) < PROBE_THRESHOLD;
-            let is_unleased = since(holder.vouched_at) >= DIRECT_THRESHOLD && holder.answered_at.is_some();
+            let is_unleased =
+                since(holder.vouched_at) >= DIRECT_THRESHOLD && holder.answered_at.is_some();
             let is_leased = is_vouched_for && since(holder.evidence_at) < PROBE_THRESHOLD;
             if needed.is_empty() || holder.is_failing || !(is_unleased || is_leased) {
                 continue;
@@ -250,15 +284,23 @@ impl Availability {
                 recovery.direct_pulls.push((node, address, untried));
             }
         }
-        Recovery { unplanned, ..recovery }
+        Recovery {
+            unplanned,
+            ..recovery
+        }
     }
 
     /// Returns the unavailable positions by reason.
-    pub fn find_unavailable(&self, now: Duration, coverage: &Coverage) -> Vec<(UnavailableReason, RangeSet)> {
-        let mut unavailable = self.find_unsupported(now, coverage, UNAVAILABLE_THRESHOLD, |holder| {
-            now.saturating_sub(holder.evidence_at) >= UNAVAILABLE_THRESHOLD
-                && (holder.has_recent_failure || holder.address.is_none())
-        });
+    pub fn find_unavailable(
+        &self,
+        now: Duration,
+        coverage: &Coverage,
+    ) -> Vec<(UnavailableReason, RangeSet)> {
+        let mut unavailable =
+            self.find_unsupported(now, coverage, UNAVAILABLE_THRESHOLD, |holder| {
+                now.saturating_sub(holder.evidence_at) >= UNAVAILABLE_THRESHOLD
+                    && (holder.has_recent_failure || holder.address.is_none())
+            });
         let (relayed, relayed_at) = &self.relayed;
         if now.saturating_sub(*relayed_at) < UNAVAILABLE_THRESHOLD {
             unavailable = unavailable.subtract(relayed);
@@ -268,7 +310,10 @@ impl Availability {
             if unavailable.is_empty() {
                 break;
             }
-            let denials = self.holders.values().flat_map(|holder| holder.denials.iter());
+            let denials = self
+                .holders
+                .values()
+                .flat_map(|holder| holder.denials.iter());
             let denied = denials.filter(|(_, denial)| denial.reason == reason);
             let denied: RangeSet = denied.map(|(range, _)| range.clone()).collect();
             groups.push((reason, unavailable.intersect(&denied)));

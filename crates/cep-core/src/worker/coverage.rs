@@ -38,7 +38,11 @@ impl Coverage {
         let mut missing = PositionSet::new();
         for range in positions.expand_cells(&cells).ranges() {
             for (segment, part) in positions.split(range.clone()) {
-                if positions.layout().find_selected_leaf(segment.record.id, 0).is_some() {
+                if positions
+                    .layout()
+                    .find_selected_leaf(segment.record.id, 0)
+                    .is_some()
+                {
                     missing.insert(part);
                 }
             }
@@ -62,7 +66,10 @@ impl Coverage {
     }
 
     pub fn has_missing(&self, positions: &RangeSet) -> bool {
-        positions.ranges().iter().any(|range| self.missing.overlaps(range))
+        positions
+            .ranges()
+            .iter()
+            .any(|range| self.missing.overlaps(range))
     }
 
     pub fn has_in_flight(&self, positions: &RangeSet) -> bool {
@@ -91,7 +98,11 @@ impl Coverage {
         let unheld = self
             .intersect_missing(&positions)
             .union(&self.intersect_unverified(&positions));
-        cells.subtract(&self.positions.collect_cells(unheld.ranges().iter().cloned()))
+        cells.subtract(
+            &self
+                .positions
+                .collect_cells(unheld.ranges().iter().cloned()),
+        )
     }
 
     pub fn has_resolved(&self) -> bool {
@@ -100,7 +111,12 @@ impl Coverage {
 
     pub fn take_completed_cells(&mut self) -> RangeSet {
         let resolved = std::mem::take(&mut self.resolved);
-        self.filter_held_cells(&self.positions.collect_cells(resolved).intersect(&self.cells))
+        self.filter_held_cells(
+            &self
+                .positions
+                .collect_cells(resolved)
+                .intersect(&self.cells),
+        )
     }
 
     /// Marks leaves from an earlier run as neither missing nor held.
@@ -111,12 +127,11 @@ impl Coverage {
         }
     }
 
-    /// Ends the verification of `leaves`, which become held or missing.
-    pub fn end_verification(&mut self, segment: SegmentId, leaves: &RangeSet, is_intact: bool) {
+    /// Marks `leaves` as missing, whether they were held or unverified.
+    pub fn add_missing(&mut self, segment: SegmentId, leaves: &RangeSet) {
         for range in self.positions.absorb_gaps(segment, leaves).ranges() {
             self.unverified.remove(range.clone());
-            let destination = if is_intact { &mut self.resolved } else { &mut self.missing };
-            destination.insert(range.clone());
+            self.missing.insert(range.clone());
         }
     }
 
@@ -129,6 +144,7 @@ impl Coverage {
 
     fn resolve(&mut self, positions: Range<u64>) {
         self.missing.remove(positions.clone());
+        self.unverified.remove(positions.clone());
         self.resolved.insert(positions);
     }
 
@@ -150,8 +166,12 @@ impl Coverage {
         let mut blocks: Vec<ClaimedBlock> = Vec::new();
         let mut remaining_leaves = leaf_budget;
         while blocks.len() < block_limit && remaining_leaves > 0 {
-            let Some(free) = self.find_free(pending) else { break };
-            let Some((segment, range)) = self.positions.split(free).next() else { break };
+            let Some(free) = self.find_free(pending) else {
+                break;
+            };
+            let Some((segment, range)) = self.positions.split(free).next() else {
+                break;
+            };
             let (segment_id, is_first) = (segment.record.id, blocks.is_empty());
             let (leaves, span) = self.select_leaves(segment, &range, leaf_budget, remaining_leaves);
             if span.is_empty() {
@@ -166,13 +186,24 @@ impl Coverage {
             self.in_flight.insert(span.clone());
             // A cut inside `range` is at an aligned leaf, where the next pull should start.
             let is_cut = span.end < range.end;
-            remaining_leaves = if is_cut { 0 } else { remaining_leaves - leaves.count() };
+            remaining_leaves = if is_cut {
+                0
+            } else {
+                remaining_leaves - leaves.count()
+            };
             match blocks.last_mut() {
                 Some(block) if block.segment == segment_id => {
-                    leaves.ranges().iter().for_each(|run| block.leaves.push(run.clone()));
+                    leaves
+                        .ranges()
+                        .iter()
+                        .for_each(|run| block.leaves.push(run.clone()));
                     block.positions.push(span);
                 }
-                _ => blocks.push(ClaimedBlock { segment: segment_id, leaves, positions: span.into() }),
+                _ => blocks.push(ClaimedBlock {
+                    segment: segment_id,
+                    leaves,
+                    positions: span.into(),
+                }),
             }
         }
         blocks
@@ -209,16 +240,26 @@ impl Coverage {
     ) -> (RangeSet, Range<u64>) {
         let (layout, id) = (self.positions.layout(), segment.record.id);
         let bounds = segment.to_leaves(range);
-        let find_next = |leaf| layout.find_selected_leaf(id, leaf).unwrap_or(u64::MAX).min(bounds.end);
+        let find_next = |leaf| {
+            layout
+                .find_selected_leaf(id, leaf)
+                .unwrap_or(u64::MAX)
+                .min(bounds.end)
+        };
         let (mut leaves, mut leaf_count) = (RangeSet::new(), 0);
         let mut next = find_next(bounds.start);
         while next < bounds.end && leaf_count < leaf_limit {
-            let step = layout.get_selected_leaves(id, next..(next + 1).next_multiple_of(alignment).min(bounds.end));
+            let step = layout.get_selected_leaves(
+                id,
+                next..(next + 1).next_multiple_of(alignment).min(bounds.end),
+            );
             if leaf_count + step.count() > leaf_limit {
                 break;
             }
             leaf_count += step.count();
-            step.ranges().iter().for_each(|run| leaves.push(run.clone()));
+            step.ranges()
+                .iter()
+                .for_each(|run| leaves.push(run.clone()));
             next = find_next((next + 1).next_multiple_of(alignment));
         }
         (leaves, segment.to_positions(&(bounds.start..next)))

@@ -145,19 +145,23 @@ impl Worker {
         }
     }
 
-    /// Declares leaves from an earlier run. They are neither pulled nor reported until
-    /// [`Worker::handle_verification`] is called with the same leaves.
+    /// Declares leaves from an earlier run. Each is neither pulled nor reported until it is passed
+    /// to [`Worker::handle_verified`] or [`Worker::handle_lost`].
     pub fn add_unverified(&mut self, segment: SegmentId, leaves: &RangeSet) {
         self.coverage.add_unverified(segment, leaves);
     }
 
-    /// Ends the verification of resumed leaves. `intact_bytes` is the number of their selected
-    /// bytes, or none if they are corrupt and must be pulled again.
-    pub fn handle_verification(&mut self, segment: SegmentId, leaves: &RangeSet, intact_bytes: Option<u64>) {
-        self.coverage.end_verification(segment, leaves, intact_bytes.is_some());
-        match intact_bytes {
-            Some(byte_count) => self.held_bytes += byte_count,
-            None => self.reporter.request_snapshot(),
+    /// Resumed `leaves`, which have `selected_bytes`, are intact.
+    pub fn handle_verified(&mut self, segment: SegmentId, leaves: &RangeSet, selected_bytes: u64) {
+        self.coverage.add_held(segment, leaves);
+        self.held_bytes += selected_bytes;
+    }
+
+    /// Resumed or held `leaves` are corrupt, and must be pulled again.
+    pub fn handle_lost(&mut self, segment: SegmentId, leaves: &RangeSet) {
+        if !leaves.is_empty() {
+            self.coverage.add_missing(segment, leaves);
+            self.reporter.request_snapshot();
         }
     }
 
@@ -175,10 +179,16 @@ impl Worker {
     pub fn handle_command(&mut self, now: Duration, command: WorkerCommand) {
         match command {
             WorkerCommand::SourceStatus(status) => {
-                self.availability.handle_status(now, &status, &self.coverage.positions);
+                self.availability
+                    .handle_status(now, &status, &self.coverage.positions);
             }
-            WorkerCommand::Assign { assignments, revocations, report_interval_ms } => {
-                self.reporter.set_interval(Duration::from_millis(report_interval_ms.into()));
+            WorkerCommand::Assign {
+                assignments,
+                revocations,
+                report_interval_ms,
+            } => {
+                self.reporter
+                    .set_interval(Duration::from_millis(report_interval_ms.into()));
                 for revocation in revocations {
                     let positions = self.coverage.positions.expand_cells(&revocation.cells);
                     if let Some(assignment) = self.find_assignment(revocation.id) {
@@ -235,19 +245,22 @@ impl Worker {
         }
     }
 
-    /// Returns the number of selected bytes that are held.
-    pub fn get_held_bytes(&self) -> u64 {
-        self.held_bytes
-    }
-
     fn find_assignment(&mut self, id: AssignmentId) -> Option<&mut ActiveAssignment> {
         let mut assignments = self.assignments.values_mut();
-        assignments.find(|assignment| assignment.message.as_ref().is_some_and(|message| message.id == id))
+        assignments.find(|assignment| {
+            assignment
+                .message
+                .as_ref()
+                .is_some_and(|message| message.id == id)
+        })
     }
 
     fn add_assignment(&mut self, assignment: ActiveAssignment) {
         self.assignment_count += 1;
-        self.assignments.insert((assignment.get_priority(), self.assignment_count), assignment);
+        self.assignments.insert(
+            (assignment.get_priority(), self.assignment_count),
+            assignment,
+        );
         self.may_pull = true;
     }
 }

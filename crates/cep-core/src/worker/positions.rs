@@ -57,7 +57,7 @@ impl SegmentPositions<'_> {
 
 impl Positions {
     pub fn new(layout: Arc<RequestLayout>) -> Self {
-        let shift = u32::from(layout.version().cell_shift) - LEAF_BYTES.ilog2();
+        let shift = layout.version().cell_shift - LEAF_BYTES.ilog2();
         Self { layout, shift }
     }
 
@@ -88,7 +88,8 @@ impl Positions {
         let Range { start, end } = positions;
         let records = self.layout.segments();
         let first_cell = start >> self.shift;
-        let following = records.partition_point(|record| u64::from(record.first_cell) <= first_cell);
+        let following =
+            records.partition_point(|record| u64::from(record.first_cell) <= first_cell);
         records[following.saturating_sub(1)..]
             .iter()
             .map(|record| self.locate(record))
@@ -102,7 +103,9 @@ impl Positions {
 
     pub fn has_selected_leaf(&self, segment: SegmentPositions<'_>, positions: &Range<u64>) -> bool {
         let leaves = segment.to_leaves(positions);
-        let next = self.layout.find_selected_leaf(segment.record.id, leaves.start);
+        let next = self
+            .layout
+            .find_selected_leaf(segment.record.id, leaves.start);
         next.is_some_and(|leaf| leaf < leaves.end)
     }
 
@@ -132,10 +135,15 @@ impl Positions {
         let (Some(positions), Some(bounds)) = (self.get_segment(segment), leaves.bounds()) else {
             return RangeSet::new();
         };
-        let previous = self.layout.find_selected_leaf_before(segment, bounds.start);
+        let previous = self
+            .layout
+            .find_previous_selected_leaf(segment, bounds.start);
         let next = self.layout.find_selected_leaf(segment, bounds.end);
         let span = RangeSet::from(previous.map_or(0, |leaf| leaf + 1)..next.unwrap_or(u64::MAX));
-        let holes = self.layout.get_selected_leaves(segment, bounds).subtract(leaves);
+        let holes = self
+            .layout
+            .get_selected_leaves(segment, bounds)
+            .subtract(leaves);
         let absorbed = span.subtract(&holes);
         let ranges = absorbed.ranges().iter();
         ranges.map(|range| positions.to_positions(range)).collect()

@@ -73,14 +73,18 @@ impl Worker {
     pub(super) fn issue_pulls(&mut self, now: Duration) {
         self.may_pull = false;
         let overdue_age = self.window.get_horizon() + OVERDUE_AGE;
-        let counted = self.pulls.values().filter(|pull| !pull.is_deferred && now < pull.sent_at + overdue_age);
+        let counted = self
+            .pulls
+            .values()
+            .filter(|pull| !pull.is_deferred && now < pull.sent_at + overdue_age);
         let counted_bytes: u64 = counted.map(|pull| pull.byte_count).sum();
         let window_bytes = BASE_WINDOW_BYTES + self.window.get_bytes(now).min(MAX_WINDOW_BYTES);
         let mut free_bytes = window_bytes.saturating_sub(counted_bytes);
         // Children may be waiting for the edges that a fallback supplies, so later legs go first.
         let legs = self.assignments.iter().flat_map(|(&key, assignment)| {
             let legs = assignment.legs.iter().enumerate().rev();
-            legs.filter(|(_, leg)| !leg.pending.is_empty()).map(move |(index, _)| (key, index))
+            legs.filter(|(_, leg)| !leg.pending.is_empty())
+                .map(move |(index, _)| (key, index))
         });
         for (key, leg_index) in legs.collect::<Vec<_>>() {
             while free_bytes > 0 {
@@ -88,11 +92,14 @@ impl Worker {
                     self.may_pull = true;
                     return;
                 }
-                let Some(byte_count) = self.issue_pull(now, key, leg_index) else { break };
+                let Some(byte_count) = self.issue_pull(now, key, leg_index) else {
+                    break;
+                };
                 free_bytes = free_bytes.saturating_sub(byte_count);
                 if let Some(limit) = self.download_limit {
                     let duration = Duration::from_secs_f64(byte_count as f64 / limit as f64);
-                    self.next_pull_at = self.next_pull_at.max(now.saturating_sub(LIMIT_BURST)) + duration;
+                    self.next_pull_at =
+                        self.next_pull_at.max(now.saturating_sub(LIMIT_BURST)) + duration;
                 }
             }
         }
@@ -101,7 +108,13 @@ impl Worker {
     /// Issues the next pull of a leg if its source's window allows, and returns its size.
     fn issue_pull(&mut self, now: Duration, key: AssignmentKey, leg_index: usize) -> Option<u64> {
         let assignment = self.assignments.get_mut(&key)?;
-        let (rank, priority) = (assignment.get_rank(), assignment.get_priority());
+        let rank = assignment.get_rank();
+        // A fallback's pulls are small, and complete cells that children wait for.
+        let priority = if leg_index == 0 {
+            assignment.get_priority()
+        } else {
+            0
+        };
         let leg = &mut assignment.legs[leg_index];
         if leg.pending.is_empty() {
             return None;
@@ -111,7 +124,10 @@ impl Worker {
         let is_full = source.outstanding_bytes >= BASE_SOURCE_WINDOW_BYTES + recent_bytes;
         // Deferred pulls of one assignment must not block another, whose rank may be lower.
         let is_blocked_by_others = || {
-            let mut pulls = self.pulls.values().filter(|pull| pull.address == leg.address);
+            let mut pulls = self
+                .pulls
+                .values()
+                .filter(|pull| pull.address == leg.address);
             pulls.all(|pull| pull.is_deferred && pull.assignment != key)
         };
         if source.pull_count >= MAX_SOURCE_PULL_COUNT || (is_full && !is_blocked_by_others()) {
@@ -121,9 +137,19 @@ impl Worker {
         // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
         let shift = (pull_bytes / LEAF_BYTES).ilog2() + leg.empty_response_count;
         let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
-        let blocks = self.coverage.claim(&mut leg.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
-        let byte_count = blocks.iter().map(|block| block.leaves.count() * LEAF_BYTES).sum();
-        self.actions.extend(self.sources.take_evicted().into_iter().map(Action::Disconnect));
+        let blocks = self
+            .coverage
+            .claim(&mut leg.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+        let byte_count = blocks
+            .iter()
+            .map(|block| block.leaves.count() * LEAF_BYTES)
+            .sum();
+        self.actions.extend(
+            self.sources
+                .take_evicted()
+                .into_iter()
+                .map(Action::Disconnect),
+        );
         if blocks.is_empty() {
             return None;
         }
@@ -144,7 +170,15 @@ impl Worker {
             blocks: blocks.clone(),
         }));
         assignment.pull_count += 1;
-        let pull = OutstandingPull { address, assignment: key, leg_index, blocks, byte_count, sent_at: now, is_deferred: false };
+        let pull = OutstandingPull {
+            address,
+            assignment: key,
+            leg_index,
+            blocks,
+            byte_count,
+            sent_at: now,
+            is_deferred: false,
+        };
         self.pulls.insert(id, pull);
         Some(byte_count)
     }
@@ -161,12 +195,19 @@ impl Worker {
 
     /// Ends a pull. A delivery for a pull that has already ended is ignored.
     pub fn handle_delivery(&mut self, now: Duration, delivery: &Delivery) {
-        let Some(pull) = self.end_pull(delivery.id) else { return };
-        let round_trip = now.saturating_sub(pull.sent_at).saturating_sub(delivery.source_wait);
-        self.window.record_delivery(now, delivery.wire_bytes, round_trip);
+        let Some(pull) = self.end_pull(delivery.id) else {
+            return;
+        };
+        let round_trip = now
+            .saturating_sub(pull.sent_at)
+            .saturating_sub(delivery.source_wait);
+        self.window
+            .record_delivery(now, delivery.wire_bytes, round_trip);
         self.rate_meter.record_delivery(now, delivery.wire_bytes);
         if let Some(source) = self.sources.get_mut(pull.address) {
-            source.window.record_delivery(now, delivery.wire_bytes, round_trip);
+            source
+                .window
+                .record_delivery(now, delivery.wire_bytes, round_trip);
             source.heard_at = now;
             source.delivered_at = now;
         }
@@ -185,21 +226,34 @@ impl Worker {
         }
     }
 
-    fn apply_outcome(&mut self, now: Duration, pull: &OutstandingPull, block: &ClaimedBlock, outcome: &BlockOutcome) {
+    fn apply_outcome(
+        &mut self,
+        now: Duration,
+        pull: &OutstandingPull,
+        block: &ClaimedBlock,
+        outcome: &BlockOutcome,
+    ) {
         let (served, absence) = match outcome {
             BlockOutcome::Complete => (&block.leaves, None),
             BlockOutcome::Partial { served, reason } => (served, Some(*reason)),
         };
         self.coverage.add_held(block.segment, served);
-        let Some(assignment) = self.assignments.get_mut(&pull.assignment) else { return };
+        let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
+            return;
+        };
         let leg = &mut assignment.legs[pull.leg_index];
-        let segment = self.coverage.positions.get_segment(block.segment).map(|segment| segment.get_range());
+        let segment = self
+            .coverage
+            .positions
+            .get_segment(block.segment)
+            .map(|segment| segment.get_range());
         if !served.is_empty() {
             self.availability.handle_delivery(&block.positions);
         }
         let Some(absence) = absence else {
             if let (Some(node), Some(segment)) = (leg.node, segment) {
-                self.availability.handle_service(node, segment, &block.positions);
+                self.availability
+                    .handle_service(node, segment, &block.positions);
             }
             return;
         };
@@ -213,10 +267,16 @@ impl Worker {
             // A holder has all of a segment or none of it.
             (Absence::NotHeld, Some(node), Some(segment)) => {
                 unserved = unserved.union(&leg.take_pending(segment.clone()));
-                self.availability.handle_denial(now, node, &segment.into(), UnavailableReason::Missing);
+                self.availability.handle_denial(
+                    now,
+                    node,
+                    &segment.into(),
+                    UnavailableReason::Missing,
+                );
             }
             (Absence::Damaged, Some(node), _) => {
-                self.availability.handle_denial(now, node, &unserved, UnavailableReason::Corrupt);
+                self.availability
+                    .handle_denial(now, node, &unserved, UnavailableReason::Corrupt);
             }
             _ => {}
         }
@@ -226,7 +286,9 @@ impl Worker {
     /// Removes pull `id` from every record.
     fn end_pull(&mut self, id: u64) -> Option<OutstandingPull> {
         let pull = self.pulls.remove(&id)?;
-        pull.blocks.iter().for_each(|block| self.coverage.release(block));
+        pull.blocks
+            .iter()
+            .for_each(|block| self.coverage.release(block));
         if let Some(source) = self.sources.get_mut(pull.address) {
             source.pull_count -= 1;
             source.outstanding_bytes -= pull.byte_count;
@@ -241,20 +303,33 @@ impl Worker {
     /// The connection to `address` has failed or has carried an invalid response. Ends its pulls
     /// and stops every assignment from using it.
     pub fn handle_source_failure(&mut self, address: SocketAddr) {
-        let Some(source) = self.sources.remove(address) else { return };
+        let Some(source) = self.sources.remove(address) else {
+            return;
+        };
         if source.is_idle() {
             return;
         }
         self.availability.handle_failure(source.heard_at, address);
-        let pulls = self.pulls.iter().filter(|(_, pull)| pull.address == address);
+        let pulls = self
+            .pulls
+            .iter()
+            .filter(|(_, pull)| pull.address == address);
         for id in pulls.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let Some(pull) = self.end_pull(id) else { continue };
-            let Some(assignment) = self.assignments.get_mut(&pull.assignment) else { continue };
+            let Some(pull) = self.end_pull(id) else {
+                continue;
+            };
+            let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
+                continue;
+            };
             for block in &pull.blocks {
-                assignment.legs[pull.leg_index].add_shortfall(ShortfallCause::Failed, &block.positions);
+                assignment.legs[pull.leg_index]
+                    .add_shortfall(ShortfallCause::Failed, &block.positions);
             }
         }
-        let legs = self.assignments.values_mut().flat_map(|assignment| &mut assignment.legs);
+        let legs = self
+            .assignments
+            .values_mut()
+            .flat_map(|assignment| &mut assignment.legs);
         for leg in legs.filter(|leg| leg.address == address) {
             leg.abandon(ShortfallCause::Failed);
         }

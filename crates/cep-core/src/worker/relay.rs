@@ -38,12 +38,16 @@ impl Worker {
 
     fn get_block_state(&self, rank: Rank, block: &BlockRequest) -> RelayState {
         let positions = &self.coverage.positions;
-        let Some(segment) = positions.get_segment(block.segment) else { return RelayState::Ready };
+        let Some(segment) = positions.get_segment(block.segment) else {
+            return RelayState::Ready;
+        };
         let runs = block.leaves.ranges().iter();
         let asked: RangeSet = runs.map(|run| segment.to_positions(run)).collect();
         let keep_selected = |set: RangeSet| -> RangeSet {
             let ranges = set.ranges().iter().cloned();
-            ranges.filter(|range| positions.has_selected_leaf(segment, range)).collect()
+            ranges
+                .filter(|range| positions.has_selected_leaf(segment, range))
+                .collect()
         };
         let lacking = keep_selected(self.coverage.intersect_missing(&asked));
         if lacking.is_empty() {
@@ -53,16 +57,32 @@ impl Worker {
             };
         }
         let is_in_flight = self.pulls.values().any(|pull| {
-            let mut claimed = pull.blocks.iter().flat_map(|block| block.positions.ranges());
-            claimed.any(|range| lacking.overlaps(range)) && self.assignments[&pull.assignment].precedes(rank)
+            let mut claimed = pull
+                .blocks
+                .iter()
+                .flat_map(|block| block.positions.ranges());
+            claimed.any(|range| lacking.overlaps(range))
+                && self.assignments[&pull.assignment].precedes(rank)
         });
         let is_queued = || {
             let unclaimed = lacking.subtract(&self.coverage.intersect_in_flight(&lacking));
-            let assignments = self.assignments.values().filter(|assignment| assignment.precedes(rank));
-            assignments.flat_map(|assignment| &assignment.legs).any(|leg| {
-                unclaimed.ranges().iter().any(|range| clip(&leg.pending, range.clone()).next().is_some())
-            })
+            let assignments = self
+                .assignments
+                .values()
+                .filter(|assignment| assignment.precedes(rank));
+            assignments
+                .flat_map(|assignment| &assignment.legs)
+                .any(|leg| {
+                    unclaimed
+                        .ranges()
+                        .iter()
+                        .any(|range| clip(&leg.pending, range.clone()).next().is_some())
+                })
         };
-        if is_in_flight || is_queued() { RelayState::Receiving } else { RelayState::Unassigned }
+        if is_in_flight || is_queued() {
+            RelayState::Receiving
+        } else {
+            RelayState::Unassigned
+        }
     }
 }

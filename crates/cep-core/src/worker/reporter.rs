@@ -72,7 +72,10 @@ impl Reporter {
             return Some((ReportKind::Snapshot, Duration::ZERO));
         } else if self.is_urgent {
             (ReportKind::Progress, URGENT_INTERVAL.min(self.interval))
-        } else if is_starved && self.ended_assignments.is_empty() && (!has_news || snapshot_at <= self.reported_at) {
+        } else if is_starved
+            && self.ended_assignments.is_empty()
+            && (!has_news || snapshot_at <= self.reported_at)
+        {
             return Some((ReportKind::Snapshot, snapshot_at));
         } else if has_news || !self.ended_assignments.is_empty() {
             (ReportKind::Progress, self.interval)

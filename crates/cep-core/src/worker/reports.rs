@@ -11,13 +11,19 @@ use super::{Action, Worker};
 impl Worker {
     /// Removes the assignments that have ended, and queues their results.
     pub(super) fn end_assignments(&mut self) {
-        let ended = self.assignments.extract_if(.., |_, assignment| assignment.has_ended(&self.coverage));
-        let results: Vec<_> = ended.filter_map(|(_, assignment)| assignment.into_result(&self.coverage)).collect();
+        let ended = self
+            .assignments
+            .extract_if(.., |_, assignment| assignment.has_ended(&self.coverage));
+        let results: Vec<_> = ended
+            .filter_map(|(_, assignment)| assignment.into_result(&self.coverage))
+            .collect();
         if results.is_empty() {
             return;
         }
         let mut shortfalls = results.iter().flat_map(|result| &result.shortfalls);
-        if shortfalls.any(|shortfall| shortfall.cause != ShortfallCause::Exhausted) || self.is_low_on_work() {
+        if shortfalls.any(|shortfall| shortfall.cause != ShortfallCause::Exhausted)
+            || self.is_low_on_work()
+        {
             self.reporter.request_urgent_report();
         }
         self.reporter.ended_assignments.extend(results);
@@ -25,23 +31,39 @@ impl Worker {
 
     /// Whether the unrequested part of the assignments may not last until the next regular report.
     fn is_low_on_work(&self) -> bool {
-        let legs = self.assignments.values().flat_map(|assignment| &assignment.legs);
-        let leaf_count: u64 = legs.flat_map(|leg| leg.pending.iter()).map(|range| range.end - range.start).sum();
-        let interval_bytes = self.rate_meter.get_bytes_per_s() as f64 * self.reporter.get_interval().as_secs_f64();
+        let legs = self
+            .assignments
+            .values()
+            .flat_map(|assignment| &assignment.legs);
+        let leaf_count: u64 = legs
+            .flat_map(|leg| leg.pending.iter())
+            .map(|range| range.end - range.start)
+            .sum();
+        let interval_bytes =
+            self.rate_meter.get_bytes_per_s() as f64 * self.reporter.get_interval().as_secs_f64();
         leaf_count.saturating_mul(LEAF_BYTES) as f64 <= interval_bytes
     }
 
     pub(super) fn get_next_report(&self) -> Option<(ReportKind, Duration)> {
-        let has_news = self.coverage.has_resolved() || self.upload_load.sent_bytes != self.reporter.reported_sent_bytes;
-        let is_starved = !self.coverage.is_complete() && self.assignments.values().all(|assignment| assignment.message.is_none());
+        let has_news = self.coverage.has_resolved()
+            || self.upload_load.sent_bytes != self.reporter.reported_sent_bytes;
+        let is_starved = !self.coverage.is_complete()
+            && self
+                .assignments
+                .values()
+                .all(|assignment| assignment.message.is_none());
         self.reporter.get_next(has_news, is_starved)
     }
 
     /// Queues a report if one is due.
     pub(super) fn report(&mut self, now: Duration) {
         let report = match self.get_next_report() {
-            Some((ReportKind::Snapshot, time)) if time <= now => WorkerReport::Snapshot(self.take_snapshot()),
-            Some((ReportKind::Progress, time)) if time <= now => WorkerReport::Progress(self.take_progress()),
+            Some((ReportKind::Snapshot, time)) if time <= now => {
+                WorkerReport::Snapshot(self.take_snapshot())
+            }
+            Some((ReportKind::Progress, time)) if time <= now => {
+                WorkerReport::Progress(self.take_progress())
+            }
             _ => return,
         };
         self.reporter.record_report(now, &report);
@@ -52,10 +74,21 @@ impl Worker {
         self.reporter.ended_assignments.clear();
         self.coverage.take_completed_cells();
         let coverage = &self.coverage;
-        let list_missing_cells = |positions| coverage.positions.collect_cells(coverage.intersect_missing(positions).ranges().iter().cloned());
+        let list_missing_cells = |positions| {
+            coverage.positions.collect_cells(
+                coverage
+                    .intersect_missing(positions)
+                    .ranges()
+                    .iter()
+                    .cloned(),
+            )
+        };
         let assignments = self.assignments.values().filter_map(|assignment| {
             let message = assignment.message.clone()?;
-            Some(Assignment { cells: list_missing_cells(&assignment.positions), ..message })
+            Some(Assignment {
+                cells: list_missing_cells(&assignment.positions),
+                ..message
+            })
         });
         Snapshot {
             missing_cells: list_missing_cells(&coverage.get_missing()).intersect(&coverage.cells),
@@ -69,7 +102,9 @@ impl Worker {
         Progress {
             completed_cells: self.coverage.take_completed_cells(),
             ended_assignments: std::mem::take(&mut self.reporter.ended_assignments),
-            held_bytes: self.held_bytes,
+            held_bytes: self
+                .held_bytes
+                .min(self.coverage.positions.layout().requested_bytes()),
             download_bytes_per_s: self.rate_meter.get_bytes_per_s(),
             upload: self.upload_load,
         }

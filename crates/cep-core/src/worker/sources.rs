@@ -105,6 +105,8 @@ impl Sources {
             }
         };
         let states = self.states.iter();
-        states.filter_map(|(&address, state)| Some((address, classify(state)?))).collect()
+        states
+            .filter_map(|(&address, state)| Some((address, classify(state)?)))
+            .collect()
     }
 }

@@ -53,12 +53,25 @@ impl Worker {
         let positions = &self.coverage.positions;
         for (reason, set) in &self.unavailable {
             let missing = self.coverage.intersect_missing(set);
-            for (segment, range) in missing.ranges().iter().flat_map(|range| positions.split(range.clone())) {
+            for (segment, range) in missing
+                .ranges()
+                .iter()
+                .flat_map(|range| positions.split(range.clone()))
+            {
                 let leaves = segment.to_leaves(&range);
                 for start in leaves.clone().step_by(LISTING_LEAF_COUNT as usize) {
-                    let window = start * LEAF_BYTES..leaves.end.min(start + LISTING_LEAF_COUNT) * LEAF_BYTES;
-                    for bytes in positions.layout().get_selected_bytes(segment.record.id, window).ranges() {
-                        visit(UnavailableRange { file: segment.record.file, bytes: bytes.clone(), reason: *reason });
+                    let window =
+                        start * LEAF_BYTES..leaves.end.min(start + LISTING_LEAF_COUNT) * LEAF_BYTES;
+                    for bytes in positions
+                        .layout()
+                        .get_selected_bytes(segment.record.id, window)
+                        .ranges()
+                    {
+                        visit(UnavailableRange {
+                            file: segment.record.file,
+                            bytes: bytes.clone(),
+                            reason: *reason,
+                        });
                     }
                 }
             }
@@ -66,12 +79,19 @@ impl Worker {
     }
 
     pub(super) fn get_next_check(&self) -> Duration {
-        self.checked_at + if self.coverage.is_complete() { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL }
+        self.checked_at
+            + if self.coverage.is_complete() {
+                IDLE_CHECK_INTERVAL
+            } else {
+                CHECK_INTERVAL
+            }
     }
 
     /// Runs the check if it is due.
     pub(super) fn check_sources(&mut self, now: Duration) {
-        let Some(delay) = now.checked_sub(self.get_next_check()) else { return };
+        let Some(delay) = now.checked_sub(self.get_next_check()) else {
+            return;
+        };
         self.checked_at = now;
         if delay >= PAUSE_THRESHOLD {
             self.sources.skip_pause(now, delay);
@@ -92,8 +112,16 @@ impl Worker {
     }
 
     fn probe(&mut self, now: Duration, address: SocketAddr) {
-        let is_new = self.sources.open(now, address).is_some_and(|source| !std::mem::replace(&mut source.is_probe_pending, true));
-        self.actions.extend(self.sources.take_evicted().into_iter().map(Action::Disconnect));
+        let is_new = self
+            .sources
+            .open(now, address)
+            .is_some_and(|source| !std::mem::replace(&mut source.is_probe_pending, true));
+        self.actions.extend(
+            self.sources
+                .take_evicted()
+                .into_iter()
+                .map(Action::Disconnect),
+        );
         if is_new {
             self.actions.push_back(Action::Probe(address));
         }
@@ -115,12 +143,18 @@ impl Worker {
             self.actions.push_back(Action::RefreshHolders);
         }
         // A direct pull ends as soon as the leader can plan its range again.
-        for assignment in self.assignments.values_mut().filter(|assignment| assignment.message.is_none()) {
+        for assignment in self
+            .assignments
+            .values_mut()
+            .filter(|assignment| assignment.message.is_none())
+        {
             assignment.revoke(&assignment.positions.subtract(&recovery.unplanned));
         }
         for (node, address, positions) in recovery.direct_pulls {
             let mut assignments = self.assignments.values();
-            if !assignments.any(|assignment| assignment.message.is_none() && assignment.legs[0].node == Some(node)) {
+            if !assignments.any(|assignment| {
+                assignment.message.is_none() && assignment.legs[0].node == Some(node)
+            }) {
                 self.add_assignment(ActiveAssignment::direct(node, address, positions));
             }
         }
@@ -131,7 +165,9 @@ impl Worker {
         unavailable.retain(|(_, positions)| self.has_selected_leaf(positions));
         self.is_exhausted = !unavailable.is_empty() && !self.coverage.is_verifying() && {
             let sets = unavailable.iter().map(|(_, positions)| positions);
-            !self.has_selected_leaf(&sets.fold(self.coverage.get_missing(), |rest, positions| rest.subtract(positions)))
+            !self.has_selected_leaf(&sets.fold(self.coverage.get_missing(), |rest, positions| {
+                rest.subtract(positions)
+            }))
         };
         if unavailable != self.unavailable {
             self.unavailable = unavailable;
@@ -141,7 +177,10 @@ impl Worker {
 
     fn has_selected_leaf(&self, set: &RangeSet) -> bool {
         let positions = &self.coverage.positions;
-        let mut parts = set.ranges().iter().flat_map(|range| positions.split(range.clone()));
+        let mut parts = set
+            .ranges()
+            .iter()
+            .flat_map(|range| positions.split(range.clone()));
         parts.any(|(segment, range)| positions.has_selected_leaf(segment, &range))
     }
 }

@@ -24,7 +24,10 @@ pub(super) struct DeliveryWindow {
 
 impl DeliveryWindow {
     pub fn record_delivery(&mut self, now: Duration, byte_count: u64, round_trip: Duration) {
-        self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, |min| min.min(round_trip)));
+        self.min_round_trip = Some(
+            self.min_round_trip
+                .map_or(round_trip, |min| min.min(round_trip)),
+        );
         self.deliveries.push_back((now, byte_count));
         self.delivered_bytes += byte_count;
     }
@@ -35,7 +38,10 @@ impl DeliveryWindow {
 
     pub fn get_bytes(&mut self, now: Duration) -> u64 {
         let horizon = self.get_horizon();
-        while let Some((_, byte_count)) = self.deliveries.pop_front_if(|(time, _)| *time + horizon < now) {
+        while let Some((_, byte_count)) = self
+            .deliveries
+            .pop_front_if(|(time, _)| *time + horizon < now)
+        {
             self.delivered_bytes -= byte_count;
         }
         self.delivered_bytes
