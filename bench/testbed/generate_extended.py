@@ -143,6 +143,24 @@ def stagger_starts(rng: random.Random, scale: Scale, base: Workload) -> Workload
     return replace(base, workers=workers)
 
 
+def sustain_load(rng: random.Random, scale: Scale, base: Workload) -> Workload:
+    """Replace the requests with a long stream of smaller and slower ones, for fault tests."""
+    reduced = replace(
+        scale,
+        worker_count=scale.worker_count * 10,
+        hot_bytes=scale.hot_bytes // 5,
+        request_bytes=scale.request_bytes // 5,
+        worker_bytes_per_s=scale.worker_bytes_per_s // 4,
+    )
+    selectors = [generate.select_hot_region, generate.select_basin, generate.select_variables]
+    limit_s = 36 * get_nominal_duration(scale)
+    workers = [
+        replace(worker, start_s=round(rng.uniform(0, limit_s), 3))
+        for worker in generate.build_workers(rng, reduced, list(selectors))
+    ]
+    return replace(base, workers=workers)
+
+
 def find_replicated_ranges(holders: list[Holder]) -> list[tuple[int, int]]:
     """Return the [start, end) ranges that the first holder shares with another holder."""
     overlaps = (
@@ -203,6 +221,7 @@ VARIANTS: dict[str, list[Variant]] = {
     "small-requests": [add_small_requests],
     "small-requests-leader-kill": [add_small_requests, kill_host("leader")],
     "small-requests-holder-kill": [add_small_requests, kill_host("h0")],
+    "sustained": [sustain_load],
     "leader-kill": [kill_host("leader")],
     "holder-kills": [kill_tenth("holder")],
     "worker-kills": [kill_tenth("worker")],

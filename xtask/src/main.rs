@@ -1,6 +1,10 @@
 //! Development tasks: the chaos checker and the benchmarks.
 
 mod bench;
+mod blackbox;
+mod chaos;
+mod fleet;
+mod judge;
 
 use std::process::ExitCode;
 
@@ -13,11 +17,22 @@ enum Task {
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Benchmark),
+    /// Inject faults into real processes under load, and check every promise from outside.
+    Chaos(chaos::Arguments),
+    /// Run a workload on several machines.
+    #[command(subcommand)]
+    Fleet(fleet::Subcommand),
 }
 
-#[allow(unreachable_code)]
 fn main() -> anyhow::Result<ExitCode> {
-    match Task::parse() {
-        Task::Bench(benchmark) => bench::run_benchmark(benchmark).map(|()| ExitCode::SUCCESS),
-    }
+    let is_success = match Task::parse() {
+        Task::Bench(benchmark) => bench::run_benchmark(benchmark).map(|()| true)?,
+        Task::Chaos(arguments) => chaos::run_chaos(arguments)?,
+        Task::Fleet(subcommand) => fleet::run_subcommand(subcommand)?,
+    };
+    Ok(if is_success {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }

@@ -1,0 +1,210 @@
+//! Hosts in anonymous network namespaces, with partitions and byte counters. Requires root.
+//!
+//! Each host has one veth link to a router namespace, which has no link to the machine's network.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::os::fd::AsRawFd;
+use std::process::{self, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread;
+
+use anyhow::{Context, ensure};
+use nix::sched::{CloneFlags, setns, unshare};
+use serde::{Deserialize, Serialize};
+
+/// Addresses are from the RFC 2544 benchmark range.
+const GATEWAY_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+const LINK_OPTIONS: &str = "mtu 9000 numtxqueues 1 numrxqueues 1";
+/// The priority of the kernel's main routing table. Partition rules must precede it.
+const MAIN_RULE_PRIORITY: u32 = 32_766;
+
+/// Ethernet frame bytes, including headers and retransmissions.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Traffic {
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+/// A place in which processes run.
+#[derive(Clone)]
+pub struct Host {
+    pub name: String,
+    pub address: Ipv4Addr,
+    namespace: Option<Arc<File>>,
+}
+
+impl Host {
+    /// Returns a host that shares the network of this process.
+    pub fn without_namespace(name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            address: Ipv4Addr::LOCALHOST,
+            namespace: None,
+        }
+    }
+
+    fn with_namespace(name: &str, address: Ipv4Addr) -> anyhow::Result<Self> {
+        let namespace = run_in_thread(|| {
+            unshare(CloneFlags::CLONE_NEWNET).context("creating a network namespace")?;
+            Ok(File::open("/proc/thread-self/ns/net")?)
+        })?;
+        Ok(Self {
+            name: name.to_owned(),
+            address,
+            namespace: Some(Arc::new(namespace)),
+        })
+    }
+
+    /// Calls `action` in this host's network namespace, which processes that it starts inherit.
+    pub fn enter<T: Send>(
+        &self,
+        action: impl FnOnce() -> anyhow::Result<T> + Send,
+    ) -> anyhow::Result<T> {
+        let Some(namespace) = &self.namespace else {
+            return action();
+        };
+        run_in_thread(|| {
+            setns(namespace, CloneFlags::CLONE_NEWNET)?;
+            action()
+        })
+    }
+
+    /// Returns the counters of the host's interface, if it has its own.
+    pub fn read_traffic(&self) -> anyhow::Result<Option<Traffic>> {
+        if self.namespace.is_none() {
+            return Ok(None);
+        }
+        let table = self.enter(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
+        let (_, row) = table
+            .split_once("eth0:")
+            .context("interface eth0 is missing")?;
+        let columns: Vec<&str> = row.split_whitespace().collect();
+        Ok(Some(Traffic {
+            received_bytes: columns[0].parse()?,
+            sent_bytes: columns[8].parse()?,
+        }))
+    }
+
+    fn run_ip_commands(&self, lines: &str) -> anyhow::Result<()> {
+        self.enter(|| {
+            let mut command = Command::new("ip");
+            command.args(["-batch", "-"]).stdin(Stdio::piped());
+            let mut child = command.spawn().context("running `ip`; install iproute2")?;
+            child
+                .stdin
+                .take()
+                .context("no pipe to `ip`")?
+                .write_all(lines.as_bytes())?;
+            ensure!(child.wait()?.success(), "`ip` failed on {lines:?}");
+            Ok(())
+        })
+    }
+}
+
+fn run_in_thread<T: Send>(action: impl FnOnce() -> anyhow::Result<T> + Send) -> anyhow::Result<T> {
+    thread::scope(|scope| {
+        scope
+            .spawn(action)
+            .join()
+            .expect("the namespace thread panicked")
+    })
+}
+
+/// The router of a star of hosts.
+pub struct Network {
+    router: Host,
+    host_count: AtomicU32,
+    rule_count: AtomicU32,
+}
+
+impl Network {
+    /// Creates a network without hosts.
+    pub fn new() -> anyhow::Result<Self> {
+        let router = Host::with_namespace("router", GATEWAY_ADDRESS)?;
+        router.enter(|| Ok(fs::write("/proc/sys/net/ipv4/ip_forward", "1")?))?;
+        router.run_ip_commands(&format!(
+            "link set lo up\naddress add {GATEWAY_ADDRESS}/32 dev lo"
+        ))?;
+        Ok(Self {
+            router,
+            host_count: AtomicU32::new(0),
+            rule_count: AtomicU32::new(0),
+        })
+    }
+
+    /// Creates a host and links it to the router.
+    pub fn add_host(&self, name: &str) -> anyhow::Result<Host> {
+        let index = self.host_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let address = Ipv4Addr::from_bits(GATEWAY_ADDRESS.to_bits() + index);
+        let host = Host::with_namespace(name, address)?;
+        let descriptor = host
+            .namespace
+            .as_ref()
+            .context("host has no namespace")?
+            .as_raw_fd();
+        self.router.run_ip_commands(&format!(
+            "link add name v{index} up {LINK_OPTIONS} type veth \
+             peer name eth0 {LINK_OPTIONS} netns /proc/{}/fd/{descriptor}\n\
+             route add {address}/32 dev v{index}",
+            process::id()
+        ))?;
+        host.run_ip_commands(&format!(
+            "link set lo up\nlink set eth0 up\naddress add {address}/32 dev eth0\n\
+             route add default via {GATEWAY_ADDRESS} dev eth0 onlink"
+        ))?;
+        Ok(host)
+    }
+
+    /// Silently drops the packets from `source` to `destination` until the result is dropped.
+    /// `None` stands for every host.
+    pub fn drop_packets(
+        &self,
+        source: Option<&Host>,
+        destination: Option<&Host>,
+    ) -> anyhow::Result<DropRule> {
+        let format_address =
+            |host: Option<&Host>| host.map_or("all".into(), |h| h.address.to_string());
+        let priority =
+            self.rule_count.fetch_add(1, Ordering::Relaxed) % (MAIN_RULE_PRIORITY - 1) + 1;
+        let (source, destination) = (format_address(source), format_address(destination));
+        self.router.run_ip_commands(&format!(
+            "rule add pref {priority} from {source} to {destination} blackhole"
+        ))?;
+        Ok(DropRule {
+            router: self.router.clone(),
+            priority,
+        })
+    }
+
+    /// Drops the packets between `host` and `peer` (`None`: every host) in both directions.
+    pub fn partition_host(
+        &self,
+        host: &Host,
+        peer: Option<&Host>,
+    ) -> anyhow::Result<[DropRule; 2]> {
+        Ok([
+            self.drop_packets(Some(host), peer)?,
+            self.drop_packets(peer, Some(host))?,
+        ])
+    }
+}
+
+/// Removes its routing rule when dropped.
+pub struct DropRule {
+    router: Host,
+    priority: u32,
+}
+
+impl Drop for DropRule {
+    fn drop(&mut self) {
+        if let Err(error) = self
+            .router
+            .run_ip_commands(&format!("rule del pref {}", self.priority))
+        {
+            eprintln!("cannot end a partition: {error:#}");
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! One local cluster: its hosts, processes and published versions.
+
+use std::fs;
+use std::net::TcpListener;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::environment::Environment;
+use super::placement::build_versions;
+use crate::blackbox::cli::{Cli, retry_operation};
+use crate::blackbox::dataset::Version;
+use crate::blackbox::network::{Host, Network};
+use crate::blackbox::record::{ActiveFault, Effect, Event, Recorder};
+use crate::blackbox::service::{Service, wait_until};
+use crate::judge::RECORD_FILE_NAME;
+
+const HOLDER_COUNT: usize = 6;
+const WORKER_COUNT: usize = 12;
+/// The limit for electing a leader, publishing or sealing while the schedulers have a quorum.
+pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A holder's usual `--upload-limit`. Two holders cannot serve the hot region without relays.
+const HOLDER_UPLOAD_LIMIT: &str = "4MB";
+
+/// A running cluster.
+pub struct Cluster<'a> {
+    pub environment: &'a Environment,
+    pub cli: Cli,
+    pub recorder: Recorder,
+    pub directory: PathBuf,
+    pub log_directory: PathBuf,
+    /// `None` if all hosts share the loopback interface.
+    pub network: Option<Network>,
+    pub schedulers: Vec<Service>,
+    pub holders: Vec<Service>,
+    /// Each of these hosts runs one request at a time, so that its counters belong to it.
+    pub workers: Vec<Host>,
+    /// Runs the small requests.
+    pub small_worker: Host,
+    /// Runs the requests for versions that were changed before their seal.
+    pub scratch_worker: Host,
+    /// Runs `cep status` and the like. It is the target of no fault.
+    pub operator: Host,
+    pub versions: Vec<Arc<Version>>,
+    /// Whether workers can hardly relay, so that idle holders have to stage the hot region.
+    pub has_weak_uplinks: bool,
+    /// Held during every fault of a scheduler, so that only planned faults overlap.
+    pub scheduler_lock: Mutex<()>,
+    /// Per worker host: whether its process is to be preempted now.
+    pub preemptions: Vec<AtomicBool>,
+    deadline: Instant,
+}
+
+/// How a service is made unreachable.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Disruption {
+    Kill,
+    Pause,
+    Partition,
+    /// Only the packets that the host sends are lost.
+    OneWayPartition,
+}
+
+impl<'a> Cluster<'a> {
+    /// Starts the processes and publishes the versions. Faults may last for `duration` from then.
+    /// Bit 0 of `seed` selects five replicas instead of three, and bit 1 weak worker uplinks.
+    pub fn start(
+        environment: &'a Environment,
+        seed: u64,
+        directory: &Path,
+        log_directory: &Path,
+        duration: Duration,
+    ) -> anyhow::Result<Self> {
+        fs::create_dir_all(directory)?;
+        fs::create_dir_all(log_directory)?;
+        let network = environment.has_namespaces.then(Network::new).transpose()?;
+        let create_host = |name: &str| {
+            network.as_ref().map_or_else(
+                || Ok(Host::without_namespace(name)),
+                |network| network.add_host(name),
+            )
+        };
+        let create_hosts = |role: &str, count: usize| -> anyhow::Result<Vec<Host>> {
+            (0..count)
+                .map(|index| create_host(&format!("{role}-{index}")))
+                .collect()
+        };
+        let scheduler_hosts = create_hosts("scheduler", if seed & 1 == 0 { 3 } else { 5 })?;
+        let holder_hosts = create_hosts("holder", HOLDER_COUNT)?;
+        let holder_names: Vec<String> = holder_hosts.iter().map(|host| host.name.clone()).collect();
+        let mut cluster = Self {
+            environment,
+            cli: Cli {
+                binary: environment.binary.clone(),
+                config_directory: directory.join("config"),
+            },
+            recorder: Recorder::open(&log_directory.join(RECORD_FILE_NAME), format!("c{seed}-"))?,
+            directory: directory.to_owned(),
+            log_directory: log_directory.to_owned(),
+            schedulers: Vec::new(),
+            holders: Vec::new(),
+            workers: create_hosts("worker", WORKER_COUNT)?,
+            small_worker: create_host("small-worker")?,
+            scratch_worker: create_host("scratch-worker")?,
+            operator: create_host("operator")?,
+            versions: build_versions(&mut StdRng::seed_from_u64(seed), &holder_names)
+                .map(Arc::new)
+                .into(),
+            has_weak_uplinks: seed & 2 != 0,
+            scheduler_lock: Mutex::new(()),
+            preemptions: (0..WORKER_COUNT).map(|_| AtomicBool::new(false)).collect(),
+            deadline: Instant::now(),
+            network,
+        };
+        cluster.start_schedulers(scheduler_hosts)?;
+        cluster.start_holders(holder_hosts)?;
+        cluster.deadline = Instant::now() + duration;
+        Ok(cluster)
+    }
+
+    fn start_schedulers(&mut self, hosts: Vec<Host>) -> anyhow::Result<()> {
+        let describe_host = |host: &Host| Ok(format!("{}={}", host.name, find_free_address(host)?));
+        let addresses: Vec<String> = hosts
+            .iter()
+            .map(describe_host)
+            .collect::<anyhow::Result<_>>()?;
+        self.cli.init_cluster(&self.operator, &addresses)?;
+        self.recorder.record(Event::Schedulers(
+            hosts.iter().map(|host| host.name.clone()).collect(),
+        ));
+        for host in hosts {
+            let service = self.cli.create_scheduler(
+                host,
+                &self.directory,
+                &self.log_directory,
+                &self.recorder,
+            );
+            service.start()?;
+            self.schedulers.push(service);
+        }
+        self.find_leader(OPERATION_TIMEOUT).map(drop)
+    }
+
+    fn start_holders(&mut self, hosts: Vec<Host>) -> anyhow::Result<()> {
+        for host in hosts {
+            let command = self
+                .cli
+                .build_command("node", &["node", "--listen", &find_free_address(&host)?]);
+            let service = Service::new(
+                host,
+                command,
+                &self.directory,
+                &self.log_directory,
+                &self.recorder,
+            );
+            service.set_options(&["--upload-limit", HOLDER_UPLOAD_LIMIT]);
+            service.start()?;
+            self.holders.push(service);
+        }
+        self.holders
+            .iter()
+            .try_for_each(|holder| self.restore_holder(holder))?;
+        for version in &self.versions {
+            self.recorder
+                .record(Event::Version(Version::clone(version)));
+            retry_operation(OPERATION_TIMEOUT, || {
+                self.cli.seal_version(version, &self.operator)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Writes and publishes all files of `holder`.
+    pub fn restore_holder(&self, holder: &Service) -> anyhow::Result<()> {
+        self.versions
+            .iter()
+            .try_for_each(|version| self.restore_part(version, holder))
+    }
+
+    /// Writes and publishes the files of `version` that `holder` stores, if there are any.
+    pub fn restore_part(&self, version: &Version, holder: &Service) -> anyhow::Result<()> {
+        if !version.holders.contains_key(&holder.host.name) {
+            return Ok(());
+        }
+        version.write_holder_files(&holder.host.name, &holder.directory)?;
+        retry_operation(OPERATION_TIMEOUT, || self.cli.publish_part(version, holder))
+    }
+
+    /// Restarts `holder` with `upload_limit`, or with its usual limit.
+    pub fn restart_holder(
+        &self,
+        holder: &Service,
+        upload_limit: Option<&str>,
+    ) -> anyhow::Result<()> {
+        holder.set_options(&[
+            "--upload-limit",
+            upload_limit.unwrap_or(HOLDER_UPLOAD_LIMIT),
+        ]);
+        self.disrupt_service(holder, "holder", Disruption::Kill, || Ok(()))
+    }
+
+    /// Returns the index of the leader, after waiting up to `timeout` for one.
+    pub fn find_leader(&self, timeout: Duration) -> anyhow::Result<usize> {
+        let name = retry_operation(timeout, || self.cli.get_leader(&self.operator))?;
+        let index = self
+            .schedulers
+            .iter()
+            .position(|scheduler| scheduler.host.name == name);
+        index.ok_or_else(|| anyhow::anyhow!("leader {name} is not a scheduler"))
+    }
+
+    /// Applies `disruption` to `service` while `action` runs. Without namespaces, a pause replaces
+    /// a partition. `role` is the prefix of the fault's kind.
+    pub fn disrupt_service(
+        &self,
+        service: &Service,
+        role: &str,
+        disruption: Disruption,
+        action: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let begin_fault = |suffix: &str, effect| {
+            self.begin_fault(&format!("{role}_{suffix}"), &service.host, effect)
+        };
+        match (disruption, &self.network) {
+            (Disruption::Kill, _) => {
+                let _fault = begin_fault("kill", Effect::Down);
+                service.kill();
+                let result = action();
+                service.start().and(result)
+            }
+            (Disruption::Pause, _) | (_, None) => {
+                let _fault = begin_fault("pause", Effect::Paused);
+                service.send_signal(Signal::SIGSTOP);
+                let result = action();
+                service.send_signal(Signal::SIGCONT);
+                result
+            }
+            (Disruption::Partition, Some(network)) => {
+                let _fault = begin_fault("partition", Effect::Down);
+                let _rules = network.partition_host(&service.host, None)?;
+                action()
+            }
+            (Disruption::OneWayPartition, Some(network)) => {
+                let _fault = begin_fault("one_way_partition", Effect::Down);
+                let _rule = network.drop_packets(Some(&service.host), None)?;
+                action()
+            }
+        }
+    }
+
+    /// Restarts `service` with a wall clock that then jumps, if the machine supports it.
+    pub fn jump_clock(
+        &self,
+        service: &Service,
+        role: &str,
+        rng: &mut StdRng,
+    ) -> anyhow::Result<()> {
+        let Some(clock) = self.environment.create_clock(&service.directory)? else {
+            return Ok(());
+        };
+        let restart = self.begin_fault(&format!("{role}_kill"), &service.host, Effect::Down);
+        service.start_with_command(|command| clock.apply_to_command(command))?;
+        drop(restart);
+        self.sleep_randomly(rng, 1.0..3.0);
+        let _fault = self.begin_fault(
+            &format!("{role}_clock_jump"),
+            &service.host,
+            Effect::Harmless,
+        );
+        clock.set_random_offset(rng)
+    }
+
+    /// Records the start of a fault of `host`.
+    pub fn begin_fault(&self, kind: &str, host: &Host, effect: Effect) -> ActiveFault {
+        self.recorder.begin_fault(kind, &host.name, effect)
+    }
+
+    /// Returns whether the time for new faults and requests is over.
+    pub fn has_ended(&self) -> bool {
+        Instant::now() >= self.deadline || self.environment.is_interrupted.load(Ordering::Relaxed)
+    }
+
+    /// Sleeps for `duration`, or until the run ends.
+    pub fn sleep(&self, duration: Duration) {
+        wait_until(duration, || self.has_ended());
+    }
+
+    /// Sleeps for a number of seconds that is drawn from `range_s`, or until the run ends.
+    pub fn sleep_randomly(&self, rng: &mut StdRng, range_s: Range<f64>) {
+        self.sleep(Duration::from_secs_f64(rng.random_range(range_s)));
+    }
+
+    /// Waits for the duration of a fault: usually seconds, and sometimes more than the 30 s after
+    /// which unavailable ranges must have been reported.
+    pub fn wait_during_fault(&self, rng: &mut StdRng, long_probability: f64) -> anyhow::Result<()> {
+        let range_s = if rng.random_bool(long_probability) {
+            33.0..40.0
+        } else {
+            0.1..5.0
+        };
+        self.sleep_randomly(rng, range_s);
+        Ok(())
+    }
+}
+
+fn find_free_address(host: &Host) -> anyhow::Result<String> {
+    host.enter(|| {
+        Ok(TcpListener::bind((host.address, 0))?
+            .local_addr()?
+            .to_string())
+    })
+}

@@ -1,0 +1,275 @@
+//! Faults of holders and of their disks.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use super::cluster::{Cluster, Disruption};
+use super::environment::block_reads;
+use super::placement::HOT_REGION;
+use super::{Episode, choose_weighted, load, scheduler_faults};
+use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version, flip_byte};
+use crate::blackbox::record::{ActiveFault, Effect, Event};
+use crate::blackbox::service::Service;
+
+/// A damaged byte may make its aligned group of this size unavailable, and nothing else.
+const GROUP_BYTES: u64 = 16_384;
+const LONG_PROBABILITY: f64 = 0.2;
+const SLOW_UPLOAD_LIMIT: &str = "60kB";
+const DISRUPTIONS: [(u32, Disruption); 4] = [
+    (4, Disruption::Kill),
+    (3, Disruption::Pause),
+    (2, Disruption::Partition),
+    (1, Disruption::OneWayPartition),
+];
+const EPISODES: [(u32, Episode); 10] = [
+    (12, disrupt_holder),
+    (3, disrupt_hot_holders),
+    (2, kill_during_election),
+    (4, change_byte),
+    (3, truncate_file),
+    (3, erase_disk),
+    (2, block_disk),
+    (1, slow_down_holder),
+    (2, change_before_seal),
+    (1, jump_clock),
+];
+
+/// Runs one random episode.
+pub fn run_episode(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    cluster.sleep_randomly(rng, 0.5..4.0);
+    cluster
+        .holders
+        .iter()
+        .try_for_each(Service::restart_after_crash)?;
+    choose_weighted(rng, &EPISODES)(cluster, rng)
+}
+
+fn choose_holder<'a>(cluster: &'a Cluster, rng: &mut StdRng) -> &'a Service {
+    cluster
+        .holders
+        .choose(rng)
+        .expect("the cluster has holders")
+}
+
+/// Returns a holder, a version of one file, and one of the holder's extents in it.
+fn choose_extent<'a>(
+    cluster: &'a Cluster,
+    rng: &mut StdRng,
+) -> (&'a Service, &'a Version, Range<u64>) {
+    let version = &cluster.versions[usize::from(rng.random_bool(0.2))];
+    if rng.random_bool(0.4) {
+        return (
+            &cluster.holders[rng.random_range(0..2)],
+            version,
+            HOT_REGION,
+        );
+    }
+    let holder = choose_holder(cluster, rng);
+    let extent = version.holders[&holder.host.name]
+        .choose(rng)
+        .expect("a holder has extents");
+    (holder, version, extent[0]..extent[0] + extent[1])
+}
+
+fn get_file_path(version: &Version, holder: &Service) -> PathBuf {
+    version
+        .get_holder_directory(&holder.directory)
+        .join(SINGLE_FILE_NAME)
+}
+
+/// Records that the groups which `range` overlaps are damaged on `holder`.
+fn begin_damage(
+    cluster: &Cluster,
+    kind: &str,
+    holder: &Service,
+    version: &Version,
+    range: Range<u64>,
+) -> ActiveFault {
+    let start = range.start / GROUP_BYTES * GROUP_BYTES;
+    let selection = vec![vec![start, range.end.next_multiple_of(GROUP_BYTES) - start]];
+    cluster.begin_fault(
+        kind,
+        &holder.host,
+        Effect::DataDamaged {
+            version: version.name.clone(),
+            selection,
+        },
+    )
+}
+
+/// Every holder has the only copy of some ranges, whether they are assigned or still queued.
+fn disrupt_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let (holder, disruption) = (
+        choose_holder(cluster, rng),
+        choose_weighted(rng, &DISRUPTIONS),
+    );
+    cluster.disrupt_service(holder, "holder", disruption, || {
+        cluster.wait_during_fault(rng, LONG_PROBABILITY)
+    })
+}
+
+/// Leaves the hot region only on relays and staging holders.
+fn disrupt_hot_holders(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let disruptions = [(); 2].map(|()| choose_weighted(rng, &DISRUPTIONS));
+    cluster.disrupt_service(&cluster.holders[0], "holder", disruptions[0], || {
+        cluster.disrupt_service(&cluster.holders[1], "holder", disruptions[1], || {
+            cluster.wait_during_fault(rng, LONG_PROBABILITY)
+        })
+    })
+}
+
+fn kill_during_election(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let holder = choose_holder(cluster, rng);
+    scheduler_faults::run_exclusively(cluster, || {
+        let leader = scheduler_faults::list_replicas(cluster, rng)?[0];
+        cluster.disrupt_service(leader, "leader", Disruption::Kill, || {
+            cluster.disrupt_service(holder, "holder", Disruption::Kill, || {
+                cluster.wait_during_fault(rng, 0.5)
+            })
+        })
+    })
+}
+
+/// Runs `damage` under the running holder, or between a kill and a restart.
+fn apply_damage(
+    cluster: &Cluster,
+    holder: &Service,
+    rng: &mut StdRng,
+    damage: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    if rng.random_bool(0.5) {
+        damage()?;
+    } else {
+        cluster.disrupt_service(holder, "holder", Disruption::Kill, damage)?;
+    }
+    cluster.sleep_randomly(rng, 2.0..5.0);
+    cluster.wait_during_fault(rng, LONG_PROBABILITY)
+}
+
+fn change_byte(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let (holder, version, extent) = choose_extent(cluster, rng);
+    let offset = rng.random_range(extent);
+    let _fault = begin_damage(
+        cluster,
+        "holder_changed_byte",
+        holder,
+        version,
+        offset..offset + 1,
+    );
+    apply_damage(cluster, holder, rng, || {
+        Ok(flip_byte(&get_file_path(version, holder), offset)?)
+    })?;
+    cluster.restore_part(version, holder)
+}
+
+fn truncate_file(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let (holder, version, extent) = choose_extent(cluster, rng);
+    let length = rng.random_range(extent);
+    let _fault = begin_damage(
+        cluster,
+        "holder_truncated_file",
+        holder,
+        version,
+        length..version.get_byte_count(),
+    );
+    let file = File::options()
+        .write(true)
+        .open(get_file_path(version, holder))?;
+    apply_damage(cluster, holder, rng, || Ok(file.set_len(length)?))?;
+    cluster.restore_part(version, holder)
+}
+
+/// The holder returns without its files, and half of the time without its data directory too.
+fn erase_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let holder = choose_holder(cluster, rng);
+    let _fault = cluster.begin_fault("holder_empty_disk", &holder.host, Effect::Down);
+    holder.kill();
+    for version in cluster
+        .versions
+        .iter()
+        .filter(|version| version.holders.contains_key(&holder.host.name))
+    {
+        fs::remove_dir_all(version.get_holder_directory(&holder.directory))?;
+    }
+    if rng.random_bool(0.5) {
+        fs::remove_dir_all(holder.get_data_directory())?;
+    }
+    holder.start()?;
+    cluster.wait_during_fault(rng, LONG_PROBABILITY)?;
+    cluster.restore_holder(holder)
+}
+
+/// The holder answers on the network, but every read of a published file blocks.
+fn block_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    if !cluster.environment.can_block_reads {
+        return Ok(());
+    }
+    let (holder, mut paths) = (choose_holder(cluster, rng), Vec::new());
+    for version in cluster
+        .versions
+        .iter()
+        .filter(|version| version.holders.contains_key(&holder.host.name))
+    {
+        for entry in fs::read_dir(version.get_holder_directory(&holder.directory))? {
+            paths.push(entry?.path());
+        }
+    }
+    let _fault = cluster.begin_fault("holder_blocked_disk", &holder.host, Effect::Down);
+    let _group = block_reads(&paths)?;
+    holder.start()?;
+    cluster.wait_during_fault(rng, 0.6)
+}
+
+/// A slow holder is no excuse for reporting its ranges as unavailable.
+fn slow_down_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let holder = choose_holder(cluster, rng);
+    let _fault = cluster.begin_fault("holder_slow", &holder.host, Effect::Slow);
+    cluster.restart_holder(holder, Some(SLOW_UPLOAD_LIMIT))?;
+    cluster.wait_during_fault(rng, 1.0)?;
+    cluster.restart_holder(holder, None)
+}
+
+/// Either the seal fails, or the version has the content that was published.
+fn change_before_seal(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let holders: Vec<&Service> = cluster.holders.choose_multiple(rng, 2).collect();
+    let extents = [vec![vec![0, 60_001]], vec![vec![40_003, 59_997]]];
+    let placement: BTreeMap<_, _> = holders
+        .iter()
+        .map(|holder| holder.host.name.clone())
+        .zip(extents)
+        .collect();
+    let name = format!("scratch@{}", cluster.recorder.create_id("v"));
+    let version = Version::with_single_file(&name, rng.random(), 100_000, placement);
+    holders
+        .iter()
+        .try_for_each(|holder| cluster.restore_part(&version, holder))?;
+    let offset = rng.random_range(0..60_001);
+    let _fault = begin_damage(
+        cluster,
+        "holder_changed_before_seal",
+        holders[0],
+        &version,
+        offset..offset + 1,
+    );
+    flip_byte(&get_file_path(&version, holders[0]), offset)?;
+    if cluster
+        .cli
+        .seal_version(&version, &cluster.operator)
+        .is_ok()
+    {
+        cluster.recorder.record(Event::Version(version.clone()));
+        load::request_whole_version(cluster, Arc::new(version))?;
+    }
+    Ok(())
+}
+
+fn jump_clock(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    cluster.jump_clock(choose_holder(cluster, rng), "holder", rng)
+}

@@ -1,0 +1,182 @@
+//! The requests of a chaos cluster. Each is run again until it completes, as a job script would.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::cluster::Cluster;
+use super::placement::{DATASET_BYTES, HOT_REGION};
+use super::worker_faults::FaultyWorker;
+use crate::blackbox::attempt::Download;
+use crate::blackbox::dataset::Version;
+use crate::blackbox::network::Host;
+use crate::blackbox::ranges::Selection;
+use crate::blackbox::record::Request;
+
+/// Exceeds the longest sequence of faults that can delay one attempt.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(150);
+const MAX_ATTEMPT_COUNT: usize = 12;
+const ROW_BYTES: u64 = 14_400;
+
+/// Runs one request of several megabytes on worker `index`, with faults of that worker.
+pub fn run_bulk_request(cluster: &Cluster, index: usize, rng: &mut StdRng) -> anyhow::Result<()> {
+    cluster.sleep_randomly(rng, 0.0..1.0);
+    let (version, selection) = choose_bulk_request(cluster, rng);
+    run_download(
+        cluster,
+        &cluster.workers[index],
+        version,
+        selection,
+        |download| {
+            let mut worker = FaultyWorker::new(cluster, index, download, rng);
+            repeat_attempt(|attempt_index| worker.run_attempt(attempt_index))
+        },
+    )
+}
+
+/// Runs one request of a few kilobytes. Its worker exits at once and never registers again, so
+/// that only the replicated log can make it appear in a later audit.
+pub fn run_small_request(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    cluster.sleep_randomly(rng, 0.1..0.4);
+    let selection = vec![vec![
+        rng.random_range(HOT_REGION),
+        rng.random_range(1..20_000),
+    ]];
+    let version = cluster.versions[rng.random_range(0..2)].clone();
+    run_download(
+        cluster,
+        &cluster.small_worker,
+        version,
+        selection,
+        |download| {
+            repeat_attempt(|_| {
+                download
+                    .start_attempt(download.build_command(&cluster.cli), false)?
+                    .finish(ANSWER_TIMEOUT)
+            })
+        },
+    )
+}
+
+/// Requests all of `version`, until it is complete or reported as unavailable.
+pub fn request_whole_version(cluster: &Cluster, version: Arc<Version>) -> anyhow::Result<()> {
+    let selection = vec![vec![0, version.get_byte_count()]];
+    run_download(
+        cluster,
+        &cluster.scratch_worker,
+        version,
+        selection,
+        |download| {
+            repeat_attempt(|_| {
+                let mut attempt =
+                    download.start_attempt(download.build_command(&cluster.cli), false)?;
+                attempt.wait_for_answer(ANSWER_TIMEOUT)?;
+                let is_unavailable = attempt.get_progress().state.as_deref() == Some("unavailable");
+                Ok(attempt.finish(Duration::from_secs(10))? || is_unavailable)
+            })
+        },
+    )
+}
+
+fn repeat_attempt(
+    mut run_attempt: impl FnMut(usize) -> anyhow::Result<bool>,
+) -> anyhow::Result<()> {
+    for attempt_index in 0..MAX_ATTEMPT_COUNT {
+        if run_attempt(attempt_index)? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Calls `run` with a new download, and then deletes its files.
+fn run_download(
+    cluster: &Cluster,
+    host: &Host,
+    version: Arc<Version>,
+    selection: Selection,
+    run: impl FnOnce(&Download) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let name = cluster.recorder.create_id("request");
+    let directory = cluster.directory.join(&name);
+    let request = Request {
+        name,
+        host: host.name.clone(),
+        version: version.name.clone(),
+        selection,
+    };
+    run(&Download::new(
+        request,
+        version,
+        host.clone(),
+        &directory,
+        &cluster.log_directory,
+        &cluster.recorder,
+    )?)?;
+    Ok(fs::remove_dir_all(directory)?)
+}
+
+/// Most requests overlap in the hot region, so that workers stream from each other in chains.
+fn choose_bulk_request(cluster: &Cluster, rng: &mut StdRng) -> (Arc<Version>, Selection) {
+    let version = cluster.versions[usize::from(rng.random_bool(0.15))].clone();
+    let hot_probability = if cluster.has_weak_uplinks { 0.7 } else { 0.45 };
+    if rng.random_bool(hot_probability) {
+        let [head, tail] = [(); 2].map(|()| rng.random_range(0..400_000));
+        return (
+            version,
+            vec![vec![
+                HOT_REGION.start + head,
+                HOT_REGION.end - HOT_REGION.start - head - tail,
+            ]],
+        );
+    }
+    match rng.random_range(0..5) {
+        0 => (
+            cluster.versions[2].clone(),
+            select_files(&cluster.versions[2], rng),
+        ),
+        1 | 2 => (version, select_box(rng)),
+        3 => (version, select_ranges(rng, 3, 3_000_000)),
+        _ => (version, select_ranges(rng, 150, 80_000)),
+    }
+}
+
+fn select_files(version: &Version, rng: &mut StdRng) -> Selection {
+    let slices = version
+        .files
+        .values()
+        .enumerate()
+        .filter(|(index, _)| *index < 2 || rng.random_bool(0.7));
+    slices
+        .map(|(_, slice)| vec![slice.start, slice.end - slice.start])
+        .collect()
+}
+
+/// Returns rows of a box in a three-dimensional array, which often overlaps the hot region.
+fn select_box(rng: &mut StdRng) -> Selection {
+    let (row_count, level_count, level_bytes) = (rng.random_range(80..110), 10, 120 * ROW_BYTES);
+    let offset = rng.random_range(0..DATASET_BYTES - (level_count + 1) * level_bytes);
+    vec![vec![
+        offset,
+        rng.random_range(1_500..7_000),
+        ROW_BYTES,
+        row_count,
+        level_bytes,
+        level_count,
+    ]]
+}
+
+/// Returns `count` ranges, in random order and possibly overlapping.
+fn select_ranges(rng: &mut StdRng, count: usize, max_length: u64) -> Selection {
+    (0..count)
+        .map(|_| {
+            vec![
+                rng.random_range(0..DATASET_BYTES - max_length),
+                rng.random_range(1..max_length),
+            ]
+        })
+        .collect()
+}

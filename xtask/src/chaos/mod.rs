@@ -1,0 +1,186 @@
+//! `cargo xtask chaos`: injects faults into local clusters under load, then judges the records.
+
+mod cluster;
+mod environment;
+mod holder_faults;
+mod load;
+mod placement;
+mod scheduler_faults;
+mod worker_faults;
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::blackbox::cli::retry_operation;
+use crate::blackbox::record::Event;
+use crate::judge::history::History;
+use crate::judge::{Verdict, read_cluster_records};
+use cluster::Cluster;
+use environment::Environment;
+
+const AUDIT_INTERVAL: Duration = Duration::from_secs(15);
+
+/// The arguments of `cargo xtask chaos`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Seeds the data, the requests and the faults. Thread timing still varies between runs.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How long faults are injected, for example `30s`. Open requests then run to their end.
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The number of independent clusters. Each needs about a quarter of a core and 500 MB.
+    #[arg(long, default_value_t = 2)]
+    clusters: u64,
+    /// The executable to test. By default, the release binary is built.
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// The parent of the temporary directory for datasets and outputs.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    data_directory: PathBuf,
+    /// A new directory that keeps records and logs. By default, only a failed run keeps them.
+    #[arg(long)]
+    output_directory: Option<PathBuf>,
+}
+
+/// A sequence of faults that ends with all of them undone.
+type Episode = fn(&Cluster, &mut StdRng) -> anyhow::Result<()>;
+
+/// The body of one of the concurrent loops of a cluster.
+type Step<'a> = dyn Fn(&mut StdRng) -> anyhow::Result<()> + Send + 'a;
+
+/// Runs the check and returns whether every promise held.
+pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
+    let binary = arguments
+        .binary
+        .map_or_else(build_binary, |path| Ok(fs::canonicalize(path)?))?;
+    let environment = Environment::prepare(binary)?;
+    let data_directory =
+        tempfile::TempDir::with_prefix_in("cep-chaos-", &arguments.data_directory)?;
+    let output_directory = match &arguments.output_directory {
+        Some(path) => fs::create_dir(path).map(|()| path.clone()),
+        None => tempfile::TempDir::with_prefix("cep-chaos-logs-").map(|directory| directory.keep()),
+    }
+    .context("creating the output directory")?;
+    let seeds = (0..arguments.clusters).map(|index| arguments.seed * 1000 + index);
+    let run_seed = |seed: u64| {
+        let name = format!("cluster-{seed}");
+        let log_directory = output_directory.join(&name);
+        let directory = data_directory.path().join(&name);
+        Cluster::start(
+            &environment,
+            seed,
+            &directory,
+            &log_directory,
+            arguments.duration,
+        )
+        .and_then(|cluster| run_cluster(&cluster, seed))
+        .with_context(|| format!("running {name}; logs are in {}", log_directory.display()))?;
+        History::new(read_cluster_records(&[log_directory])?)
+    };
+    let histories: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = seeds
+            .map(|seed| scope.spawn(move || run_seed(seed)))
+            .collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a cluster panicked"))
+            .collect()
+    });
+    let mut verdict = Verdict::default();
+    for history in histories {
+        verdict.check_history(&history?);
+    }
+    let is_clean = verdict.print_report()?;
+    if is_clean && arguments.output_directory.is_none() {
+        fs::remove_dir_all(output_directory)?;
+    } else {
+        eprintln!("records and logs are in {}", output_directory.display());
+    }
+    Ok(is_clean)
+}
+
+fn build_binary() -> anyhow::Result<PathBuf> {
+    let mut command = Command::new(env!("CARGO"));
+    command.args([
+        "build",
+        "--release",
+        "--package",
+        "cep",
+        "--message-format=json-render-diagnostics",
+    ]);
+    let output = command.stderr(std::process::Stdio::inherit()).output()?;
+    ensure!(output.status.success(), "{command:?} failed");
+    serde_json::Deserializer::from_slice(&output.stdout)
+        .into_iter::<serde_json::Value>()
+        .find_map(|message| message.ok()?["executable"].as_str().map(PathBuf::from))
+        .context("cargo built no executable")
+}
+
+/// Runs the load and the faults of schedulers, holders and workers concurrently.
+fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) -> anyhow::Result<()> {
+    let mut seeds = StdRng::seed_from_u64(seed);
+    thread::scope(|scope| {
+        let mut spawn_loop = |step: Box<Step<'a>>| {
+            let mut rng = StdRng::from_rng(&mut seeds);
+            scope.spawn(move || repeat_step(cluster, || step(&mut rng)));
+        };
+        spawn_loop(Box::new(|rng| scheduler_faults::run_episode(cluster, rng)));
+        spawn_loop(Box::new(|rng| holder_faults::run_episode(cluster, rng)));
+        spawn_loop(Box::new(|rng| worker_faults::preempt_half(cluster, rng)));
+        spawn_loop(Box::new(|rng| load::run_small_request(cluster, rng)));
+        for index in 0..cluster.workers.len() {
+            spawn_loop(Box::new(move |rng| {
+                load::run_bulk_request(cluster, index, rng)
+            }));
+        }
+        // An audit may fail while there is no quorum. Only the last one has to succeed.
+        repeat_step(cluster, || {
+            cluster.sleep(AUDIT_INTERVAL);
+            let _ = cluster
+                .cli
+                .audit_requests(&cluster.operator, &cluster.recorder);
+            Ok(())
+        });
+    });
+    let audit = || {
+        cluster
+            .cli
+            .audit_requests(&cluster.operator, &cluster.recorder)
+    };
+    retry_operation(Duration::from_secs(20), audit)?;
+    cluster
+        .schedulers
+        .iter()
+        .chain(&cluster.holders)
+        .for_each(|service| service.kill());
+    Ok(())
+}
+
+/// Calls `step` until the run ends, and records its errors.
+fn repeat_step(cluster: &Cluster, mut step: impl FnMut() -> anyhow::Result<()>) {
+    while !cluster.has_ended() {
+        if let Err(error) = step() {
+            cluster
+                .recorder
+                .record(Event::Malfunction(format!("{error:#}")));
+            cluster.sleep(Duration::from_secs(5));
+        }
+    }
+}
+
+/// Returns one of `choices`, with a probability that is proportional to its weight.
+fn choose_weighted<T: Copy>(rng: &mut StdRng, choices: &[(u32, T)]) -> T {
+    choices
+        .choose_weighted(rng, |(weight, _)| *weight)
+        .expect("weights are positive")
+        .1
+}

@@ -1,0 +1,198 @@
+//! Faults of scheduler replicas.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Context;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+use super::cluster::{Cluster, Disruption};
+use super::{Episode, choose_weighted};
+use crate::blackbox::cli::retry_operation;
+use crate::blackbox::record::Effect;
+use crate::blackbox::service::Service;
+
+/// A majority of running replicas must have a leader within this time.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
+const DISRUPTIONS: [(u32, Disruption); 4] = [
+    (4, Disruption::Kill),
+    (2, Disruption::Pause),
+    (2, Disruption::Partition),
+    (1, Disruption::OneWayPartition),
+];
+const EPISODES: [(u32, Episode); 7] = [
+    (12, disrupt_leader),
+    (4, disrupt_minority),
+    (4, replace_disk),
+    (4, replace_disk_and_kill_leader),
+    (3, restart_all),
+    (1, cut_leader_from_replicas),
+    (1, jump_clock),
+];
+
+/// Runs one random episode, then requires a leader and lets restarted replicas recover.
+pub fn run_episode(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    cluster.sleep_randomly(rng, 0.5..3.0);
+    run_exclusively(cluster, || choose_weighted(rng, &EPISODES)(cluster, rng))
+}
+
+/// Runs `action` as the only fault of the schedulers, and waits until they have recovered.
+pub fn run_exclusively(
+    cluster: &Cluster,
+    action: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let _lock = cluster.scheduler_lock.lock();
+    cluster
+        .schedulers
+        .iter()
+        .try_for_each(Service::restart_after_crash)?;
+    action()?;
+    cluster
+        .find_leader(ELECTION_TIMEOUT)
+        .context("no leader after all faults had ended")?;
+    cluster.sleep(Duration::from_secs(2));
+    Ok(())
+}
+
+/// Returns the replicas with the leader first, and the followers in random order.
+pub fn list_replicas<'a>(
+    cluster: &'a Cluster,
+    rng: &mut StdRng,
+) -> anyhow::Result<Vec<&'a Service>> {
+    let mut replicas: Vec<&Service> = cluster.schedulers.iter().collect();
+    replicas.swap(0, cluster.find_leader(ELECTION_TIMEOUT)?);
+    replicas[1..].shuffle(rng);
+    Ok(replicas)
+}
+
+/// Applies `disruption` to all `replicas` while `action` runs.
+fn disrupt_all(
+    cluster: &Cluster,
+    replicas: &[&Service],
+    disruption: Disruption,
+    action: &mut dyn FnMut() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let Some((first, others)) = replicas.split_first() else {
+        return action();
+    };
+    cluster.disrupt_service(first, "scheduler", disruption, || {
+        disrupt_all(cluster, others, disruption, action)
+    })
+}
+
+/// The load is continuous, so the leader always has assignments out. It comes back afterwards.
+fn disrupt_leader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let (leader, disruption) = (
+        list_replicas(cluster, rng)?[0],
+        choose_weighted(rng, &DISRUPTIONS),
+    );
+    cluster.disrupt_service(leader, "leader", disruption, || {
+        cluster.wait_during_fault(rng, 0.03)
+    })
+}
+
+/// Removes 1 of 3 or 2 of 5 replicas, the leader included, and requires a new leader meanwhile.
+fn disrupt_minority(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let replicas = list_replicas(cluster, rng)?;
+    let minority = &replicas[..replicas.len() / 2];
+    disrupt_all(
+        cluster,
+        minority,
+        choose_weighted(rng, &DISRUPTIONS),
+        &mut || {
+            retry_operation(ELECTION_TIMEOUT, || {
+                let leader = cluster.cli.get_leader(&cluster.operator)?;
+                anyhow::ensure!(
+                    minority.iter().all(|replica| replica.host.name != leader),
+                    "{leader} leads"
+                );
+                Ok(())
+            })
+            .context("no new leader after the loss of a minority")?;
+            cluster.wait_during_fault(rng, 0.1)
+        },
+    )
+}
+
+/// Workers and holders still reach the leader, but the other replicas do not.
+fn cut_leader_from_replicas(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let Some(network) = &cluster.network else {
+        return Ok(());
+    };
+    let replicas = list_replicas(cluster, rng)?;
+    let _fault = cluster.begin_fault("leader_cut_from_replicas", &replicas[0].host, Effect::Down);
+    let cut_link =
+        |replica: &&Service| network.partition_host(&replicas[0].host, Some(&replica.host));
+    let _rules = replicas[1..]
+        .iter()
+        .map(cut_link)
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    cluster.wait_during_fault(rng, 0.3)
+}
+
+/// A whole-cluster restart, which sometimes outlasts the time in which workers exit with `retry`.
+fn restart_all(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let replicas = list_replicas(cluster, rng)?;
+    disrupt_all(cluster, &replicas, Disruption::Kill, &mut || {
+        cluster.wait_during_fault(rng, 0.15)
+    })
+}
+
+/// Any replica, possibly the leader, returns with an empty or an old disk.
+fn replace_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let replica = &cluster.schedulers[rng.random_range(0..cluster.schedulers.len())];
+    cluster.disrupt_service(replica, "scheduler", Disruption::Kill, || {
+        revert_disk(cluster, replica, rng)
+    })
+}
+
+/// Requests are committed on a bare majority. One of its members then loses them and the leader
+/// dies, so that an election among the remaining replicas could lose acknowledged requests.
+fn replace_disk_and_kill_leader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let replicas = list_replicas(cluster, rng)?;
+    let (leader, reverted, lagging) = (
+        replicas[0],
+        replicas[1],
+        &replicas[replicas.len() / 2 + 1..],
+    );
+    let mut faults = Vec::new();
+    disrupt_all(cluster, lagging, Disruption::Partition, &mut || {
+        cluster.sleep_randomly(rng, 1.5..3.0);
+        faults.push(cluster.begin_fault("scheduler_kill", &reverted.host, Effect::Down));
+        faults.push(cluster.begin_fault("leader_kill", &leader.host, Effect::Down));
+        reverted.kill();
+        leader.kill();
+        revert_disk(cluster, reverted, rng).and(reverted.start())
+    })?;
+    cluster.sleep_randomly(rng, 3.0..6.0);
+    leader.start()
+}
+
+fn jump_clock(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    cluster.jump_clock(list_replicas(cluster, rng)?[0], "scheduler", rng)
+}
+
+/// Replaces the disk of the stopped `replica` with nothing, or with its state before the last call.
+fn revert_disk(cluster: &Cluster, replica: &Service, rng: &mut StdRng) -> anyhow::Result<()> {
+    let data_directory = replica.get_data_directory();
+    let (old_disk, current_disk) = (
+        replica.directory.join("old-disk"),
+        replica.directory.join("current-disk"),
+    );
+    let is_old = old_disk.exists() && rng.random_bool(0.7);
+    let kind = if is_old {
+        "scheduler_old_disk"
+    } else {
+        "scheduler_empty_disk"
+    };
+    let _fault = cluster.begin_fault(kind, &replica.host, Effect::Down);
+    fs::rename(&data_directory, &current_disk)?;
+    if is_old {
+        fs::rename(&old_disk, &data_directory)?;
+    } else if old_disk.exists() {
+        fs::remove_dir_all(&old_disk)?;
+    }
+    Ok(fs::rename(current_disk, old_disk)?)
+}

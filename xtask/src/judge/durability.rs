@@ -1,0 +1,126 @@
+//! Promise 2: an acknowledged request is never lost, and is completed or answered.
+
+use super::faults::{Interval, measure_longest_gap, merge_intervals};
+use super::history::{AttemptHistory, History, RequestHistory};
+use super::{Promise, Verdict};
+use crate::blackbox::record::{Effect, Exit};
+
+/// A request must be acknowledged once a majority has been reachable for this long.
+const ACKNOWLEDGEMENT_LIMIT_S: f64 = 12.0;
+
+/// Checks that each audit lists every request that was acknowledged before the audit began.
+pub fn check_audits(history: &History, verdict: &mut Verdict) {
+    verdict.add_count("audits", history.audits.len() as u64);
+    for request in history.requests.values() {
+        for attempt in &request.attempts {
+            let Some((time_s, line)) = attempt.get_acknowledgement() else {
+                continue;
+            };
+            let id = line.request_id.clone().unwrap_or_default();
+            let mut later_audits = history
+                .audits
+                .iter()
+                .filter(|(start_s, _)| start_s > time_s)
+                .peekable();
+            verdict.add_count(
+                "audited_acknowledgements",
+                later_audits.peek().is_some().into(),
+            );
+            if let Some((start_s, _)) = later_audits.find(|(_, ids)| !ids.contains(&id)) {
+                let description = format!(
+                    "ID {id:?}, acknowledged at {time_s:.1}, is not listed at {start_s:.1}"
+                );
+                verdict.add_violation(
+                    Promise::DurableRequests,
+                    request.describe_attempt(attempt),
+                    description,
+                );
+            }
+        }
+    }
+}
+
+/// Checks that the request keeps its ID, is refused only without a quorum, and gets an answer.
+pub fn check_answers(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
+    check_identity(history, request, verdict);
+    for attempt in request.list_primary_attempts() {
+        let subject = request.describe_attempt(attempt);
+        if attempt.exit == Some(Exit::Timeout) {
+            verdict.add_violation(
+                Promise::DurableRequests,
+                &subject,
+                "no answer or no exit in time",
+            );
+        }
+        if attempt.get_state() == Some("retry") && attempt.exit != Some(Exit::Killed) {
+            verdict.add_count("retry_answers", 1);
+            let quorum_s = measure_quorum_duration(history, request, attempt);
+            if quorum_s > ACKNOWLEDGEMENT_LIMIT_S {
+                let description =
+                    format!("state retry, although a majority was reachable for {quorum_s:.1} s");
+                verdict.add_violation(Promise::DurableRequests, &subject, description);
+            }
+        }
+    }
+    let last_state = request
+        .list_primary_attempts()
+        .next_back()
+        .and_then(AttemptHistory::get_state);
+    if request.get_completion_time().is_none() && last_state != Some("unavailable") {
+        let description = format!("never completed; the last state is {last_state:?}");
+        verdict.add_violation(Promise::DurableRequests, request, description);
+    }
+}
+
+fn check_identity(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
+    let acknowledgements: Vec<_> = request
+        .attempts
+        .iter()
+        .filter_map(AttemptHistory::get_acknowledgement)
+        .collect();
+    for pair in acknowledgements.windows(2) {
+        let ((previous_s, previous), (time_s, line)) = (pair[0], pair[1]);
+        let is_state_lost = [Effect::StateDamaged, Effect::OutputDamaged]
+            .iter()
+            .any(|effect| {
+                history
+                    .faults
+                    .has_fault(&request.request.name, effect, &(*previous_s..*time_s))
+            });
+        if line.request_id != previous.request_id && !is_state_lost {
+            let description = format!(
+                "the ID changed from {:?} to {:?}",
+                previous.request_id, line.request_id
+            );
+            verdict.add_violation(Promise::DurableRequests, request, description);
+        }
+    }
+}
+
+/// Returns the longest time for which the running attempt could reach a majority of schedulers.
+fn measure_quorum_duration(
+    history: &History,
+    request: &RequestHistory,
+    attempt: &AttemptHistory,
+) -> f64 {
+    let worker = &request.request.host;
+    let mut changes: Vec<(f64, isize)> = history
+        .schedulers
+        .iter()
+        .flat_map(|scheduler| merge_intervals(history.faults.list_outages(worker, scheduler)))
+        .flat_map(|outage| [(outage.start, 1), (outage.end, -1)])
+        .collect();
+    changes.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let mut excluded: Vec<Interval> = history.faults.list_pauses(worker);
+    let mut unreachable_count = 0;
+    for pair in changes.windows(2) {
+        unreachable_count += pair[0].1;
+        if unreachable_count * 2 >= history.schedulers.len() as isize {
+            excluded.push(pair[0].0..pair[1].0);
+        }
+    }
+    measure_longest_gap(
+        &(attempt.lifetime.start..attempt.get_answer_time()),
+        excluded,
+    )
+}

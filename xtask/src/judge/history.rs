@@ -1,0 +1,234 @@
+//! The records of one cluster, grouped by request and attempt.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+
+use anyhow::Context;
+
+use super::faults::FaultLog;
+use crate::blackbox::dataset::{OutputStatus, Version};
+use crate::blackbox::network::Traffic;
+use crate::blackbox::ranges::{Ranges, expand_selection};
+use crate::blackbox::record::{Event, Exit, Line, Record, Request, UnavailableRange};
+
+/// Everything that the judge knows about one cluster.
+#[derive(Default)]
+pub struct History {
+    pub schedulers: Vec<String>,
+    pub versions: BTreeMap<String, Version>,
+    pub requests: BTreeMap<String, RequestHistory>,
+    pub faults: FaultLog,
+    /// The start time and the listed request IDs of each audit.
+    pub audits: Vec<(f64, BTreeSet<String>)>,
+    pub malfunctions: Vec<(f64, String)>,
+}
+
+/// A request and what became of it.
+pub struct RequestHistory {
+    pub request: Request,
+    /// In the order of their starts.
+    pub attempts: Vec<AttemptHistory>,
+    pub output_checks: Vec<(f64, OutputStatus)>,
+}
+
+/// One run of `cep get`.
+#[derive(Default)]
+pub struct AttemptHistory {
+    pub name: String,
+    pub is_duplicate: bool,
+    /// From the start to the last record.
+    pub lifetime: Range<f64>,
+    pub lines: Vec<(f64, Line)>,
+    pub traffic: Option<Traffic>,
+    /// `None` if the recorder died together with the process.
+    pub exit: Option<Exit>,
+}
+
+impl History {
+    /// Groups `records`, which may be in any order.
+    pub fn new(mut records: Vec<Record>) -> anyhow::Result<Self> {
+        records.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+        let (mut history, mut request_by_attempt) = (Self::default(), BTreeMap::new());
+        for record in records {
+            history.add_record(record, &mut request_by_attempt)?;
+        }
+        for name in history
+            .requests
+            .values()
+            .map(|request| &request.request.version)
+        {
+            history
+                .versions
+                .get(name)
+                .with_context(|| format!("version {name} is not recorded"))?;
+        }
+        Ok(history)
+    }
+
+    fn add_record(
+        &mut self,
+        record: Record,
+        request_by_attempt: &mut BTreeMap<String, String>,
+    ) -> anyhow::Result<()> {
+        let time_s = record.time_s;
+        match record.event {
+            Event::Schedulers(names) => self.schedulers = names,
+            Event::Machine { name, hosts } => self.faults.add_machine(&name, hosts),
+            Event::Version(version) => drop(self.versions.insert(version.name.clone(), version)),
+            Event::Request(request) => {
+                let (attempts, output_checks) = (Vec::new(), Vec::new());
+                let entry = self.requests.entry(request.name.clone());
+                entry.or_insert(RequestHistory {
+                    request,
+                    attempts,
+                    output_checks,
+                });
+            }
+            Event::AttemptStarted {
+                attempt: name,
+                request,
+                is_duplicate,
+            } => {
+                request_by_attempt.insert(name.clone(), request.clone());
+                let attempt = AttemptHistory {
+                    name,
+                    is_duplicate,
+                    lifetime: time_s..time_s,
+                    ..Default::default()
+                };
+                self.get_request(&request)?.attempts.push(attempt);
+            }
+            Event::Line { attempt, line } => {
+                self.extend_attempt(request_by_attempt, &attempt, time_s)?
+                    .lines
+                    .push((time_s, line));
+            }
+            Event::Traffic { attempt, traffic } => {
+                self.extend_attempt(request_by_attempt, &attempt, time_s)?
+                    .traffic = Some(traffic);
+            }
+            Event::AttemptEnded { attempt, exit } => {
+                self.extend_attempt(request_by_attempt, &attempt, time_s)?
+                    .exit = Some(exit);
+            }
+            Event::OutputChecked { request, status } => {
+                self.get_request(&request)?
+                    .output_checks
+                    .push((time_s, status));
+            }
+            Event::FaultStarted(fault) => self.faults.start_fault(time_s, fault),
+            Event::FaultEnded { fault } => self.faults.end_fault(time_s, &fault),
+            Event::Audit {
+                start_s,
+                request_ids,
+            } => self.audits.push((start_s, request_ids)),
+            Event::Malfunction(description) => self.malfunctions.push((time_s, description)),
+            Event::Published { .. }
+            | Event::Sealed { .. }
+            | Event::Usage { .. }
+            | Event::Failover { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn get_request(&mut self, name: &str) -> anyhow::Result<&mut RequestHistory> {
+        self.requests
+            .get_mut(name)
+            .with_context(|| format!("request {name} is not recorded"))
+    }
+
+    /// Returns the attempt `name`, with its lifetime extended to `time_s`.
+    fn extend_attempt(
+        &mut self,
+        request_by_attempt: &BTreeMap<String, String>,
+        name: &str,
+        time_s: f64,
+    ) -> anyhow::Result<&mut AttemptHistory> {
+        let request = request_by_attempt
+            .get(name)
+            .with_context(|| format!("{name} has no start"))?;
+        let attempts = &mut self.get_request(request)?.attempts;
+        let attempt = attempts.iter_mut().rfind(|attempt| attempt.name == name);
+        let attempt = attempt.expect("an indexed attempt belongs to its request");
+        attempt.lifetime.end = time_s;
+        Ok(attempt)
+    }
+
+    /// Returns the dataset offsets of `entries`. Entries of unknown files map past the end.
+    pub fn locate_entries(&self, request: &Request, entries: &[UnavailableRange]) -> Ranges {
+        let version = &self.versions[&request.version];
+        let locate_entry = |entry: &UnavailableRange| {
+            let file_start = version
+                .files
+                .get(&entry.file)
+                .map_or_else(|| version.get_byte_count(), |slice| slice.start);
+            file_start + entry.offset..file_start + entry.offset + entry.length
+        };
+        entries
+            .iter()
+            .filter(|entry| entry.length > 0)
+            .map(locate_entry)
+            .collect()
+    }
+}
+
+impl RequestHistory {
+    /// Returns the requested bytes.
+    pub fn expand_selection(&self) -> Ranges {
+        expand_selection(&self.request.selection)
+    }
+
+    /// Returns the attempts other than second processes on an output in use.
+    pub fn list_primary_attempts(&self) -> impl DoubleEndedIterator<Item = &AttemptHistory> {
+        self.attempts.iter().filter(|attempt| !attempt.is_duplicate)
+    }
+
+    /// Returns the time at which the request was first reported as complete.
+    pub fn get_completion_time(&self) -> Option<f64> {
+        let attempt = self
+            .attempts
+            .iter()
+            .find(|attempt| attempt.get_state() == Some("complete"))?;
+        Some(attempt.get_answer_time())
+    }
+
+    /// Names `attempt` in a violation.
+    pub fn describe_attempt(&self, attempt: &AttemptHistory) -> String {
+        format!(
+            "{} of {self}, started at {:.1}",
+            attempt.name, attempt.lifetime.start
+        )
+    }
+}
+
+impl fmt::Display for RequestHistory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} on {}", self.request.name, self.request.host)
+    }
+}
+
+impl AttemptHistory {
+    /// Returns the final line and its time.
+    pub fn get_answer(&self) -> Option<&(f64, Line)> {
+        self.lines.iter().find(|(_, line)| line.state.is_some())
+    }
+
+    /// Returns the `state` of the final line.
+    pub fn get_state(&self) -> Option<&str> {
+        self.get_answer()?.1.state.as_deref()
+    }
+
+    /// Returns the time of the final line or, without one, of the last record.
+    pub fn get_answer_time(&self) -> f64 {
+        self.get_answer()
+            .map_or(self.lifetime.end, |(time_s, _)| *time_s)
+    }
+
+    /// Returns the first `acknowledged` line and its time.
+    pub fn get_acknowledgement(&self) -> Option<&(f64, Line)> {
+        self.lines
+            .iter()
+            .find(|(_, line)| line.event.as_deref() == Some("acknowledged"))
+    }
+}

@@ -1,0 +1,124 @@
+//! Checks the record of a run against each promise of `docs/guarantees.md`.
+//!
+//! The judge is a pure function of the records, so it does not matter who injected the faults, or
+//! on how many machines.
+
+mod availability;
+mod coverage;
+mod durability;
+mod faults;
+pub mod history;
+mod integrity;
+mod interface;
+mod resend;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use serde::Serialize;
+
+use crate::blackbox::record::{Record, read_records};
+use history::History;
+
+/// The name of the record file in the directory of a cluster or a machine.
+pub const RECORD_FILE_NAME: &str = "records.jsonl";
+const MAX_PRINTED_VIOLATIONS: usize = 50;
+
+/// A promise of the product.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Integrity,
+    DurableRequests,
+    ExactCoverage,
+    BoundedSilence,
+    /// The converse of `BoundedSilence`: a range with a reachable holder is not reported.
+    NoFalseReport,
+    NoResend,
+    /// The documented lines and exit statuses, and the absence of crashes.
+    Interface,
+}
+
+/// The violations of a run, and how much was checked.
+#[derive(Default, Serialize)]
+pub struct Verdict {
+    #[serde(skip)]
+    pub violations: Vec<(Promise, String)>,
+    pub violation_counts: BTreeMap<Promise, usize>,
+    pub fault_counts: BTreeMap<String, u64>,
+    /// Sums over the run.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// Maxima over the run.
+    pub maxima: BTreeMap<&'static str, f64>,
+}
+
+impl Verdict {
+    fn add_violation(
+        &mut self,
+        promise: Promise,
+        subject: impl fmt::Display,
+        description: impl fmt::Display,
+    ) {
+        *self.violation_counts.entry(promise).or_default() += 1;
+        self.violations
+            .push((promise, format!("{subject}: {description}")));
+    }
+
+    fn add_count(&mut self, name: &'static str, count: u64) {
+        *self.counts.entry(name).or_default() += count;
+    }
+
+    fn update_maximum(&mut self, name: &'static str, value: f64) {
+        let maximum = self.maxima.entry(name).or_default();
+        *maximum = maximum.max((value * 1000.0).round() / 1000.0);
+    }
+
+    /// Checks the history of one cluster, and adds the results.
+    pub fn check_history(&mut self, history: &History) {
+        for fault in history.faults.iter() {
+            *self.fault_counts.entry(fault.kind.clone()).or_default() += 1;
+            self.add_count("faults", 1);
+        }
+        self.add_count("requests", history.requests.len() as u64);
+        if history.requests.is_empty() {
+            self.add_violation(Promise::Interface, "the run", "no request was recorded");
+        }
+        interface::check_malfunctions(history, self);
+        durability::check_audits(history, self);
+        for request in history.requests.values() {
+            self.add_count("attempts", request.attempts.len() as u64);
+            integrity::check_outputs(history, request, self);
+            durability::check_answers(history, request, self);
+            coverage::check_accounting(history, request, self);
+            availability::check_reports(history, request, self);
+            resend::check_resumption(history, request, self);
+            interface::check_exits(history, request, self);
+        }
+    }
+
+    /// Prints the violations and then one line of JSON. Returns whether there is no violation.
+    pub fn print_report(&self) -> anyhow::Result<bool> {
+        let mut printed_counts = BTreeMap::<Promise, usize>::new();
+        for (promise, description) in &self.violations {
+            let printed_count = printed_counts.entry(*promise).or_default();
+            *printed_count += 1;
+            if *printed_count <= MAX_PRINTED_VIOLATIONS {
+                println!("VIOLATION {promise:?}: {description}");
+            }
+        }
+        println!("{}", serde_json::to_string(self)?);
+        Ok(self.violations.is_empty())
+    }
+}
+
+/// Reads the record files of one cluster, in `directories`.
+pub fn read_cluster_records(directories: &[impl AsRef<Path>]) -> anyhow::Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for directory in directories {
+        records.extend(read_records(&directory.as_ref().join(RECORD_FILE_NAME))?);
+    }
+    Ok(records)
+}
