@@ -1,3 +1,7 @@
 //! State machines of schedulers and peers, without I/O.
+
+pub mod nodes;
 pub mod recovery;
+pub mod requests;
+pub mod state;
 pub mod worker;

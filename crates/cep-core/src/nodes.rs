@@ -1,0 +1,87 @@
+//! The replicated table of holders. It has their addresses; liveness is the leader's concern.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use cep_layout::{NodeId, PeerId};
+use cep_messages::session::{CallError, HolderRegistration, InstanceId};
+use serde::{Deserialize, Serialize};
+
+/// The most holders that a cluster can register.
+pub const MAX_NODES: usize = 16_384;
+/// The longest name of a holder.
+pub const MAX_NODE_NAME_BYTES: usize = 512;
+
+/// The latest incarnation of a holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub name: String,
+    pub address: SocketAddr,
+    pub peer: PeerId,
+    /// The name in the credential that registered this incarnation.
+    pub owner: String,
+    instance: InstanceId,
+}
+
+/// Every holder that has ever registered.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeTable {
+    records: BTreeMap<NodeId, NodeRecord>,
+}
+
+impl NodeTable {
+    /// Returns the record of `node`.
+    pub fn get(&self, node: NodeId) -> Option<&NodeRecord> {
+        self.records.get(&node)
+    }
+
+    /// Iterates over the records in ID order.
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
+        self.records.iter().map(|(node, record)| (*node, record))
+    }
+
+    /// Makes `peer` the holder's incarnation, unless `instance` has already registered it.
+    ///
+    /// Any node credential may take over a node, so that its credential can be replaced.
+    pub(crate) fn register(
+        &mut self,
+        peer: PeerId,
+        owner: String,
+        instance: InstanceId,
+        registration: HolderRegistration,
+    ) -> Result<PeerId, CallError> {
+        let HolderRegistration {
+            node,
+            name,
+            address,
+        } = registration;
+        if name.len() > MAX_NODE_NAME_BYTES {
+            return Err(CallError::Invalid(format!(
+                "node name of {} bytes exceeds the limit of {MAX_NODE_NAME_BYTES}",
+                name.len()
+            )));
+        }
+        match self.records.get(&node) {
+            Some(record) if record.instance == instance && record.owner == owner => {
+                return Ok(record.peer);
+            }
+            None if self.records.len() >= MAX_NODES => {
+                return Err(CallError::Invalid(format!(
+                    "cannot register node {node}: the cluster has the maximum of {MAX_NODES} nodes"
+                )));
+            }
+            _ => {}
+        }
+        self.records.insert(
+            node,
+            NodeRecord {
+                name,
+                address,
+                peer,
+                owner,
+                instance,
+            },
+        );
+        Ok(peer)
+    }
+}

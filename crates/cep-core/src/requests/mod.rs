@@ -1,0 +1,303 @@
+//! The replicated request table.
+//!
+//! A request has one record, for its latest *incarnation*: the log index of its latest
+//! registration. An outcome belongs to one incarnation, so a late `Finish` or `Abandon` never ends
+//! a request that has been reopened. Ended records are kept for [`RETENTION_SECONDS`], or until
+//! their space is needed. Active records are never dropped.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use cep_layout::{PeerId, RequestId, Selection, VersionId};
+use cep_messages::admin::RequestState;
+use cep_messages::log::UnixSeconds;
+use cep_messages::session::{CallError, InstanceId, Outcome, WorkerRegistration};
+use serde::{Deserialize, Serialize};
+
+/// The most records, active or ended.
+pub const MAX_REQUESTS: usize = 100_000;
+/// The largest encoded selection of one request.
+pub const MAX_SELECTION_BYTES: u64 = 8 << 20;
+/// The largest sum of the encoded selections of all records.
+pub const MAX_TOTAL_SELECTION_BYTES: u64 = 1 << 30;
+/// How long the record of an ended request is kept.
+pub const RETENTION_SECONDS: u64 = 24 * 60 * 60;
+
+/// The latest incarnation of a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestRecord {
+    /// Kept after the end, because the worker may reattach in order to relay.
+    pub registration: WorkerRegistration,
+    /// `NAME@VERSION`, which outlives the version.
+    pub version_name: String,
+    pub requested_bytes: u64,
+    pub owner: String,
+    pub peer: PeerId,
+    pub state: RequestState,
+    pub registered_at: UnixSeconds,
+    pub ended_at: Option<UnixSeconds>,
+    instance: InstanceId,
+    selection_bytes: u64,
+}
+
+impl RequestRecord {
+    /// Refuses a caller other than the owner.
+    pub fn check_owner(&self, caller: &str) -> Result<(), CallError> {
+        if self.owner == caller {
+            return Ok(());
+        }
+        Err(CallError::Denied(format!(
+            "request {} belongs to {:?}, not to {caller:?}",
+            self.registration.request, self.owner
+        )))
+    }
+
+    /// Returns whether `peer` is this record's incarnation and has not ended.
+    pub fn is_active_as(&self, peer: PeerId) -> bool {
+        self.peer == peer && self.state == RequestState::Active
+    }
+}
+
+/// Every active request, and the recently ended ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RequestTable {
+    records: BTreeMap<RequestId, RequestRecord>,
+    /// The ended records, oldest first.
+    ended: BTreeSet<(UnixSeconds, RequestId)>,
+    /// The sums of `selection_bytes` over all records, and over the active ones.
+    total_selection_bytes: u64,
+    active_selection_bytes: u64,
+    /// The time in the latest command.
+    time: UnixSeconds,
+    revocation_count: u64,
+}
+
+impl RequestTable {
+    /// Returns how many incarnations were cancelled or abandoned. When it changes, the leader
+    /// looks for sessions to close.
+    pub fn revocation_count(&self) -> u64 {
+        self.revocation_count
+    }
+
+    /// Returns the record of `request`.
+    pub fn get(&self, request: RequestId) -> Option<&RequestRecord> {
+        self.records.get(&request)
+    }
+
+    /// Iterates in ID order over the records with an ID above `after`.
+    pub fn iter_after(&self, after: Option<RequestId>) -> impl Iterator<Item = &RequestRecord> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.records
+            .range((start, Bound::Unbounded))
+            .map(|(_, record)| record)
+    }
+
+    /// Iterates in ID order over the active records.
+    pub fn iter_active(&self) -> impl Iterator<Item = &RequestRecord> {
+        self.records
+            .values()
+            .filter(|record| record.state == RequestState::Active)
+    }
+
+    /// Sets the time of the following changes, and drops the records whose retention has passed.
+    pub(crate) fn advance_time(&mut self, time: UnixSeconds) {
+        self.time = time;
+        let limit = time.saturating_sub(RETENTION_SECONDS);
+        while let Some(&(_, request)) = self.ended.first().filter(|(ended_at, _)| *ended_at < limit)
+        {
+            self.remove(request);
+        }
+    }
+
+    /// Creates or reopens a request as incarnation `peer`, and returns its incarnation.
+    ///
+    /// A repetition by the same `instance` returns the existing incarnation, unless that was
+    /// abandoned. In particular, it does not undo a cancellation.
+    pub(crate) fn register(
+        &mut self,
+        peer: PeerId,
+        owner: String,
+        instance: InstanceId,
+        registration: WorkerRegistration,
+        version_name: String,
+        requested_bytes: u64,
+    ) -> Result<PeerId, CallError> {
+        let request = registration.request;
+        if let Some(record) = self.records.get(&request) {
+            record.check_owner(&owner)?;
+            let previous = &record.registration;
+            if (previous.version, &previous.selection)
+                != (registration.version, &registration.selection)
+            {
+                return Err(CallError::Invalid(format!(
+                    "request {request} exists with another version or selection"
+                )));
+            }
+            if record.instance == instance && record.state != RequestState::Abandoned {
+                return Ok(record.peer);
+            }
+        }
+        let selection_bytes = measure_selection(&registration.selection)?;
+        if self
+            .get(request)
+            .is_none_or(|record| record.ended_at.is_some())
+        {
+            self.check_capacity(selection_bytes)?;
+        }
+        self.remove(request);
+        self.total_selection_bytes += selection_bytes;
+        self.active_selection_bytes += selection_bytes;
+        let record = RequestRecord {
+            registration,
+            version_name,
+            requested_bytes,
+            owner,
+            peer,
+            state: RequestState::Active,
+            registered_at: self.time,
+            ended_at: None,
+            instance,
+            selection_bytes,
+        };
+        self.records.insert(request, record);
+        self.evict_ended();
+        Ok(peer)
+    }
+
+    /// Records the outcome of incarnation `peer`. It replaces `Abandoned`, which is only a guess.
+    pub(crate) fn finish(
+        &mut self,
+        caller: &str,
+        request: RequestId,
+        peer: PeerId,
+        outcome: Outcome,
+    ) -> Result<(), CallError> {
+        let Some(record) = self.records.get(&request) else {
+            return Ok(());
+        };
+        record.check_owner(caller)?;
+        let is_open = matches!(record.state, RequestState::Active | RequestState::Abandoned);
+        if record.peer == peer && is_open {
+            let state = match outcome {
+                Outcome::Complete => RequestState::Complete,
+                Outcome::Unavailable => RequestState::Unavailable,
+                Outcome::Failed => RequestState::Failed,
+            };
+            self.end(request, state);
+        }
+        Ok(())
+    }
+
+    /// Cancels an active request, which must belong to `caller` if that is given.
+    pub(crate) fn cancel(
+        &mut self,
+        caller: Option<&str>,
+        request: RequestId,
+    ) -> Result<(), CallError> {
+        let record = self
+            .get(request)
+            .ok_or_else(|| CallError::NotFound(format!("request {request} does not exist")))?;
+        caller.map_or(Ok(()), |caller| record.check_owner(caller))?;
+        match record.state {
+            RequestState::Active => self.end(request, RequestState::Cancelled),
+            RequestState::Cancelled => {}
+            state => {
+                return Err(CallError::Invalid(format!(
+                    "request {request} has already ended with state {state}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends each request whose active incarnation is the given one.
+    pub(crate) fn abandon(&mut self, requests: &[(RequestId, PeerId)]) {
+        for &(request, peer) in requests {
+            if self
+                .get(request)
+                .is_some_and(|record| record.is_active_as(peer))
+            {
+                self.end(request, RequestState::Abandoned);
+            }
+        }
+    }
+
+    /// Ends the active requests whose version satisfies `is_removed`.
+    pub(crate) fn end_removed(&mut self, is_removed: impl Fn(VersionId) -> bool) {
+        let requests: Vec<_> = self
+            .iter_active()
+            .filter(|record| is_removed(record.registration.version))
+            .map(|record| record.registration.request)
+            .collect();
+        for request in requests {
+            self.end(request, RequestState::VersionRemoved);
+        }
+    }
+
+    /// Checks that one more active record fits, once every ended record has been dropped.
+    fn check_capacity(&self, selection_bytes: u64) -> Result<(), CallError> {
+        if self.records.len() - self.ended.len() >= MAX_REQUESTS {
+            return Err(CallError::Retry(format!(
+                "the cluster has the maximum of {MAX_REQUESTS} active requests"
+            )));
+        }
+        if self.active_selection_bytes + selection_bytes > MAX_TOTAL_SELECTION_BYTES {
+            return Err(CallError::Retry(format!(
+                "the selections of the active requests exceed {MAX_TOTAL_SELECTION_BYTES} bytes"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Drops the oldest ended records until the table is within its limits.
+    fn evict_ended(&mut self) {
+        while (self.records.len() > MAX_REQUESTS
+            || self.total_selection_bytes > MAX_TOTAL_SELECTION_BYTES)
+            && let Some(&(_, request)) = self.ended.first()
+        {
+            self.remove(request);
+        }
+    }
+
+    fn end(&mut self, request: RequestId, state: RequestState) {
+        let Some(record) = self.records.get_mut(&request) else {
+            return;
+        };
+        record.state = state;
+        self.revocation_count += u64::from(matches!(
+            state,
+            RequestState::Cancelled | RequestState::Abandoned
+        ));
+        if record.ended_at.is_none() {
+            record.ended_at = Some(self.time);
+            self.active_selection_bytes -= record.selection_bytes;
+            self.ended.insert((self.time, request));
+        }
+    }
+
+    fn remove(&mut self, request: RequestId) {
+        let Some(record) = self.records.remove(&request) else {
+            return;
+        };
+        self.total_selection_bytes -= record.selection_bytes;
+        match record.ended_at {
+            Some(ended_at) => drop(self.ended.remove(&(ended_at, request))),
+            None => self.active_selection_bytes -= record.selection_bytes,
+        }
+    }
+}
+
+/// Returns the encoded size of the selection, or an error above [`MAX_SELECTION_BYTES`].
+pub fn measure_selection(selection: &Selection) -> Result<u64, CallError> {
+    let selection_bytes = cep_messages::encode(selection).len() as u64;
+    if selection_bytes > MAX_SELECTION_BYTES {
+        return Err(CallError::Invalid(format!(
+            "the selection encodes to {selection_bytes} bytes, above the limit of \
+             {MAX_SELECTION_BYTES}; use strides, or split it into several requests"
+        )));
+    }
+    Ok(selection_bytes)
+}

@@ -1,0 +1,81 @@
+//! The replicated state machine: every replica applies the same commands in log order.
+
+use cep_layout::PeerId;
+use cep_messages::log::{Applied, Command, CommandResult, RequestCommand, UnixSeconds};
+use serde::{Deserialize, Serialize};
+
+use crate::nodes::NodeTable;
+use crate::requests::RequestTable;
+
+/// Everything that survives a scheduler failure. Its serialization is the Raft snapshot.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClusterState {
+    pub nodes: NodeTable,
+    pub requests: RequestTable,
+}
+
+impl ClusterState {
+    /// Applies the entry at `log_index`. The result depends only on the state and the arguments.
+    pub fn apply(&mut self, log_index: u64, command: Command) -> CommandResult {
+        match command {
+            Command::Catalog(_) => {
+                self.requests.end_removed(|_| false);
+                Ok(Applied::Done)
+            }
+            Command::RegisterNode {
+                owner,
+                instance,
+                registration,
+            } => self
+                .nodes
+                .register(PeerId(log_index), owner, instance, registration)
+                .map(Applied::Registered),
+            Command::Request { time, command } => self.apply_request(log_index, time, command),
+        }
+    }
+
+    fn apply_request(
+        &mut self,
+        log_index: u64,
+        time: UnixSeconds,
+        command: RequestCommand,
+    ) -> CommandResult {
+        self.requests.advance_time(time);
+        match command {
+            RequestCommand::Register {
+                owner,
+                instance,
+                registration,
+                requested_bytes,
+            } => {
+                let version = registration.version;
+                let version_name = version.to_string();
+                let peer = PeerId(log_index);
+                return self
+                    .requests
+                    .register(
+                        peer,
+                        owner,
+                        instance,
+                        registration,
+                        version_name,
+                        requested_bytes,
+                    )
+                    .map(Applied::Registered);
+            }
+            RequestCommand::Finish {
+                owner,
+                request,
+                peer,
+                outcome,
+            } => {
+                self.requests.finish(&owner, request, peer, outcome)?;
+            }
+            RequestCommand::Cancel { owner, request } => {
+                self.requests.cancel(owner.as_deref(), request)?;
+            }
+            RequestCommand::Abandon { requests } => self.requests.abandon(&requests),
+        }
+        Ok(Applied::Done)
+    }
+}
