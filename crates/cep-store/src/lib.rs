@@ -2,5 +2,6 @@
 
 pub mod files;
 mod source;
+pub mod worker;
 
 pub use source::BlockSource;

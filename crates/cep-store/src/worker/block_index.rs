@@ -1,0 +1,130 @@
+//! Which leaves are held, and which journal records prove them.
+//!
+//! Memory grows with the number of blocks, not with their runs or hashes: those stay in the journal.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cep_layout::{RangeSet, RequestLayout, SegmentId};
+
+use super::journal::Location;
+use super::leaf_spans::Spans;
+
+/// A journal record with held leaves.
+#[derive(Clone, Debug)]
+pub(super) struct Entry {
+    /// The bounds of the held leaves.
+    pub bounds: Range<u64>,
+    pub location: Location,
+    /// The held leaves, if damaged groups make them fewer than those of the record.
+    pub intact_leaves: Option<Arc<RangeSet>>,
+}
+
+/// The segment, the first leaf and the journal offset of an entry.
+type Key = (SegmentId, u64, u64);
+
+pub(super) struct BlockIndex {
+    layout: Arc<RequestLayout>,
+    entries: BTreeMap<Key, Entry>,
+    /// The largest length of any entry's bounds, which limits the search for overlaps.
+    max_bounds_length: u64,
+    held_spans: BTreeMap<SegmentId, RangeSet>,
+    held_bytes: u64,
+    /// Increases whenever leaves are added.
+    generation: u64,
+    /// Spans that were held and have not been reported as lost.
+    lost_spans: Vec<(SegmentId, RangeSet)>,
+}
+
+impl BlockIndex {
+    pub fn new(layout: Arc<RequestLayout>) -> Self {
+        Self {
+            layout,
+            entries: BTreeMap::new(),
+            max_bounds_length: 0,
+            held_spans: BTreeMap::new(),
+            held_bytes: 0,
+            generation: 0,
+            lost_spans: Vec::new(),
+        }
+    }
+
+    /// The number of requested bytes that are held, each counted once.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn get_held_spans(&self, segment: SegmentId) -> &RangeSet {
+        static EMPTY: RangeSet = RangeSet::new();
+        self.held_spans.get(&segment).unwrap_or(&EMPTY)
+    }
+
+    /// Adds `entry`, whose held leaves have the spans `spans`.
+    pub fn insert(&mut self, segment: SegmentId, entry: Entry, spans: &RangeSet) {
+        self.insert_entry(segment, entry);
+        let layout = &*self.layout;
+        let held = self.held_spans.entry(segment).or_default();
+        self.held_bytes += Spans { layout, segment }.count_bytes(&spans.subtract(held));
+        match spans.ranges() {
+            [span] => held.insert(span.clone()),
+            _ => *held = held.union(spans),
+        }
+        self.generation += 1;
+    }
+
+    fn insert_entry(&mut self, segment: SegmentId, entry: Entry) {
+        let Range { start, end } = entry.bounds;
+        self.max_bounds_length = self.max_bounds_length.max(end - start);
+        self.entries
+            .insert((segment, start, entry.location.offset), entry);
+    }
+
+    /// Replaces `old_entry` by `new_entry`, if any, and records the loss of `damaged_spans`.
+    pub fn retire(
+        &mut self,
+        segment: SegmentId,
+        old_entry: &Entry,
+        new_entry: Option<Entry>,
+        damaged_spans: &RangeSet,
+    ) {
+        let key = (segment, old_entry.bounds.start, old_entry.location.offset);
+        if self.entries.remove(&key).is_none() {
+            return;
+        }
+        if let Some(entry) = new_entry {
+            self.insert_entry(segment, entry);
+        }
+        let layout = &*self.layout;
+        let held = self.held_spans.entry(segment).or_default();
+        let lost = held.intersect(damaged_spans);
+        *held = held.subtract(&lost);
+        self.held_bytes -= Spans { layout, segment }.count_bytes(&lost);
+        self.lost_spans
+            .extend((!lost.is_empty()).then_some((segment, lost)));
+    }
+
+    pub fn take_lost_spans(&mut self) -> Vec<(SegmentId, RangeSet)> {
+        std::mem::take(&mut self.lost_spans)
+    }
+
+    /// Returns the entries whose bounds overlap `leaves`.
+    pub fn find_entries(&self, segment: SegmentId, leaves: &RangeSet) -> Vec<Entry> {
+        let Some(bounds) = leaves.bounds() else {
+            return Vec::new();
+        };
+        let min_start = bounds.start.saturating_sub(self.max_bounds_length);
+        let candidates = self
+            .entries
+            .range((segment, min_start, 0)..(segment, bounds.end, 0));
+        let entries = candidates.map(|(_, entry)| entry);
+        entries
+            .filter(|entry| leaves.overlaps(&entry.bounds))
+            .cloned()
+            .collect()
+    }
+}

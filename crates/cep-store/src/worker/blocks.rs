@@ -1,0 +1,182 @@
+//! Receives and relays blocks.
+
+use std::sync::Arc;
+
+use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
+use cep_proof::{Anchors, Block, ProofError, Tree, VerifiedBlock, compute_hashes};
+
+use super::WorkerStore;
+use super::block_index::Entry;
+use super::error::{StoreError, WriteError};
+use super::leaf_spans::Spans;
+use super::record::{Piece, Record, Storage, are_leaves_selected, split_pieces};
+use super::view::View;
+use crate::BlockSource;
+
+impl WorkerStore {
+    /// Returns the anchors for a request of `leaves`. Does no I/O.
+    pub fn select_anchors(&self, segment: SegmentId, leaves: &RangeSet) -> Anchors {
+        Anchors::select(leaves, &self.get_neighbors(segment, leaves))
+    }
+
+    /// Returns the members of `leaves` that can be relayed now. Does no I/O.
+    pub fn get_held_leaves(&self, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
+        let spans = self.index.lock().get_held_spans(segment).intersect(leaves);
+        self.get_spans(segment).expand(&spans, 0..u64::MAX)
+    }
+
+    /// Verifies and stores the leaves `served` of the response to `request`, and returns the number
+    /// of requested bytes in them. They can be relayed at once, and are durable after `sync`.
+    pub fn write_block(
+        &self,
+        request: &BlockRequest,
+        served: &RangeSet,
+        payload: &[u8],
+    ) -> Result<u64, WriteError> {
+        let segment = self.layout.get_segment(request.segment);
+        let segment = segment.ok_or(ProofError::LeavesOutsideSegment)?;
+        let tree = Tree::new(&segment.extent);
+        let block = Block::new(tree, &request.leaves, &request.anchors, served)?;
+        if !are_leaves_selected(&self.layout, segment.id, served) {
+            return Err(ProofError::LeavesNotRequested.into());
+        }
+        let verified = self.verify_block(segment, &block, served, payload)?;
+        let Some(bounds) = served.bounds() else {
+            return Ok(0);
+        };
+        let pieces = split_pieces(&self.layout, segment, block.offsets());
+        let record = Record {
+            leaves: served.clone(),
+            edge_bytes: self.write_pieces(segment, &pieces, verified.data)?,
+            hashes: verified.hashes,
+            pieces,
+        };
+        let requested_bytes = verified.data.len() - record.edge_bytes.len();
+        let entry = Entry {
+            bounds,
+            location: self.journal.append(&record.encode(segment.id))?,
+            intact_leaves: None,
+        };
+        self.records.lock().insert(entry.location, Arc::new(record));
+        let spans = self.get_spans(segment.id).widen(served);
+        self.index.lock().insert(segment.id, entry, &spans);
+        Ok(requested_bytes as u64)
+    }
+
+    pub(super) fn get_spans(&self, segment: SegmentId) -> Spans<'_> {
+        let layout = &*self.layout;
+        Spans { layout, segment }
+    }
+
+    /// Returns the held leaves within the bounds of `leaves`, and the nearest one on each side.
+    fn get_neighbors(&self, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
+        let index = self.index.lock();
+        let held = index.get_held_spans(segment);
+        let bounds = leaves.bounds().unwrap_or_default();
+        self.get_spans(segment).expand_with_neighbors(held, bounds)
+    }
+
+    fn verify_block<'p>(
+        &self,
+        segment: &SegmentRecord,
+        block: &Block,
+        served: &RangeSet,
+        payload: &'p [u8],
+    ) -> Result<VerifiedBlock<'p>, ProofError> {
+        let omitted_nodes = block.list_omitted_siblings();
+        if omitted_nodes.is_empty() {
+            return block.verify(&segment.root, payload, |_| None);
+        }
+        let neighbors = self.get_neighbors(segment.id, served);
+        let entries = self.index.lock().find_entries(segment.id, &neighbors);
+        let mut view = View::load(self, segment, &entries);
+        let tree = Tree::new(&segment.extent);
+        let hashes = compute_hashes(&tree, &omitted_nodes, &mut view).unwrap_or_default();
+        let mut hashes = hashes.into_iter();
+        let result = block.verify(&segment.root, payload, |_| hashes.next());
+        if result.is_err() {
+            // Damage to the local neighbors would make every retry fail too.
+            self.check_entries(segment, &entries);
+        }
+        result
+    }
+
+    /// Writes the requested pieces of `data` with one call per contiguous packed range, and returns
+    /// the edge bytes.
+    fn write_pieces(
+        &self,
+        segment: &SegmentRecord,
+        pieces: &[Piece],
+        mut data: &[u8],
+    ) -> Result<Vec<u8>, StoreError> {
+        let mut edge_bytes = Vec::new();
+        let mut writes = Vec::new();
+        for piece in pieces {
+            let bytes;
+            (bytes, data) = data.split_at(piece.len());
+            match piece.storage {
+                Storage::Edge { .. } => edge_bytes.extend_from_slice(bytes),
+                Storage::Payload { packed_offset } => writes.push((packed_offset, bytes)),
+            }
+        }
+        for batch in writes.chunk_by(|left, right| left.0 + left.1.len() as u64 == right.0) {
+            let write = |bytes: &[u8]| self.payload.write(segment.file, batch[0].0, bytes);
+            match batch {
+                [(_, bytes)] => write(bytes)?,
+                _ => write(
+                    &batch
+                        .iter()
+                        .map(|write| write.1)
+                        .collect::<Vec<_>>()
+                        .concat(),
+                )?,
+            }
+        }
+        Ok(edge_bytes)
+    }
+
+    fn find_entries(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+    ) -> Option<(&SegmentRecord, Vec<Entry>)> {
+        let segment = self.layout.get_segment(block.segment)?;
+        let entries = self.index.lock().find_entries(segment.id, &block.leaves);
+        (version == self.layout.version().id).then_some((segment, entries))
+    }
+}
+
+impl BlockSource for WorkerStore {
+    fn read_block(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+        payload: &mut Vec<u8>,
+    ) -> BlockOutcome {
+        let Some((segment, entries)) = self.find_entries(version, block) else {
+            return BlockOutcome::absent(Absence::NotHeld);
+        };
+        let mut view = View::load(self, segment, &entries);
+        let served = block.leaves.intersect(&view.held_leaves);
+        let tree = Tree::new(&segment.extent);
+        let Ok(shape) = Block::new(tree, &block.leaves, &block.anchors, &served) else {
+            return BlockOutcome::absent(Absence::NotHeld);
+        };
+        if view.is_damaged || shape.encode(&mut view, payload).is_err() {
+            self.check_entries(segment, &entries);
+            return BlockOutcome::absent(Absence::Damaged);
+        }
+        if served == block.leaves {
+            return BlockOutcome::Complete;
+        }
+        let reason = Absence::NotHeld;
+        BlockOutcome::Partial { served, reason }
+    }
+
+    fn check_block(&self, version: VersionId, block: &BlockRequest) {
+        if let Some((segment, entries)) = self.find_entries(version, block) {
+            self.check_entries(segment, &entries);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Errors of the worker store.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use cep_proof::ProofError;
+
+/// Why a store operation failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("cannot use {path:?} as the output: {reason}")]
+    InvalidOutput { path: PathBuf, reason: &'static str },
+    #[error("{path:?} already exists; use --overwrite to replace it")]
+    OutputExists { path: PathBuf },
+    #[error("{path:?} holds the state of another request; use --overwrite to discard it")]
+    OtherRequest { path: PathBuf },
+    #[error("{path:?} does not match its request: {reason}; get it again with --overwrite")]
+    OutputMismatch { path: PathBuf, reason: String },
+    #[error("{path:?} is missing or damaged, so the output cannot be verified")]
+    NoState { path: PathBuf },
+    #[error("{path:?} has format version {actual}; this program reads version {expected}")]
+    FormatVersion {
+        path: PathBuf,
+        actual: u32,
+        expected: u32,
+    },
+    #[error("unsupported operation: {0}")]
+    Unsupported(&'static str),
+    #[error("another process is writing {path:?}")]
+    Locked { path: PathBuf },
+    #[error("the disk is full: cannot {action} {path:?}: {cause}; free some space and run again")]
+    DiskFull {
+        action: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
+    #[error("cannot {action} {path:?}: {cause}")]
+    Io {
+        action: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
+    #[error("another program changed {path:?} during the transfer; run again to repair it")]
+    StateChanged { path: PathBuf },
+    #[error("an earlier fsync in {path:?} failed, so written data may be lost; run again")]
+    SyncFailed { path: PathBuf },
+    #[error("only {held_bytes} of {requested_bytes} requested bytes are verified")]
+    Incomplete {
+        held_bytes: u64,
+        requested_bytes: u64,
+    },
+}
+
+/// What the user has to do about a [`StoreError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreErrorKind {
+    /// Change the request or its options. Nothing was modified.
+    Invalid,
+    /// Wait for the other process.
+    Locked,
+    Other,
+}
+
+impl StoreError {
+    pub fn kind(&self) -> StoreErrorKind {
+        match self {
+            Self::InvalidOutput { .. }
+            | Self::OutputExists { .. }
+            | Self::OtherRequest { .. }
+            | Self::OutputMismatch { .. }
+            | Self::NoState { .. }
+            | Self::FormatVersion { .. }
+            | Self::Unsupported(_) => StoreErrorKind::Invalid,
+            Self::Locked { .. } => StoreErrorKind::Locked,
+            Self::DiskFull { .. }
+            | Self::Io { .. }
+            | Self::StateChanged { .. }
+            | Self::SyncFailed { .. }
+            | Self::Incomplete { .. } => StoreErrorKind::Other,
+        }
+    }
+}
+
+/// Why a received block was not stored.
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    /// The block has to be pulled again.
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    /// The transfer cannot continue.
+    #[error(transparent)]
+    Io(#[from] StoreError),
+}
+
+/// Adds the failed action and its path to an I/O error.
+pub(super) trait IoContext<T> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T, StoreError>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    fn context(self, action: &'static str, path: &Path) -> Result<T, StoreError> {
+        self.map_err(|cause| {
+            let (cause, path): (io::Error, _) = (cause.into(), path.to_owned());
+            match cause.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::DiskFull {
+                    action,
+                    path,
+                    cause,
+                },
+                _ => StoreError::Io {
+                    action,
+                    path,
+                    cause,
+                },
+            }
+        })
+    }
+}

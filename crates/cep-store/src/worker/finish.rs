@@ -1,0 +1,146 @@
+//! Makes received blocks durable, and turns the payload into the output.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use super::WorkerStore;
+use super::error::{IoContext, StoreError};
+use super::payload::Payload;
+use super::state::{OutputLock, get_metadata, remove_path};
+use crate::files::{get_parent_directory, sync_directory};
+
+/// What has been fsynced. Its mutex serializes `sync` and `finish`.
+#[derive(Default)]
+pub(super) struct Durability {
+    /// The generation of the block index that the last fsync covered.
+    generation: u64,
+    is_request_synced: bool,
+    are_directories_synced: bool,
+    /// After a failed fsync the kernel may drop dirty pages and let the next fsync succeed.
+    has_failed: bool,
+    is_finished: bool,
+}
+
+impl WorkerStore {
+    /// Makes every block written so far durable, and returns the number of durable requested bytes.
+    pub fn sync(&self) -> Result<u64, StoreError> {
+        let mut durability = self.durability.lock();
+        let (generation, held_bytes) = {
+            let index = self.index.lock();
+            (index.generation(), index.held_bytes())
+        };
+        if let Some(output) = &self.output
+            && !durability.is_finished
+            && durability.generation != generation
+        {
+            self.sync_files(output, &mut durability)?;
+            if !durability.are_directories_synced {
+                output.sync_directories()?;
+                durability.are_directories_synced = true;
+            }
+            durability.generation = generation;
+        }
+        Ok(held_bytes)
+    }
+
+    /// Makes the complete output appear atomically and durably. The store keeps relaying.
+    pub fn finish(&self) -> Result<(), StoreError> {
+        let mut durability = self.durability.lock();
+        if durability.is_finished {
+            return Ok(());
+        }
+        self.check_complete()?;
+        if let Some(output) = &self.output {
+            if let Payload::Tree(tree) = &self.payload {
+                tree.create_empty_files()?;
+            }
+            self.sync_files(output, &mut durability)?;
+            if self.payload.find_defect()?.is_some() {
+                let path = output.paths.payload.clone();
+                return Err(StoreError::StateChanged { path });
+            }
+            // A concurrent check may have found damage during the fsync.
+            self.check_complete()?;
+            output.install_output(&output.paths.payload)?;
+            output.complete()?;
+        }
+        durability.is_finished = true;
+        Ok(())
+    }
+
+    /// Returns whether the complete output exists. Waits for a running `sync`.
+    pub fn is_finished(&self) -> bool {
+        self.durability.lock().is_finished
+    }
+
+    /// Repeats the steps after the rename, which a killed run may have skipped.
+    pub(super) fn confirm_finished(mut self) -> Result<Self, StoreError> {
+        let output = self.get_output()?;
+        output.sync_directories()?;
+        output.complete()?;
+        self.durability.get_mut().is_finished = true;
+        Ok(self)
+    }
+
+    fn sync_files(
+        &self,
+        output: &OutputLock,
+        durability: &mut Durability,
+    ) -> Result<(), StoreError> {
+        if durability.has_failed {
+            let path = output.paths.directory.clone();
+            return Err(StoreError::SyncFailed { path });
+        }
+        self.journal.flush()?;
+        durability.has_failed = true;
+        self.payload.sync()?;
+        self.journal.sync()?;
+        if !durability.is_request_synced {
+            let path = &output.paths.request;
+            File::open(path)
+                .and_then(|file| file.sync_data())
+                .context("fsync", path)?;
+            durability.is_request_synced = true;
+        }
+        durability.has_failed = false;
+        Ok(())
+    }
+}
+
+impl OutputLock {
+    fn sync_directories(&self) -> Result<(), StoreError> {
+        [
+            &self.paths.directory,
+            get_parent_directory(&self.paths.output),
+        ]
+        .into_iter()
+        .try_for_each(|directory| sync_directory(directory).context("fsync", directory))
+    }
+
+    /// Durably renames `source` to the output.
+    pub(super) fn install_output(&self, source: &Path) -> Result<(), StoreError> {
+        let output = &self.paths.output;
+        let replaced_path = self.paths.directory.join("replaced");
+        let existing = get_metadata(output)?;
+        if existing.is_some() && !self.may_replace_output()? {
+            let path = output.clone();
+            return Err(StoreError::OutputExists { path });
+        }
+        self.remove_output_index()?;
+        // Only a file can replace another one in a single rename.
+        if existing.is_some_and(|metadata| metadata.is_dir() || source.is_dir()) {
+            remove_path(&replaced_path)?;
+            fs::rename(output, &replaced_path).context("replace", output)?;
+        }
+        fs::rename(source, output).context("create", output)?;
+        self.sync_directories()?;
+        remove_path(&replaced_path)
+    }
+
+    /// Removes what only an incomplete request needs, and releases the lock.
+    fn complete(&self) -> Result<(), StoreError> {
+        remove_path(&self.paths.directory.join("replaced"))?;
+        self.remove_partial_state()?;
+        self.release()
+    }
+}

@@ -1,0 +1,125 @@
+//! An append-only sequence of checksummed records, in a file or in memory.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+
+use super::error::{IoContext, StoreError};
+use crate::files::{RECORD_HEADER_BYTES, parse_record, scan_records};
+
+/// Appended records are written to the file once this many bytes are buffered.
+const WRITE_THRESHOLD_BYTES: usize = 128 << 10;
+/// Exceeds the record of the largest block: 65,536 isolated leaves with their edges and hashes.
+const MAX_RECORD_BYTES: usize = 64 << 20;
+
+/// The position of a record, header included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Location {
+    pub offset: u64,
+    pub length: u32,
+}
+
+pub(super) struct Journal {
+    file: Option<(File, PathBuf)>,
+    tail: Mutex<Tail>,
+}
+
+/// The records that are not in the file yet.
+#[derive(Default)]
+struct Tail {
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+impl Journal {
+    pub fn in_memory() -> Self {
+        Self {
+            file: None,
+            tail: Mutex::default(),
+        }
+    }
+
+    /// Calls `visit` with the body of each intact record of `file`. New records overwrite whatever
+    /// follows the last of them.
+    pub fn replay(
+        file: File,
+        path: &Path,
+        mut visit: impl FnMut(Location, &[u8]),
+    ) -> Result<Self, StoreError> {
+        let offset = scan_records(&file, MAX_RECORD_BYTES, |offset, body| {
+            let length = (RECORD_HEADER_BYTES + body.len()) as u32;
+            visit(Location { offset, length }, body);
+        });
+        let offset = offset.context("read", path)?;
+        Ok(Self {
+            file: Some((file, path.to_owned())),
+            tail: Mutex::new(Tail {
+                offset,
+                bytes: Vec::new(),
+            }),
+        })
+    }
+
+    /// Appends `record`, which includes its header.
+    pub fn append(&self, record: &[u8]) -> Result<Location, StoreError> {
+        let mut tail = self.tail.lock();
+        let location = Location {
+            offset: tail.offset + tail.bytes.len() as u64,
+            length: record.len() as u32,
+        };
+        tail.bytes.extend_from_slice(record);
+        if tail.bytes.len() >= WRITE_THRESHOLD_BYTES {
+            self.write_tail(&mut tail)?;
+        }
+        Ok(location)
+    }
+
+    fn write_tail(&self, tail: &mut Tail) -> Result<(), StoreError> {
+        if let Some((file, path)) = &self.file {
+            let result = file.write_all_at(&tail.bytes, tail.offset);
+            result.context("write", path)?;
+            tail.offset += tail.bytes.len() as u64;
+            tail.bytes.clear();
+        }
+        Ok(())
+    }
+
+    /// Returns the body of the record at `location`.
+    pub fn read(&self, location: Location) -> io::Result<Vec<u8>> {
+        let length = location.length as usize;
+        let buffered = {
+            let tail = self.tail.lock();
+            let start = location.offset.checked_sub(tail.offset);
+            start.map(|start| tail.bytes[start as usize..][..length].to_vec())
+        };
+        let mut record = buffered.unwrap_or_default();
+        if let (true, Some((file, _))) = (record.is_empty(), &self.file) {
+            record.resize(length, 0);
+            file.read_exact_at(&mut record, location.offset)?;
+            parse_record(&record).ok_or(io::ErrorKind::InvalidData)?;
+        }
+        record.drain(..RECORD_HEADER_BYTES);
+        Ok(record)
+    }
+
+    /// Hands the appended records to the operating system, so that they survive this process.
+    pub fn flush(&self) -> Result<(), StoreError> {
+        self.write_tail(&mut self.tail.lock())
+    }
+
+    /// Makes the flushed records durable.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        let mut file = self.file.iter();
+        file.try_for_each(|(file, path)| file.sync_data().context("fsync", path))
+    }
+}
+
+impl Drop for Journal {
+    fn drop(&mut self) {
+        // No caller has been told that these records are durable; saving them only avoids a refetch.
+        let _ = self.flush();
+    }
+}

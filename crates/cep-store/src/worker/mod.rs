@@ -1,0 +1,127 @@
+//! A worker's store: verifies blocks, writes them at their final offsets, relays and resumes.
+//!
+//! The state lives in `OUTPUT.cep/` and belongs to the process that holds its lock:
+//!
+//! | File | Content |
+//! |---|---|
+//! | `lock` | Empty; locked until the output is complete |
+//! | `request` | The [`StoredRequest`] |
+//! | `payload` | The future output, a file or a directory |
+//! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
+//! | `partial` | Identifies the partial outputs that a later run may replace |
+//!
+//! **Integrity** does not depend on the order of writes: each journal record has its own path to
+//! the sealed root, and a later run trusts a record only after hashing the payload again.
+//!
+//! **Durability:** [`WorkerStore::sync`] counts a block once the payload, the journal, the request
+//! file and their directory entries are fsynced. [`WorkerStore::finish`] fsyncs the files, renames
+//! `payload` to `OUTPUT`, and fsyncs both directories. That rename is the commit point.
+
+mod block_index;
+mod blocks;
+mod error;
+mod finish;
+mod journal;
+mod leaf_spans;
+mod open;
+mod output_index;
+mod partial;
+mod payload;
+mod record;
+mod reverify;
+mod state;
+mod tree_payload;
+mod view;
+
+use std::sync::Arc;
+
+use cep_layout::{RequestId, RequestLayout};
+use parking_lot::Mutex;
+
+pub use self::error::{StoreError, StoreErrorKind, WriteError};
+pub use self::open::{VerifiedOutput, verify_output};
+pub use self::reverify::Reverified;
+pub use self::state::{OutputForm, OutputLock, StoredRequest};
+
+use self::block_index::BlockIndex;
+use self::finish::Durability;
+use self::journal::Journal;
+use self::payload::Payload;
+use self::record::RecordCache;
+use self::reverify::Unverified;
+
+/// The verified data of one request. Methods block on disk I/O unless they say otherwise, and may
+/// be called from several threads.
+pub struct WorkerStore {
+    layout: Arc<RequestLayout>,
+    request_id: RequestId,
+    /// `None` for a store in memory.
+    output: Option<OutputLock>,
+    payload: Payload,
+    journal: Journal,
+    records: Mutex<RecordCache>,
+    index: Mutex<BlockIndex>,
+    unverified: Mutex<Unverified>,
+    durability: Mutex<Durability>,
+}
+
+impl WorkerStore {
+    fn new(layout: Arc<RequestLayout>, payload: Payload, journal: Journal) -> Self {
+        Self {
+            index: Mutex::new(BlockIndex::new(layout.clone())),
+            layout,
+            request_id: RequestId::default(),
+            output: None,
+            payload,
+            journal,
+            records: Mutex::default(),
+            unverified: Mutex::default(),
+            durability: Mutex::default(),
+        }
+    }
+
+    /// Returns a store that packs the requested bytes in memory. The caller bounds their number.
+    pub fn in_memory(layout: Arc<RequestLayout>) -> Self {
+        let payload = Payload::in_memory(layout.requested_bytes());
+        Self::new(layout, payload, Journal::in_memory())
+    }
+
+    /// Moves the packed bytes out of a complete store in memory, which then holds nothing.
+    pub fn take_bytes(&self) -> Result<Vec<u8>, StoreError> {
+        self.check_complete()?;
+        let bytes = self.payload.take_bytes();
+        let bytes = bytes.ok_or(StoreError::Unsupported("a store on disk has no buffer"))?;
+        *self.index.lock() = BlockIndex::new(self.layout.clone());
+        Ok(bytes)
+    }
+
+    pub fn layout(&self) -> &Arc<RequestLayout> {
+        &self.layout
+    }
+
+    /// Returns the ID that the first run of this request stored.
+    pub fn get_request_id(&self) -> RequestId {
+        self.request_id
+    }
+
+    /// Returns the number of requested bytes that are verified and written. Does no I/O.
+    pub fn get_held_bytes(&self) -> u64 {
+        self.index.lock().held_bytes()
+    }
+
+    fn check_complete(&self) -> Result<(), StoreError> {
+        let (held_bytes, requested_bytes) = (self.get_held_bytes(), self.layout.requested_bytes());
+        if held_bytes == requested_bytes {
+            return Ok(());
+        }
+        Err(StoreError::Incomplete {
+            held_bytes,
+            requested_bytes,
+        })
+    }
+
+    fn get_output(&self) -> Result<&OutputLock, StoreError> {
+        let output = self.output.as_ref();
+        output.ok_or(StoreError::Unsupported("a store in memory has no files"))
+    }
+}

@@ -1,0 +1,153 @@
+//! A partial output: a copy of the held data, while the state stays resumable.
+//!
+//! Missing bytes are left out, never filled in. A packed output has only the held ranges, and comes
+//! with an index. A directory tree has only the complete files.
+
+use std::fs::{self, File, Metadata};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use cep_layout::{FileRecord, RangeSet};
+
+use super::WorkerStore;
+use super::error::{IoContext, StoreError};
+use super::payload::Payload;
+use super::state::{OutputLock, get_metadata, ignore_not_found, remove_path};
+use super::tree_payload::TreePayload;
+use crate::files::{get_parent_directory, write_atomically};
+
+const COPY_BUFFER_BYTES: u64 = 1 << 20;
+
+impl WorkerStore {
+    /// Makes an output of the held data appear atomically, and returns its number of bytes. A later
+    /// run resumes the request and replaces that output. No block may be written meanwhile.
+    pub fn finish_partial(&self) -> Result<u64, StoreError> {
+        let output = self.get_output()?;
+        self.sync()?;
+        let copy_path = output.get_copy_path();
+        remove_path(&copy_path)?;
+        let byte_count = match &self.payload {
+            Payload::Tree(tree) => self.link_complete_files(tree, output, &copy_path)?,
+            _ => self.copy_held_bytes(output, &copy_path)?,
+        };
+        output.record_partial_output(&copy_path)?;
+        output.install_output(&copy_path)?;
+        if matches!(self.payload, Payload::Packed(_)) {
+            self.write_index()?;
+        }
+        Ok(byte_count)
+    }
+
+    fn copy_held_bytes(&self, output: &OutputLock, path: &Path) -> Result<u64, StoreError> {
+        let mut copy = File::create(path).context("create", path)?;
+        let mut buffer = vec![0; COPY_BUFFER_BYTES as usize];
+        let mut byte_count = 0;
+        self.visit_held_bytes(|file, offsets| {
+            let pack = |offset| self.layout.get_packed_offset(file.id, offset);
+            let packed: RangeSet = offsets
+                .iter()
+                .map(|run| pack(run.start)..pack(run.end))
+                .collect();
+            for run in &packed {
+                for start in run.clone().step_by(buffer.len()) {
+                    let chunk = &mut buffer[..COPY_BUFFER_BYTES.min(run.end - start) as usize];
+                    let result = self.payload.read(file.id, start, chunk);
+                    result.context("read", &output.paths.payload)?;
+                    copy.write_all(chunk).context("write", path)?;
+                }
+            }
+            byte_count += packed.count();
+            Ok(())
+        })?;
+        copy.sync_all().context("fsync", path)?;
+        Ok(byte_count)
+    }
+
+    fn link_complete_files(
+        &self,
+        tree: &TreePayload,
+        output: &OutputLock,
+        root: &Path,
+    ) -> Result<u64, StoreError> {
+        tree.create_empty_files()?;
+        fs::create_dir(root).context("create", root)?;
+        let mut byte_count = 0;
+        for file in self
+            .layout
+            .files()
+            .iter()
+            .filter(|file| self.is_file_held(file))
+        {
+            let name = tree.get_relative_path(file);
+            let (source, target) = (output.paths.payload.join(name), root.join(name));
+            fs::create_dir_all(get_parent_directory(&target))
+                .and_then(|()| fs::hard_link(&source, &target))
+                .or_else(|_| fs::copy(&source, &target).map(drop))
+                .context("create", &target)?;
+            byte_count += file.length;
+        }
+        let directory = File::open(root).context("open", root)?;
+        rustix::fs::syncfs(directory).context("fsync", root)?;
+        Ok(byte_count)
+    }
+
+    fn is_file_held(&self, file: &FileRecord) -> bool {
+        let index = self.index.lock();
+        let count_held = |id| self.get_spans(id).count_bytes(index.get_held_spans(id));
+        let segments = self.get_file_segments(file.id).iter();
+        segments.map(|segment| count_held(segment.id)).sum::<u64>() == file.length
+    }
+}
+
+impl OutputLock {
+    fn get_copy_path(&self) -> PathBuf {
+        self.paths.directory.join("copy")
+    }
+
+    /// The file with one line per partial output. Earlier lines stay, since a crash may leave the
+    /// previous output in place.
+    fn get_marker_path(&self) -> PathBuf {
+        self.paths.directory.join("partial")
+    }
+
+    fn read_markers(&self) -> Result<String, StoreError> {
+        let path = self.get_marker_path();
+        let bytes = ignore_not_found(fs::read(&path)).context("read", &path)?;
+        Ok(String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned())
+    }
+
+    fn record_partial_output(&self, copy_path: &Path) -> Result<(), StoreError> {
+        let metadata = fs::metadata(copy_path).context("stat", copy_path)?;
+        let markers = self.read_markers()? + &format_marker(&metadata) + "\n";
+        let path = self.get_marker_path();
+        write_atomically(&path, markers.as_bytes()).context("write", &path)
+    }
+
+    /// Returns whether `overwrite` is set, or the output is an unmodified partial one.
+    pub(super) fn may_replace_output(&self) -> Result<bool, StoreError> {
+        let marker = get_metadata(&self.paths.output)?
+            .as_ref()
+            .map(format_marker);
+        Ok(self.overwrite
+            || self
+                .read_markers()?
+                .lines()
+                .any(|line| Some(line) == marker.as_deref()))
+    }
+
+    pub(super) fn remove_partial_state(&self) -> Result<(), StoreError> {
+        remove_path(&self.get_copy_path())?;
+        remove_path(&self.get_marker_path())
+    }
+}
+
+/// Identifies a file or directory by attributes that a rename keeps and a modification changes.
+fn format_marker(metadata: &Metadata) -> String {
+    let (seconds, nanoseconds) = (metadata.mtime(), metadata.mtime_nsec());
+    format!(
+        "{} {} {seconds}.{nanoseconds}",
+        metadata.ino(),
+        metadata.len()
+    )
+}

@@ -1,0 +1,164 @@
+//! Hashes stored blocks again: those of an earlier run, and those that a receiver has rejected.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord};
+use cep_proof::{Tree, TreeSource};
+
+use super::WorkerStore;
+use super::block_index::Entry;
+use super::error::StoreError;
+use super::journal::Location;
+use super::leaf_spans::Spans;
+use super::record::Record;
+use super::view::View;
+
+/// The result of one step of [`WorkerStore::verify_next`].
+///
+/// Over all steps, each leaf of [`WorkerStore::get_unverified_leaves`] is reported exactly once.
+/// Both sets may include leaves that are not selected.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reverified {
+    pub segment: SegmentId,
+    /// Leaves that are now held.
+    pub intact: RangeSet,
+    /// Leaves that have to be fetched again.
+    pub damaged: RangeSet,
+    /// The number of requested bytes in `intact`.
+    pub requested_bytes: u64,
+}
+
+/// The records of earlier runs that have not been hashed again.
+#[derive(Default)]
+pub(super) struct Unverified {
+    /// In journal order. The newest is verified first, as it supersedes a damaged older one.
+    records: Vec<(SegmentId, Location)>,
+    spans: BTreeMap<SegmentId, RangeSet>,
+}
+
+impl Unverified {
+    /// Adds a replayed record, unless it cannot belong to `layout`.
+    pub fn add_record(&mut self, layout: &RequestLayout, location: Location, body: &[u8]) {
+        if let Some((segment, leaves, _)) = Record::decode_head(layout, body) {
+            let segment = segment.id;
+            self.records.push((segment, location));
+            let spans = self.spans.entry(segment).or_default();
+            *spans = spans.union(&Spans { layout, segment }.widen(&leaves));
+        }
+    }
+}
+
+impl WorkerStore {
+    /// Returns the leaves that earlier runs recorded and `verify_next` has not reported yet. They
+    /// should not be requested meanwhile. The sets may include leaves that are not selected.
+    pub fn get_unverified_leaves(&self) -> Vec<(SegmentId, RangeSet)> {
+        let spans = self.unverified.lock().spans.clone().into_iter();
+        spans.filter(|(_, spans)| !spans.is_empty()).collect()
+    }
+
+    /// Hashes one block of an earlier run again. Returns `None` when none is left.
+    ///
+    /// Unreadable data is reported as damaged, not as an error.
+    pub fn verify_next(&self) -> Result<Option<Reverified>, StoreError> {
+        let mut unverified = self.unverified.lock();
+        while let Some((id, location)) = unverified.records.pop() {
+            let (Some(segment), Some(record)) =
+                (self.layout.get_segment(id), self.load_record(location))
+            else {
+                continue;
+            };
+            let spans = self.get_spans(id);
+            let pending = unverified.spans.entry(id).or_default();
+            let reported = pending.intersect(&spans.widen(&record.leaves));
+            if reported.is_empty() {
+                continue;
+            }
+            *pending = pending.subtract(&reported);
+            let intact_leaves = self.find_intact_leaves(segment, &record);
+            let intact_spans = spans.widen(&intact_leaves);
+            if let Some(entry) = create_entry(location, &record, intact_leaves) {
+                self.payload.mark_unsynced(segment.file);
+                self.index.lock().insert(id, entry, &intact_spans);
+            }
+            let intact = reported.intersect(&intact_spans);
+            return Ok(Some(Reverified {
+                segment: id,
+                damaged: reported.subtract(&intact),
+                requested_bytes: spans.count_bytes(&intact),
+                intact,
+            }));
+        }
+        // What remains belongs to records that could not be decoded.
+        unverified.spans.retain(|_, spans| !spans.is_empty());
+        Ok(unverified
+            .spans
+            .pop_first()
+            .map(|(segment, damaged)| Reverified {
+                segment,
+                intact: RangeSet::new(),
+                damaged,
+                requested_bytes: 0,
+            }))
+    }
+
+    /// Returns the leaves that were held until a check found them damaged, and forgets them. They
+    /// have to be fetched again. The sets may include leaves that are not selected. Does no I/O.
+    pub fn take_lost_leaves(&self) -> Vec<(SegmentId, RangeSet)> {
+        self.index.lock().take_lost_spans()
+    }
+
+    /// Hashes the blocks of `entries` again, and retires their damaged groups.
+    pub(super) fn check_entries(&self, segment: &SegmentRecord, entries: &[Entry]) {
+        let spans = self.get_spans(segment.id);
+        for entry in entries {
+            let (damaged_leaves, new_entry) = match self.load_record(entry.location) {
+                Some(record) => {
+                    let held = entry.intact_leaves.as_deref().unwrap_or(&record.leaves);
+                    let intact = held.intersect(&self.find_intact_leaves(segment, &record));
+                    (
+                        held.subtract(&intact),
+                        create_entry(entry.location, &record, intact),
+                    )
+                }
+                None => (self.find_orphaned_leaves(segment, entry), None),
+            };
+            if !damaged_leaves.is_empty() || new_entry.is_none() {
+                let leaf_count = damaged_leaves.count();
+                tracing::warn!(
+                    segment = segment.id,
+                    leaf_count,
+                    "stored leaves are damaged"
+                );
+                let damaged_spans = spans.widen(&damaged_leaves);
+                (self.index.lock()).retire(segment.id, entry, new_entry, &damaged_spans);
+            }
+        }
+    }
+
+    /// Returns the selected leaves in the bounds of the unreadable `entry` that no other record has.
+    fn find_orphaned_leaves(&self, segment: &SegmentRecord, entry: &Entry) -> RangeSet {
+        let leaves = (self.layout).get_selected_leaves(segment.id, entry.bounds.clone());
+        let entries = self.index.lock().find_entries(segment.id, &leaves);
+        leaves.subtract(&View::load(self, segment, &entries).held_leaves)
+    }
+
+    fn find_intact_leaves(&self, segment: &SegmentRecord, record: &Arc<Record>) -> RangeSet {
+        let tree = Tree::new(&segment.extent);
+        let offsets = tree.get_offsets(&record.leaves);
+        let mut data = Vec::new();
+        match View::of_record(self, segment, record.clone()).read_bytes(&offsets, &mut data) {
+            Ok(()) => (record.hashes).find_intact_leaves(&tree, &segment.root, &offsets, &data),
+            Err(_) => RangeSet::new(),
+        }
+    }
+}
+
+/// Returns the index entry of `record`, or `None` if no leaf is intact.
+fn create_entry(location: Location, record: &Record, intact_leaves: RangeSet) -> Option<Entry> {
+    Some(Entry {
+        bounds: intact_leaves.bounds()?,
+        location,
+        intact_leaves: (intact_leaves != record.leaves).then(|| Arc::new(intact_leaves)),
+    })
+}

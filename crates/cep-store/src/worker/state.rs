@@ -1,0 +1,232 @@
+//! The state directory: its paths, its lock, and the request that it belongs to.
+
+use std::fs::{self, File, Metadata, TryLockError};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cep_layout::{Hash, RequestId, RequestLayout};
+use serde::{Deserialize, Serialize};
+
+use super::error::{IoContext, StoreError};
+use crate::files::{
+    append_record, append_suffix, get_parent_directory, parse_record, sync_directory,
+};
+
+/// The version of all formats in the state directory. The request file records it.
+const FORMAT_VERSION: u32 = 1;
+
+/// How the requested bytes are arranged in the output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputForm {
+    /// One file with the requested bytes in ascending order of file name and offset.
+    Packed,
+    /// A directory of whole files, named without the leading directory `strip_prefix`.
+    Tree { strip_prefix: String },
+}
+
+/// The request that a state directory belongs to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredRequest {
+    pub id: RequestId,
+    /// A hash of the request as the user spelled it. It lets a rerun recognize its `layout`
+    /// without a scheduler.
+    pub key: Hash,
+    pub form: OutputForm,
+    pub layout: Arc<RequestLayout>,
+}
+
+impl StoredRequest {
+    /// Returns whether both requests have the same output.
+    pub(super) fn is_equivalent(&self, other: &Self) -> bool {
+        self.form == other.form
+            && self.layout.version().digest == other.layout.version().digest
+            && self.layout.selection() == other.layout.selection()
+    }
+
+    /// Returns `None` if the file is missing or damaged.
+    pub(super) fn load(path: &Path) -> Result<Option<Self>, StoreError> {
+        let bytes = ignore_not_found(fs::read(path)).context("read", path)?;
+        let body = bytes.as_deref().and_then(parse_record);
+        let Some((version, body)) = body.and_then(<[u8]>::split_first_chunk) else {
+            return Ok(None);
+        };
+        match u32::from_le_bytes(*version) {
+            FORMAT_VERSION => Ok(postcard::from_bytes(body).ok()),
+            actual => Err(StoreError::FormatVersion {
+                path: path.to_owned(),
+                actual,
+                expected: FORMAT_VERSION,
+            }),
+        }
+    }
+
+    /// Writes the file without an fsync. A torn file reads as missing.
+    pub(super) fn save(&self, path: &Path) -> Result<(), StoreError> {
+        let mut bytes = Vec::new();
+        let body = cep_messages::encode(self);
+        append_record(&mut bytes, &[&FORMAT_VERSION.to_le_bytes(), &body]);
+        fs::write(path, bytes).context("write", path)
+    }
+}
+
+/// The paths of an output and of its state.
+#[derive(Clone, Debug)]
+pub(super) struct StatePaths {
+    pub output: PathBuf,
+    pub directory: PathBuf,
+    pub request: PathBuf,
+    pub payload: PathBuf,
+    pub journal: PathBuf,
+}
+
+impl StatePaths {
+    pub fn new(output: &Path) -> Result<Self, StoreError> {
+        let name = output.file_name().ok_or(StoreError::InvalidOutput {
+            path: output.to_owned(),
+            reason: "the path does not end in a file name",
+        })?;
+        // The working directory of an embedding process may change during the transfer.
+        let output = std::path::absolute(output.with_file_name(name)).context("resolve", output)?;
+        let directory = append_suffix(&output, ".cep");
+        Ok(Self {
+            output,
+            request: directory.join("request"),
+            payload: directory.join("payload"),
+            journal: directory.join("journal"),
+            directory,
+        })
+    }
+
+    fn get_lock_path(&self) -> PathBuf {
+        self.directory.join("lock")
+    }
+}
+
+/// The exclusive right to write one output.
+///
+/// Acquiring it destroys nothing, and dropping it removes a state directory that is still unused.
+#[derive(Debug)]
+pub struct OutputLock {
+    pub(super) paths: StatePaths,
+    pub(super) overwrite: bool,
+    pub(super) stored_request: Option<StoredRequest>,
+    file: File,
+}
+
+impl OutputLock {
+    /// Locks the state directory of `output`, and creates it and its parents if necessary.
+    ///
+    /// Without `overwrite`, an existing `output` that has no state is an error.
+    pub fn acquire(output: &Path, overwrite: bool) -> Result<Self, StoreError> {
+        let paths = StatePaths::new(output)?;
+        if let Some(metadata) = get_metadata(&paths.output)? {
+            let path = paths.output.clone();
+            if !metadata.is_file() && !metadata.is_dir() {
+                let reason = "it is a symbolic link or a special file";
+                return Err(StoreError::InvalidOutput { path, reason });
+            }
+            if !overwrite && get_metadata(&paths.directory)?.is_none() {
+                return Err(StoreError::OutputExists { path });
+            }
+        }
+        let parent = get_parent_directory(&paths.output);
+        create_directories_durably(parent).context("create", parent)?;
+        let mut lock = Self {
+            file: lock_directory(&paths)?,
+            paths,
+            overwrite,
+            stored_request: None,
+        };
+        lock.stored_request = match StoredRequest::load(&lock.paths.request) {
+            Err(StoreError::FormatVersion { .. }) if overwrite => None,
+            result => result?,
+        };
+        Ok(lock)
+    }
+
+    /// Returns the request of an earlier run, if its file is intact.
+    pub fn get_stored_request(&self) -> Option<&StoredRequest> {
+        self.stored_request.as_ref()
+    }
+
+    /// Lets other processes use the state directory, which this one only reads from now on.
+    pub(super) fn release(&self) -> Result<(), StoreError> {
+        self.file.unlock().context("unlock", &self.paths.directory)
+    }
+}
+
+impl Drop for OutputLock {
+    fn drop(&mut self) {
+        let entries = fs::read_dir(&self.paths.directory);
+        if entries.is_ok_and(|entries| entries.count() == 1) && self.file.try_lock().is_ok() {
+            // An empty state directory that stays behind is harmless.
+            let _ = fs::remove_file(self.paths.get_lock_path());
+            let _ = fs::remove_dir(&self.paths.directory);
+        }
+    }
+}
+
+fn lock_directory(paths: &StatePaths) -> Result<File, StoreError> {
+    let lock_path = paths.get_lock_path();
+    let locked = || StoreError::Locked {
+        path: paths.output.clone(),
+    };
+    fs::create_dir_all(&paths.directory).context("create", &paths.directory)?;
+    let file = open_for_update(&lock_path)?;
+    match file.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => return Err(locked()),
+        Err(TryLockError::Error(error)) => return Err(error).context("lock", &lock_path),
+    }
+    // The previous owner may have removed the file between `open` and `try_lock`.
+    match is_file_at(&file, &lock_path)? {
+        true => Ok(file),
+        false => Err(locked()),
+    }
+}
+
+fn create_directories_durably(directory: &Path) -> io::Result<()> {
+    if directory.exists() {
+        return Ok(());
+    }
+    let parent = get_parent_directory(directory);
+    create_directories_durably(parent)?;
+    fs::create_dir_all(directory)?;
+    sync_directory(parent)
+}
+
+/// Opens `path` for reading and writing, and creates it if necessary.
+pub(super) fn open_for_update(path: &Path) -> Result<File, StoreError> {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).truncate(false);
+    options.open(path).context("open", path)
+}
+
+/// Returns whether `path` still names the open `file`.
+pub(super) fn is_file_at(file: &File, path: &Path) -> Result<bool, StoreError> {
+    let inode = file.metadata().context("stat", path)?.ino();
+    Ok(get_metadata(path)?.is_some_and(|metadata| metadata.ino() == inode))
+}
+
+/// Returns the metadata of `path` if it exists, without following a symbolic link.
+pub(super) fn get_metadata(path: &Path) -> Result<Option<Metadata>, StoreError> {
+    ignore_not_found(fs::symlink_metadata(path)).context("stat", path)
+}
+
+/// Removes the file or directory tree at `path` if it exists.
+pub(super) fn remove_path(path: &Path) -> Result<(), StoreError> {
+    match get_metadata(path)? {
+        None => Ok(()),
+        Some(metadata) if metadata.is_dir() => fs::remove_dir_all(path).context("remove", path),
+        Some(_) => fs::remove_file(path).context("remove", path),
+    }
+}
+
+pub(super) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,197 @@
+//! A payload that is a directory of whole files.
+//!
+//! Files are opened per operation, relative to the root's descriptor. So the store needs few
+//! descriptors and keeps working after the root is renamed. `RequestLayout` has validated the names.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cep_layout::{FileId, FileRecord, RequestLayout};
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
+use super::error::{IoContext, StoreError};
+use super::state::remove_path;
+
+/// With more unsynced files than this, one `syncfs` replaces the fsync of each.
+const MAX_FSYNC_FILE_COUNT: usize = 64;
+
+pub(super) struct TreePayload {
+    root: File,
+    /// The root's path when it was opened.
+    path: PathBuf,
+    layout: Arc<RequestLayout>,
+    strip_prefix: String,
+    unsynced_files: Mutex<BTreeSet<FileId>>,
+}
+
+/// The result of comparing a directory tree with the request.
+#[derive(Default)]
+struct Survey {
+    full_length_file_count: usize,
+    /// Entries that have an unknown name or the wrong type, or are too long.
+    unexpected_paths: Vec<PathBuf>,
+}
+
+impl TreePayload {
+    pub fn new(
+        root: File,
+        path: PathBuf,
+        layout: Arc<RequestLayout>,
+        strip_prefix: String,
+    ) -> Self {
+        Self {
+            root,
+            path,
+            layout,
+            strip_prefix,
+            unsynced_files: Mutex::default(),
+        }
+    }
+
+    /// Returns the path of `file` relative to the root.
+    pub fn get_relative_path<'a>(&self, file: &'a FileRecord) -> &'a Path {
+        let name = Path::new(&file.name);
+        name.strip_prefix(&self.strip_prefix).unwrap_or(name)
+    }
+
+    fn find_relative_path(&self, file: FileId) -> &Path {
+        let record = self.layout.get_file(file);
+        self.get_relative_path(record.expect("the layout has the file of each segment"))
+    }
+
+    pub fn write(&self, file: FileId, packed_offset: u64, data: &[u8]) -> Result<(), StoreError> {
+        let name = self.find_relative_path(file);
+        let offset = packed_offset - self.layout.get_packed_offset(file, 0);
+        let result = self.create_file(name);
+        if let Err(error) = result.and_then(|file| file.write_all_at(data, offset)) {
+            return Err(error).context("write", &self.path.join(name));
+        }
+        self.mark_unsynced(file);
+        Ok(())
+    }
+
+    pub fn read(&self, file: FileId, packed_offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let offset = packed_offset - self.layout.get_packed_offset(file, 0);
+        let file = self.open_file(self.find_relative_path(file), OFlags::RDONLY)?;
+        file.read_exact_at(buffer, offset)
+    }
+
+    /// Creates the files of length 0, for which no block arrives.
+    pub fn create_empty_files(&self) -> Result<(), StoreError> {
+        let mut empty_files = self.layout.files().iter().filter(|file| file.length == 0);
+        empty_files.try_for_each(|file| {
+            self.write(file.id, self.layout.get_packed_offset(file.id, 0), &[])
+        })
+    }
+
+    fn open_file(&self, name: &Path, flags: OFlags) -> rustix::io::Result<File> {
+        let flags = flags | OFlags::CLOEXEC | OFlags::NOFOLLOW;
+        rustix::fs::openat(&self.root, name, flags, Mode::from(0o666)).map(File::from)
+    }
+
+    fn create_file(&self, name: &Path) -> io::Result<File> {
+        let create = || self.open_file(name, OFlags::WRONLY | OFlags::CREATE);
+        match create() {
+            Err(Errno::NOENT) => {}
+            result => return Ok(result?),
+        }
+        let directories: Vec<_> = list_directories(name).collect();
+        for directory in directories.into_iter().rev() {
+            match rustix::fs::mkdirat(&self.root, directory, Mode::from(0o777)) {
+                Ok(()) | Err(Errno::EXIST) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(create()?)
+    }
+
+    pub fn mark_unsynced(&self, file: FileId) {
+        self.unsynced_files.lock().insert(file);
+    }
+
+    /// Makes the written files and their directory entries durable.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        let files = std::mem::take(&mut *self.unsynced_files.lock());
+        if files.len() > MAX_FSYNC_FILE_COUNT {
+            return rustix::fs::syncfs(&self.root).context("fsync", &self.path);
+        }
+        let names = files.iter().map(|&file| self.find_relative_path(file));
+        let directories: BTreeSet<_> = names.clone().flat_map(list_directories).collect();
+        for name in names.chain(directories) {
+            let result = self
+                .open_file(name, OFlags::RDONLY)
+                .and_then(rustix::fs::fsync);
+            result.context("fsync", &self.path.join(name))?;
+        }
+        self.root.sync_all().context("fsync", &self.path)
+    }
+
+    pub fn remove_unexpected_entries(&self) -> Result<(), StoreError> {
+        let paths = self.survey_entries()?.unexpected_paths;
+        paths.iter().try_for_each(|path| remove_path(path))
+    }
+
+    /// Describes a difference between the tree's names and lengths and those of the request.
+    pub fn find_defect(&self) -> Result<Option<String>, StoreError> {
+        if !self.path.is_dir() {
+            return Ok(Some("it is not a directory".to_owned()));
+        }
+        let survey = self.survey_entries()?;
+        let missing_count = self.layout.files().len() - survey.full_length_file_count;
+        Ok(match survey.unexpected_paths.first() {
+            Some(path) => Some(format!("{path:?} is not requested, or is too long")),
+            None if missing_count > 0 => {
+                Some(format!("{missing_count} files are missing or too short"))
+            }
+            None => None,
+        })
+    }
+
+    fn survey_entries(&self) -> Result<Survey, StoreError> {
+        let mut survey = Survey::default();
+        let mut listing = fs::read_dir(&self.path).context("list", &self.path)?;
+        if listing.next().is_none() {
+            return Ok(survey);
+        }
+        // The expected length of each file, and `None` for each directory.
+        let mut expected = HashMap::with_capacity(self.layout.files().len());
+        for file in self.layout.files() {
+            let name = self.get_relative_path(file);
+            expected.insert(name.as_os_str(), Some(file.length));
+            for directory in list_directories(name) {
+                if expected.insert(directory.as_os_str(), None).is_some() {
+                    break;
+                }
+            }
+        }
+        let mut pending_directories = vec![PathBuf::new()];
+        while let Some(directory) = pending_directories.pop() {
+            let path = self.path.join(&directory);
+            for entry in fs::read_dir(&path).context("list", &path)? {
+                let entry = entry.context("list", &path)?;
+                let metadata = entry.metadata().context("list", &path)?;
+                let name = directory.join(entry.file_name());
+                match expected.get(name.as_os_str()) {
+                    Some(None) if metadata.is_dir() => pending_directories.push(name),
+                    Some(&Some(length)) if metadata.is_file() && metadata.len() <= length => {
+                        survey.full_length_file_count += usize::from(metadata.len() == length);
+                    }
+                    _ => survey.unexpected_paths.push(entry.path()),
+                }
+            }
+        }
+        Ok(survey)
+    }
+}
+
+/// Iterates over the directories above the relative path `name`, innermost first, without the root.
+fn list_directories(name: &Path) -> impl Iterator<Item = &Path> {
+    let directories = name.ancestors().skip(1);
+    directories.filter(|directory| !directory.as_os_str().is_empty())
+}
