@@ -1,3 +1,58 @@
 //! Driver of a scheduler replica.
 
+mod error;
 pub mod http;
+mod listener;
+pub mod raft;
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use cep_transport::{Config, Endpoint, Role};
+
+pub use error::Error;
+use raft::RaftNode;
+
+/// The default of [`SchedulerOptions::snapshot_threshold_bytes`].
+pub const DEFAULT_SNAPSHOT_THRESHOLD_BYTES: u64 = 8 << 20;
+
+/// The parameters of one replica.
+#[derive(Clone, Debug)]
+pub struct SchedulerOptions {
+    /// Must have a scheduler credential.
+    pub config: Config,
+    /// The name of this replica in `config`.
+    pub name: String,
+    pub data_directory: PathBuf,
+    /// The address to listen on, if it differs from this replica's address in `config`.
+    pub listen_address: Option<SocketAddr>,
+    /// The address of the status page and the metrics, if they are enabled.
+    pub http_address: Option<SocketAddr>,
+    /// The log is compacted when it has outgrown both this size and the last snapshot.
+    pub snapshot_threshold_bytes: u64,
+}
+
+/// Runs a replica until it fails or the future is dropped. Needs a multi-thread runtime.
+pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
+    let config = &options.config;
+    config.require_role(Role::Scheduler, "running a scheduler")?;
+    let endpoint = Endpoint::new(config)?;
+    let node = RaftNode::open(
+        config,
+        endpoint.clone(),
+        &options.name,
+        &options.data_directory,
+    )?;
+    let address = options.listen_address.map_or_else(
+        || node.get_address().to_owned(),
+        |address| address.to_string(),
+    );
+    let listener = listener::bind_address(&address).await;
+    tracing::info!(name = options.name, address, "starting the scheduler");
+    let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
+    let _raft = node.get_handle();
+    let serve_session = |_connection| async {};
+    tokio::select! {
+        error = node.run(options.snapshot_threshold_bytes) => Err(error),
+        never = listener::accept_connections(listener, endpoint, node.get_acceptor(), serve_session) => match never {},
+    }
+}

@@ -1,0 +1,60 @@
+//! Errors of a scheduler process and of the operator commands.
+
+use std::{io, path::PathBuf};
+
+use cep_core::recovery::NoMajority;
+use cep_transport::{ConfigError, SchedulerAddress};
+
+use crate::raft::{RpcError, StorageError};
+
+/// A scheduler cannot start or continue, or an operator command failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Credential(#[from] cep_transport::Error),
+    #[error("scheduler {name:?} is not in the configuration; expected one of {known_names:?}")]
+    UnknownReplica {
+        name: String,
+        known_names: Vec<String>,
+    },
+    #[error("cannot use data directory {path:?}: {cause}")]
+    Storage { path: PathBuf, cause: StorageError },
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+    #[error("the replica has stopped: {0}")]
+    Raft(String),
+    #[error(transparent)]
+    NoMajority(#[from] NoMajority),
+    #[error("scheduler {replica}: {cause}")]
+    Replica {
+        replica: SchedulerAddress,
+        cause: RpcError,
+    },
+    #[error("no reachable scheduler is the leader of a quorum; see `cep status`")]
+    NoLeader,
+}
+
+impl Error {
+    /// Returns whether the arguments or the credential are wrong.
+    pub fn is_invalid(&self) -> bool {
+        match self {
+            Self::Config(_)
+            | Self::Credential(_)
+            | Self::UnknownReplica { .. }
+            | Self::NoMajority(_) => true,
+            Self::Replica { cause, .. } => cause.is_permanent(),
+            Self::Storage { .. } | Self::Listen { .. } | Self::Raft(_) | Self::NoLeader => false,
+        }
+    }
+
+    pub(crate) fn from_raft(cause: impl ToString) -> Self {
+        Self::Raft(cause.to_string())
+    }
+
+    pub(crate) fn from_replica(replica: &SchedulerAddress, cause: RpcError) -> Self {
+        let replica = replica.clone();
+        Self::Replica { replica, cause }
+    }
+}

@@ -1,0 +1,106 @@
+//! The state of a replica that exists before openraft starts, and that its network layer uses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cep_core::recovery::Recovery;
+use cep_messages::raft::{Incarnation, ReplicaId, ReplicaPosition};
+use cep_transport::{Endpoint, SchedulerAddress};
+use openraft::raft::VoteRequest;
+use tokio::sync::{Notify, watch};
+
+use super::{
+    network::{PeerClient, Refusal},
+    storage::Storage,
+    types::{TypeConfig, encode_term, get_log_position},
+};
+
+pub(super) struct ReplicaContext {
+    pub id: ReplicaId,
+    pub incarnation: Incarnation,
+    /// This replica's name and configured address.
+    pub own_address: SchedulerAddress,
+    pub storage: Storage,
+    pub peers: BTreeMap<ReplicaId, PeerClient>,
+    pub recovery: watch::Sender<Recovery>,
+    /// Signals that a follower needs a newer snapshot than the current one.
+    pub snapshot_request: Notify,
+}
+
+impl ReplicaContext {
+    /// `replicas` is sorted by name, and this replica is the one at index `id`.
+    pub fn new(
+        id: ReplicaId,
+        replicas: &[SchedulerAddress],
+        endpoint: &Endpoint,
+        storage: Storage,
+    ) -> Self {
+        let own_address = replicas[id as usize].clone();
+        let create_client = |target: &SchedulerAddress| {
+            let identity = storage.identity.clone();
+            PeerClient::new(
+                endpoint.clone(),
+                identity,
+                own_address.clone(),
+                target.clone(),
+            )
+        };
+        let peers: BTreeMap<_, _> = ((0..).zip(replicas))
+            .filter(|&(peer, _)| peer != id)
+            .map(|(peer, target)| (peer, create_client(target)))
+            .collect();
+        let incarnation = rand::random();
+        let recovery = Recovery::new(incarnation, peers.keys().copied().collect());
+        Self {
+            id,
+            incarnation,
+            own_address,
+            storage,
+            peers,
+            recovery: watch::Sender::new(recovery),
+            snapshot_request: Notify::new(),
+        }
+    }
+
+    pub fn get_name(&self, id: ReplicaId) -> Option<String> {
+        let names = &self.storage.identity.owner().replica_names;
+        names.get(id as usize).cloned()
+    }
+
+    pub fn get_address(&self, id: ReplicaId) -> String {
+        let peer = self.peers.get(&id);
+        peer.map_or_else(|| self.own_address.address.clone(), PeerClient::get_address)
+    }
+
+    /// Returns the ID of the other replica called `name`.
+    pub fn find_peer(&self, name: &str) -> Result<ReplicaId, Refusal> {
+        let mut peers = self.peers.keys().copied();
+        let peer = peers.find(|&peer| self.get_name(peer).as_deref() == Some(name));
+        let own_name = &self.own_address.name;
+        peer.ok_or_else(|| Refusal::Invalid(format!("{name:?} is not a peer of {own_name:?}")))
+    }
+
+    /// Applies the recovery rule to a vote request from another replica or from this one.
+    pub fn check_vote(&self, request: &VoteRequest<TypeConfig>) -> Result<(), Refusal> {
+        let candidate = ReplicaPosition {
+            term: encode_term(&request.vote.leader_id),
+            last_log: get_log_position(request.last_log_id.as_ref()),
+        };
+        let is_allowed = self.recovery.borrow().allows_vote(candidate);
+        is_allowed.then_some(()).ok_or(Refusal::Recovering)
+    }
+
+    /// Applies the operator's override.
+    pub fn exclude_replicas(&self, names: &[String]) -> Result<(), Refusal> {
+        let excluded: Result<BTreeSet<_>, _> =
+            names.iter().map(|name| self.find_peer(name)).collect();
+        let (excluded, mut result) = (excluded?, Ok(()));
+        self.recovery
+            .send_modify(|recovery| result = recovery.exclude_peers(&excluded));
+        result.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        tracing::warn!(
+            ?names,
+            "operator override: recovering without these replicas"
+        );
+        Ok(())
+    }
+}

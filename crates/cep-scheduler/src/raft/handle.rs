@@ -1,0 +1,174 @@
+//! The interface of a replica to the session and catalog layers.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cep_core::state::ClusterState;
+use cep_messages::{
+    admin::{ReplicaState, ReplicaStatus},
+    log::{Command, CommandResult},
+    session::{CallError, Leadership},
+};
+use openraft::{
+    ReadPolicy, ServerState,
+    async_runtime::WatchReceiver,
+    errors::{ClientWriteError, RaftError},
+};
+use tokio::sync::watch;
+
+use super::{
+    monitor::has_applied_current_term,
+    network::MAX_COMMAND_BYTES,
+    replica::Replica,
+    types::{LogCommand, Raft},
+};
+
+/// The interval between attempts while the leader's lease has lapsed.
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A handle to this process's replica. Cheap to clone, and usable from any runtime.
+#[derive(Clone)]
+pub struct RaftHandle(pub(super) Arc<Replica>);
+
+impl RaftHandle {
+    /// Commits and applies `command`, and returns its result.
+    ///
+    /// Fails with [`CallError::Retry`] unless this replica serves as leader throughout. The command
+    /// may have taken effect nevertheless.
+    pub async fn propose(&self, command: Command) -> CommandResult {
+        let encoded = Bytes::from(cep_messages::encode(&command));
+        drop(command);
+        if encoded.len() > MAX_COMMAND_BYTES {
+            return Err(CallError::Invalid(format!(
+                "log command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes",
+                encoded.len()
+            )));
+        }
+        let raft = self.get_raft()?;
+        self.run_while_serving(async {
+            loop {
+                match raft
+                    .client_write(LogCommand::Application(encoded.clone()))
+                    .await
+                {
+                    Ok(response) => return response.data,
+                    // A leader whose lease has lapsed refuses the write without appending it.
+                    Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))
+                        if raft.is_leader() =>
+                    {
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                    }
+                    Err(_) => return None,
+                }
+            }
+        })
+        .await?
+    }
+
+    /// Waits until [`RaftHandle::read`] reflects every command committed before this call.
+    ///
+    /// Costs one round trip to a quorum. Fails with [`CallError::Retry`] on a follower.
+    pub async fn wait_for_read_barrier(&self) -> Result<(), CallError> {
+        let raft = self.get_raft()?;
+        self.run_while_serving(async {
+            while raft
+                .ensure_linearizable(ReadPolicy::ReadIndex)
+                .await
+                .is_err()
+            {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            Some(())
+        })
+        .await
+    }
+
+    /// Calls `function` with the applied state. No entry is applied meanwhile, so keep it short.
+    pub fn read<T>(&self, function: impl FnOnce(&ClusterState) -> T) -> T {
+        let state_machine = &self.0.context.storage.state_machine;
+        state_machine.read(|state| function(&state.cluster))
+    }
+
+    /// Returns what this replica knows about the leader. A term has at most one leader.
+    pub fn get_leadership(&self) -> Leadership {
+        self.0.leadership.borrow().clone()
+    }
+
+    /// Subscribes to [`RaftHandle::get_leadership`].
+    pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
+        self.0.leadership.subscribe()
+    }
+
+    /// Subscribes to the index of the last applied entry.
+    pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
+        self.0.applied_index.subscribe()
+    }
+
+    /// Returns whether this replica is in contact with a leader and has applied an entry of its
+    /// term. Until then its state may be arbitrarily old, and it must not answer reads.
+    pub fn is_current(&self) -> bool {
+        let has_leader = self.0.leadership.borrow().leader.is_some();
+        has_leader
+            && (self.0.raft.get())
+                .is_some_and(|raft| has_applied_current_term(&raft.metrics().borrow_watched()))
+    }
+
+    /// Returns the consensus state of this replica.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let context = &self.0.context;
+        let leadership = self.get_leadership();
+        let server_state = self
+            .0
+            .raft
+            .get()
+            .map(|raft| raft.metrics().borrow_watched().state);
+        let recovery = context.recovery.borrow().clone();
+        let is_behind_bound = recovery.get_probe().is_some() && leadership.leader.is_none();
+        let state = match server_state {
+            _ if leadership.is_serving => ReplicaState::Leader,
+            Some(ServerState::Leader | ServerState::Candidate) => ReplicaState::Candidate,
+            Some(_) if !is_behind_bound => ReplicaState::Follower,
+            _ => ReplicaState::Recovering,
+        };
+        let awaited_peers = recovery
+            .get_awaited_peers()
+            .filter(|_| state == ReplicaState::Recovering);
+        ReplicaStatus {
+            name: context.own_address.name.clone(),
+            state,
+            term: leadership.term,
+            leader: leadership.leader,
+            applied_index: *self.0.applied_index.borrow(),
+            awaited_replicas: awaited_peers
+                .filter_map(|peer| context.get_name(peer))
+                .collect(),
+        }
+    }
+
+    fn get_raft(&self) -> Result<&Raft, CallError> {
+        self.0
+            .raft
+            .get()
+            .ok_or_else(|| self.create_not_leader_error())
+    }
+
+    /// Runs `operation` until it ends or this replica's current term as serving leader does.
+    async fn run_while_serving<T>(
+        &self,
+        operation: impl Future<Output = Option<T>>,
+    ) -> Result<T, CallError> {
+        let mut leadership = self.watch_leadership();
+        let term = leadership.borrow().term;
+        let result = tokio::select! {
+            biased;
+            _ = leadership.wait_for(|current| !current.is_serving || current.term != term) => None,
+            result = operation => result,
+        };
+        result.ok_or_else(|| self.create_not_leader_error())
+    }
+
+    fn create_not_leader_error(&self) -> CallError {
+        let name = &self.0.context.own_address.name;
+        CallError::Retry(format!("scheduler {name} is not the leader of a quorum"))
+    }
+}

@@ -1,0 +1,180 @@
+//! One Raft replica: openraft with a durable log, snapshots and the recovery rule.
+//!
+//! The replica runs on a runtime of its own, with the sockets of its connections, so that
+//! thousands of client handshakes cannot delay a heartbeat.
+
+mod context;
+mod handle;
+mod monitor;
+mod network;
+mod operator;
+mod probing;
+mod replica;
+mod roster;
+mod storage;
+mod types;
+
+use std::{path::Path, sync::Arc};
+
+use cep_transport::{Config, Connection, Endpoint, SchedulerAddress};
+use tokio::{net::TcpStream, runtime};
+
+use self::{
+    context::ReplicaContext,
+    network::MAX_FRAME_BYTES,
+    replica::Replica,
+    storage::{Owner, Storage},
+};
+pub use self::{
+    handle::RaftHandle,
+    network::{Refusal, RpcError},
+    operator::{force_recovery, replace_replica},
+    storage::{FormatError, StorageError},
+};
+use crate::Error;
+
+const RUNTIME_THREAD_COUNT: usize = 2;
+
+/// Owns a replica and its threads. Dropping it stops the replica.
+pub(crate) struct RaftNode {
+    replica: Arc<Replica>,
+    endpoint: Endpoint,
+    /// `None` only during `drop`.
+    runtime: Option<runtime::Runtime>,
+}
+
+impl RaftNode {
+    /// Opens the data directory of the replica called `name`. Blocks.
+    pub fn open(
+        config: &Config,
+        endpoint: Endpoint,
+        name: &str,
+        data_directory: &Path,
+    ) -> Result<Self, Error> {
+        let replicas = sort_replicas(config);
+        let id = find_replica(&replicas, name)?;
+        let owner = Owner {
+            authority: config.parse_authority()?.to_vec(),
+            name: name.to_owned(),
+            replica_names: replicas
+                .iter()
+                .map(|replica| replica.name.clone())
+                .collect(),
+        };
+        let storage = Storage::open(data_directory, owner).map_err(|cause| Error::Storage {
+            path: data_directory.to_owned(),
+            cause,
+        })?;
+        let context = ReplicaContext::new(id as u64, &replicas, &endpoint, storage);
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(RUNTIME_THREAD_COUNT)
+            .thread_name("raft")
+            .enable_all()
+            .build()
+            .map_err(Error::from_raft)?;
+        Ok(Self {
+            replica: Arc::new(Replica::new(context)),
+            endpoint,
+            runtime: Some(runtime),
+        })
+    }
+
+    pub fn get_handle(&self) -> RaftHandle {
+        RaftHandle(self.replica.clone())
+    }
+
+    /// Returns this replica's configured `HOST:PORT`.
+    pub fn get_address(&self) -> &str {
+        &self.replica.context.own_address.address
+    }
+
+    pub fn get_acceptor(&self) -> RaftAcceptor {
+        RaftAcceptor {
+            replica: self.replica.clone(),
+            endpoint: self.endpoint.clone(),
+            runtime: self.get_runtime().clone(),
+        }
+    }
+
+    /// Runs the replica and returns the error that stopped it.
+    pub async fn run(&self, snapshot_threshold_bytes: u64) -> Error {
+        let replica = self.replica.clone();
+        let task = async move { replica.run(snapshot_threshold_bytes).await };
+        match self.get_runtime().spawn(task).await {
+            Ok(Err(error)) => error,
+            Err(panic) => Error::from_raft(panic),
+        }
+    }
+
+    fn get_runtime(&self) -> &runtime::Handle {
+        self.runtime
+            .as_ref()
+            .expect("only `drop` takes the runtime")
+            .handle()
+    }
+}
+
+impl Drop for RaftNode {
+    fn drop(&mut self) {
+        // Dropping a runtime blocks, which panics inside another runtime.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Moves inbound connections of the Raft service to the replica's runtime.
+pub(crate) struct RaftAcceptor {
+    replica: Arc<Replica>,
+    endpoint: Endpoint,
+    runtime: runtime::Handle,
+}
+
+impl RaftAcceptor {
+    /// Performs the handshake on `socket` and serves it, both on the replica's runtime.
+    pub fn serve_socket(&self, socket: TcpStream) -> std::io::Result<()> {
+        let (socket, endpoint) = (socket.into_std()?, self.endpoint.clone());
+        self.spawn_server(async move {
+            endpoint
+                .accept(TcpStream::from_std(socket)?, MAX_FRAME_BYTES)
+                .await
+        });
+        Ok(())
+    }
+
+    /// Serves a connection whose service became known only in the handshake.
+    pub fn serve_connection(&self, connection: Connection) {
+        self.spawn_server(async { Ok(connection) });
+    }
+
+    fn spawn_server(
+        &self,
+        connection: impl Future<Output = Result<Connection, cep_transport::Error>> + Send + 'static,
+    ) {
+        let replica = self.replica.clone();
+        self.runtime.spawn(async move {
+            let serving = async { network::serve_connection(&replica, connection.await?).await };
+            if let Err(error) = serving.await {
+                tracing::debug!(%error, "Raft connection ended");
+            }
+        });
+    }
+}
+
+/// Returns the replicas in the order of their IDs, which is independent of the configuration's.
+fn sort_replicas(config: &Config) -> Vec<SchedulerAddress> {
+    let mut replicas = config.schedulers.clone();
+    replicas.sort_by(|left, right| left.name.cmp(&right.name));
+    replicas
+}
+
+fn find_replica(replicas: &[SchedulerAddress], name: &str) -> Result<usize, Error> {
+    let index = replicas.iter().position(|replica| replica.name == name);
+    index.ok_or_else(|| Error::UnknownReplica {
+        name: name.to_owned(),
+        known_names: replicas
+            .iter()
+            .map(|replica| replica.name.clone())
+            .collect(),
+    })
+}

@@ -1,0 +1,132 @@
+//! Background tasks of a running replica: leadership changes, the cluster ID, and snapshots.
+
+use std::{convert::Infallible, time::Duration};
+
+use cep_messages::session::Leadership;
+use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver};
+
+use super::{
+    replica::Replica,
+    roster::RosterChange,
+    types::{LogCommand, Raft, TypeConfig, encode_term},
+};
+use crate::Error;
+
+/// A leader without a quorum's response for this long stops serving, and a follower without a
+/// message from the leader stops naming it. It exceeds the lease, so that a slow fsync does not
+/// end every session.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Updates the replica's watch channels from openraft's metrics, until openraft stops.
+pub(super) async fn publish_changes(replica: &Replica, raft: &Raft) -> Error {
+    let mut receiver = raft.metrics();
+    loop {
+        let metrics = receiver.borrow_watched().clone();
+        if let Err(error) = &metrics.running_state {
+            return Error::from_raft(error);
+        }
+        let applied_index = metrics.last_applied.map_or(0, |log_id| log_id.index);
+        (replica.applied_index)
+            .send_if_modified(|current| std::mem::replace(current, applied_index) != applied_index);
+        let leadership = derive_leadership(replica, &metrics);
+        if *replica.leadership.borrow() != leadership {
+            let Leadership {
+                term,
+                leader,
+                is_serving,
+                ..
+            } = &leadership;
+            tracing::info!(term, leader, is_serving, "leadership changed");
+            replica.leadership.send_replace(leadership);
+        }
+        if let Ok(Err(_)) = tokio::time::timeout(POLL_INTERVAL, receiver.changed()).await {
+            let cause = receiver.borrow_watched().running_state.clone().err();
+            return Error::from_raft(cause.unwrap_or(openraft::errors::Fatal::Panicked));
+        }
+    }
+}
+
+/// Returns whether the state machine has applied an entry of the current term.
+pub(super) fn has_applied_current_term(metrics: &RaftMetrics<TypeConfig>) -> bool {
+    metrics.vote.committed
+        && (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
+}
+
+fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Leadership {
+    let context = &replica.context;
+    let is_leader = metrics.state.is_leader();
+    let last_contact = if is_leader {
+        metrics.last_quorum_acked
+    } else {
+        metrics.last_leader_contact
+    };
+    let has_contact = context.peers.is_empty()
+        || last_contact.is_some_and(|time| time.elapsed() < CONTACT_TIMEOUT);
+    let is_serving = is_leader
+        && has_contact
+        && has_applied_current_term(metrics)
+        && context.storage.identity.get_roster().cluster_id.is_some();
+    let leader = (metrics.current_leader).filter(|&leader| {
+        if leader == context.id {
+            is_serving
+        } else {
+            has_contact
+        }
+    });
+    Leadership {
+        term: encode_term(&metrics.vote.leader_id),
+        is_serving,
+        leader: leader.and_then(|leader| context.get_name(leader)),
+        leader_address: leader.map(|leader| context.get_address(leader)),
+    }
+}
+
+/// Proposes a cluster ID whenever this replica leads a cluster whose log has none.
+pub(super) async fn commit_cluster_id(replica: &Replica, raft: &Raft) -> Infallible {
+    let storage = &replica.context.storage;
+    let mut applied_index = replica.applied_index.subscribe();
+    loop {
+        let is_current = has_applied_current_term(&raft.metrics().borrow_watched());
+        if is_current {
+            let state_machine = storage.state_machine.clone();
+            let has_id = move || state_machine.read(|state| state.roster.cluster_id.is_some());
+            if let Ok(true) = tokio::task::spawn_blocking(has_id).await {
+                return std::future::pending().await;
+            }
+        }
+        if is_current && raft.is_leader() {
+            let id = storage
+                .identity
+                .get_roster()
+                .cluster_id
+                .unwrap_or_else(rand::random);
+            // A failed proposal is repeated by the next iteration or the next leader.
+            let _ = raft
+                .client_write(LogCommand::Roster(RosterChange::SetClusterId(id)))
+                .await;
+        }
+        let _ = tokio::time::timeout(POLL_INTERVAL, applied_index.changed()).await;
+    }
+}
+
+/// Triggers a snapshot when the log has grown enough or a follower needs one.
+pub(super) async fn schedule_snapshots(
+    replica: &Replica,
+    raft: &Raft,
+    threshold_bytes: u64,
+) -> Infallible {
+    let context = &replica.context;
+    loop {
+        let request = tokio::time::timeout(POLL_INTERVAL, context.snapshot_request.notified());
+        if request.await.is_ok()
+            || context
+                .storage
+                .state_machine
+                .is_snapshot_due(threshold_bytes)
+        {
+            // The trigger fails only if openraft has stopped, which `publish_changes` reports.
+            let _ = raft.trigger().snapshot().await;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! openraft's network interface, on top of [`PeerClient`].
+
+use std::{sync::Arc, time::Duration};
+
+use cep_messages::raft::ReplicaId;
+use openraft::{
+    EmptyNode, RaftNetworkFactory,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::{RPCOption, v2::RaftNetworkV2},
+    raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
+    type_config::alias::SnapshotOf,
+};
+
+use super::{PeerClient, Refusal, Request, Response, RpcError};
+use crate::raft::{
+    context::ReplicaContext,
+    storage::SnapshotData,
+    types::{TypeConfig, Vote, decode_term, estimate_entry_bytes},
+};
+
+/// The timeout of a small request. It is far above the heartbeat interval, because a response
+/// waits for the receiver's fsync.
+const RPC_TIMEOUT: Duration = Duration::from_secs(3);
+/// The timeout of a large request assumes at least this rate.
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+
+pub(in crate::raft) struct NetworkFactory(pub Arc<ReplicaContext>);
+
+impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
+    type Network = Network;
+
+    async fn new_client(&mut self, target: ReplicaId, _node: &EmptyNode) -> Network {
+        Network {
+            context: self.0.clone(),
+            target,
+        }
+    }
+}
+
+pub(in crate::raft) struct Network {
+    context: Arc<ReplicaContext>,
+    target: ReplicaId,
+}
+
+impl Network {
+    fn get_client(&self) -> &PeerClient {
+        &self.context.peers[&self.target]
+    }
+
+    /// Asks for a vote only if the recovery rule lets this replica vote for itself.
+    async fn request_vote(
+        &self,
+        request: VoteRequest<TypeConfig>,
+        wrap: fn(VoteRequest<TypeConfig>) -> Request,
+    ) -> Result<VoteResponse<TypeConfig>, RpcError> {
+        self.context.check_vote(&request)?;
+        match self.get_client().call(&wrap(request), RPC_TIMEOUT).await? {
+            Response::Vote(response) => Ok(response),
+            _ => Err(RpcError::UnexpectedResponse),
+        }
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        snapshot: SnapshotOf<TypeConfig, SnapshotData>,
+    ) -> Result<Vote, RpcError> {
+        let mut connection = self.get_client().connect().await?;
+        // openraft 0.10.2 keeps a follower's shorter, uncommitted log if its last term is above the
+        // snapshot's. A snapshot that ends in the current term cannot meet such a log.
+        if snapshot.meta.last_log_id.map(|log_id| log_id.leader_id) != Some(vote.leader_id) {
+            return Err(Refusal::UnusableSnapshot.into());
+        }
+        let data = Arc::new(snapshot.snapshot);
+        let mut offset = 0;
+        loop {
+            let data = data.clone();
+            let read_chunk = move || data.read_chunk(offset, SNAPSHOT_CHUNK_BYTES);
+            let Ok(Ok(chunk)) = tokio::task::spawn_blocking(read_chunk).await else {
+                return Err(Refusal::UnusableSnapshot.into());
+            };
+            if chunk.is_empty() {
+                break;
+            }
+            offset += chunk.len();
+            let timeout = get_timeout(chunk.len() as u64);
+            connection
+                .call(&Request::SnapshotChunk(chunk), timeout)
+                .await?;
+        }
+        let timeout = get_timeout(offset as u64);
+        match connection
+            .call(&Request::InstallSnapshot(vote), timeout)
+            .await?
+        {
+            Response::Snapshot(vote) => Ok(vote),
+            _ => Err(RpcError::UnexpectedResponse),
+        }
+    }
+}
+
+fn get_timeout(byte_count: u64) -> Duration {
+    RPC_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
+}
+
+/// Every failure counts as unreachable, after which openraft backs off before it retries.
+impl From<RpcError> for RPCError<TypeConfig> {
+    fn from(error: RpcError) -> Self {
+        Self::Unreachable(Unreachable::new(&error))
+    }
+}
+
+impl RaftNetworkV2<TypeConfig> for Network {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
+        let timeout = get_timeout(request.entries.iter().map(estimate_entry_bytes).sum());
+        match self
+            .get_client()
+            .call(&Request::Append(request), timeout)
+            .await?
+        {
+            Response::Append(response) => Ok(response.into_result()),
+            _ => Err(RpcError::UnexpectedResponse.into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
+        Ok(self.request_vote(request, Request::Vote).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _option: RPCOption,
+    ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
+        if self.context.storage.log.is_election_pending() {
+            return Ok(VoteResponse::new(decode_term(0), None, false));
+        }
+        Ok(self.request_vote(request, Request::PreVote).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<TypeConfig, SnapshotData>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _option: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let result = tokio::select! {
+            result = self.send_snapshot(vote, snapshot) => result,
+            closed = cancel => return Err(closed.into()),
+        };
+        if matches!(result, Err(RpcError::Refused(Refusal::UnusableSnapshot))) {
+            self.context.snapshot_request.notify_one();
+        }
+        Ok(SnapshotResponse::new(result.map_err(RPCError::from)?))
+    }
+}

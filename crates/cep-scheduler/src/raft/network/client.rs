@@ -1,0 +1,174 @@
+//! The calling side of the Raft service.
+
+use std::{sync::Arc, time::Duration};
+
+use cep_transport::{Connection, Endpoint, SchedulerAddress, Service};
+use parking_lot::Mutex;
+
+use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
+use crate::raft::{roster::Roster, storage::IdentityFile};
+
+/// The timeout of the TCP connect, the TLS handshake and [`Hello`] together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Heartbeats, replication, votes and probes each use a connection of their own.
+const MAX_IDLE_CONNECTIONS: usize = 4;
+
+/// A request to a replica failed.
+#[derive(Debug, thiserror::Error)]
+pub enum RpcError {
+    #[error(transparent)]
+    Transport(#[from] cep_transport::Error),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("no response within {0:?}")]
+    Timeout(Duration),
+    #[error("the response does not match the request")]
+    UnexpectedResponse,
+}
+
+impl RpcError {
+    /// Returns whether the request or the credential is wrong, so that a retry cannot succeed.
+    pub fn is_permanent(&self) -> bool {
+        match self {
+            Self::Transport(error) => error.is_permanent(),
+            Self::Refused(refusal) => matches!(refusal, Refusal::Invalid(_)),
+            Self::Timeout(_) | Self::UnexpectedResponse => false,
+        }
+    }
+}
+
+/// A connection on which [`Hello`] has been accepted.
+pub(in crate::raft) struct RpcConnection {
+    connection: Connection,
+    address: String,
+}
+
+impl RpcConnection {
+    /// Connects to `address` and returns the connection and that replica's roster.
+    pub async fn open(
+        endpoint: &Endpoint,
+        address: &str,
+        hello: Hello,
+    ) -> Result<(Self, Roster), RpcError> {
+        apply_timeout(CONNECT_TIMEOUT, async {
+            let mut connection = Self {
+                connection: endpoint
+                    .connect(address, Service::Raft, MAX_FRAME_BYTES)
+                    .await?,
+                address: address.to_owned(),
+            };
+            match connection
+                .call(&Request::Hello(hello), CONNECT_TIMEOUT)
+                .await?
+            {
+                Response::Hello(roster) => Ok((connection, roster)),
+                _ => Err(RpcError::UnexpectedResponse),
+            }
+        })
+        .await
+    }
+
+    /// After any error but [`RpcError::Refused`], the connection must be dropped.
+    pub async fn call(
+        &mut self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, RpcError> {
+        apply_timeout(timeout, async {
+            self.connection.writer.send(request).await?;
+            let result: Result<Response, Refusal> = self.connection.reader.read().await?;
+            Ok(result?)
+        })
+        .await
+    }
+}
+
+async fn apply_timeout<T>(
+    timeout: Duration,
+    future: impl Future<Output = Result<T, RpcError>>,
+) -> Result<T, RpcError> {
+    let result = tokio::time::timeout(timeout, future).await;
+    result.unwrap_or(Err(RpcError::Timeout(timeout)))
+}
+
+/// A pool of connections from this replica to one other.
+///
+/// Idle connections stay open, so an election needs no handshake from a busy replica.
+pub(in crate::raft) struct PeerClient {
+    endpoint: Endpoint,
+    identity: Arc<IdentityFile>,
+    sender: SchedulerAddress,
+    /// The peer as the configuration names it.
+    target: SchedulerAddress,
+    idle_connections: Mutex<Vec<RpcConnection>>,
+}
+
+impl PeerClient {
+    pub fn new(
+        endpoint: Endpoint,
+        identity: Arc<IdentityFile>,
+        sender: SchedulerAddress,
+        target: SchedulerAddress,
+    ) -> Self {
+        Self {
+            endpoint,
+            identity,
+            sender,
+            target,
+            idle_connections: Mutex::default(),
+        }
+    }
+
+    /// Returns the peer's current address, which differs from the configured one after a move.
+    pub fn get_address(&self) -> String {
+        let roster = self.identity.get_roster();
+        roster
+            .resolve_address(&self.target.name, &self.target.address)
+            .to_owned()
+    }
+
+    /// Opens a connection outside the pool.
+    pub async fn connect(&self) -> Result<RpcConnection, RpcError> {
+        let hello = Hello {
+            sender: Some(self.sender.clone()),
+            target_name: self.target.name.clone(),
+            replica_names: self.identity.owner().replica_names.clone(),
+            roster: self.identity.get_roster(),
+        };
+        let (connection, roster) =
+            RpcConnection::open(&self.endpoint, &self.get_address(), hello).await?;
+        self.identity.learn_addresses(roster).await;
+        Ok(connection)
+    }
+
+    /// Sends `request`, which must be idempotent, on an idle connection or else on a new one.
+    pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Response, RpcError> {
+        let address = self.get_address();
+        let idle_connection = self.idle_connections.lock().pop();
+        if let Some(connection) = idle_connection.filter(|idle| idle.address == address) {
+            match self.call_and_release(connection, request, timeout).await {
+                // The peer may have restarted since the connection was last used.
+                Err(RpcError::Transport(_)) => {}
+                result => return result,
+            }
+        }
+        self.call_and_release(self.connect().await?, request, timeout)
+            .await
+    }
+
+    async fn call_and_release(
+        &self,
+        mut connection: RpcConnection,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, RpcError> {
+        let result = connection.call(request, timeout).await;
+        let mut idle_connections = self.idle_connections.lock();
+        if !matches!(result, Ok(_) | Err(RpcError::Refused(_))) {
+            idle_connections.clear();
+        } else if idle_connections.len() < MAX_IDLE_CONNECTIONS {
+            idle_connections.push(connection);
+        }
+        result
+    }
+}

@@ -1,0 +1,109 @@
+//! Messages of the Raft service. A connection carries one request at a time, [`Hello`] first.
+
+use bytes::Bytes;
+use cep_messages::raft::{Probe, ProbeReply};
+use cep_transport::SchedulerAddress;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{
+    roster::Roster,
+    types::{LogId, TypeConfig, Vote},
+};
+
+/// The maximum size of an encoded log command.
+pub(in crate::raft) const MAX_COMMAND_BYTES: usize = 32 << 20;
+/// The maximum size of a frame: one replication request that ends with the largest command.
+pub(in crate::raft) const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (2 << 20);
+
+/// Describes the sender, so that the receiver can refuse a misconfigured or replaced replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::raft) struct Hello {
+    /// The sender's name and its own address, or `None` for an operator's command.
+    pub sender: Option<SchedulerAddress>,
+    pub target_name: String,
+    /// The sorted names of all replicas.
+    pub replica_names: Vec<String>,
+    pub roster: Roster,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::raft) enum Request {
+    Hello(Hello),
+    Probe(Probe),
+    Append(AppendEntriesRequest<TypeConfig>),
+    PreVote(VoteRequest<TypeConfig>),
+    Vote(VoteRequest<TypeConfig>),
+    /// The next bytes of a snapshot file.
+    SnapshotChunk(Bytes),
+    /// Installs the chunks received on this connection, on behalf of this leader.
+    InstallSnapshot(Vote),
+    /// The operator's override of the recovery rule.
+    ExcludeReplicas(Vec<String>),
+    /// The operator's replacement of a replica by one at this address.
+    ReplaceReplica(SchedulerAddress),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::raft) enum Response {
+    Done,
+    Hello(Roster),
+    Probe(ProbeReply),
+    Append(AppendResponse),
+    Vote(VoteResponse<TypeConfig>),
+    /// The receiver's vote after [`Request::InstallSnapshot`].
+    Snapshot(Vote),
+}
+
+/// Why a replica did not execute a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the recovery rule does not permit the request yet")]
+    Recovering,
+    #[error("the replica is not the leader")]
+    NotLeader,
+    #[error("the snapshot is corrupt or ends in an earlier term")]
+    UnusableSnapshot,
+    /// The request or the sender's configuration is wrong.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the replica has failed: {0}")]
+    Failed(String),
+}
+
+/// The wire form of [`AppendResult`], which openraft does not serialize.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::raft) enum AppendResponse {
+    Accepted(Option<LogId>),
+    Conflict {
+        log_id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
+}
+
+impl AppendResponse {
+    pub fn from_result(result: AppendResult<TypeConfig>) -> Self {
+        match result {
+            Ok(matching) => Self::Accepted(matching),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                let hint = hint.map(|hint| hint.log_ids);
+                Self::Conflict { log_id, hint }
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+
+    pub fn into_result(self) -> AppendResult<TypeConfig> {
+        match self {
+            Self::Accepted(matching) => Ok(matching),
+            Self::Conflict { log_id, hint } => {
+                let hint = hint.map(ConflictHint::new);
+                Err(AppendError::Conflict { log_id, hint })
+            }
+            Self::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! The Raft service: requests between replicas, and from an operator to a replica.
+
+mod adapter;
+mod client;
+mod messages;
+mod server;
+
+pub(super) use self::{
+    adapter::NetworkFactory,
+    client::{PeerClient, RpcConnection},
+    messages::{Hello, MAX_COMMAND_BYTES, MAX_FRAME_BYTES, Request, Response},
+    server::serve_connection,
+};
+pub use self::{client::RpcError, messages::Refusal};

@@ -1,0 +1,155 @@
+//! The receiving side of the Raft service. It enforces the recovery rule on inbound requests.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cep_transport::{Connection, Service};
+use openraft::Snapshot;
+
+use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
+use crate::raft::{
+    replica::Replica,
+    storage::{SnapshotData, parse_snapshot},
+    types::Vote,
+};
+
+/// The maximum size of a snapshot.
+const MAX_SNAPSHOT_BYTES: usize = 32 << 30;
+/// A connection without a request for this long is closed. Its peer may have lost power.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// Answers the requests on `connection` until it fails.
+pub(in crate::raft) async fn serve_connection(
+    replica: &Replica,
+    mut connection: Connection,
+) -> Result<(), cep_transport::Error> {
+    // The role was checked for the negotiated service, which can differ from the hint.
+    if connection.service != Service::Raft {
+        return Err(cep_transport::Error::ProtocolVersion);
+    }
+    connection.reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+    let mut handler = RequestHandler {
+        replica,
+        hello: None,
+        snapshot: Vec::new(),
+    };
+    while let Ok(request) = tokio::time::timeout(IDLE_TIMEOUT, connection.reader.read()).await {
+        let result = handler.handle_request(request?).await;
+        connection.writer.send(&result).await?;
+    }
+    Ok(())
+}
+
+struct RequestHandler<'a> {
+    replica: &'a Replica,
+    hello: Option<Hello>,
+    /// The snapshot chunks received so far.
+    snapshot: Vec<u8>,
+}
+
+impl RequestHandler<'_> {
+    async fn handle_request(&mut self, request: Request) -> Result<Response, Refusal> {
+        let (replica, context) = (self.replica, &self.replica.context);
+        if let Request::Hello(hello) = &request {
+            self.hello = Some(hello.clone());
+        }
+        // The sender may have been replaced since it connected.
+        self.check_sender().map_err(Refusal::Invalid)?;
+        Ok(match request {
+            Request::Hello(hello) => {
+                context.storage.identity.learn_addresses(hello.roster).await;
+                Response::Hello(context.storage.identity.get_roster())
+            }
+            Request::Probe(probe) => Response::Probe(replica.answer_probe(probe).await),
+            Request::Append(request) => {
+                let result = replica.wait_for_raft().await?.append_entries(request).await;
+                Response::Append(AppendResponse::from_result(result.map_err(report_failure)?))
+            }
+            Request::PreVote(request) => {
+                let raft = replica.wait_for_raft().await?;
+                context.check_vote(&request)?;
+                Response::Vote(raft.pre_vote(request).await.map_err(report_failure)?)
+            }
+            Request::Vote(request) => {
+                let raft = replica.wait_for_raft().await?;
+                context.check_vote(&request)?;
+                Response::Vote(raft.vote(request).await.map_err(report_failure)?)
+            }
+            Request::SnapshotChunk(chunk) => self.append_snapshot_chunk(&chunk).await?,
+            Request::InstallSnapshot(vote) => self.install_snapshot(vote).await?,
+            Request::ExcludeReplicas(names) => {
+                context.exclude_replicas(&names)?;
+                Response::Done
+            }
+            Request::ReplaceReplica(replacement) => {
+                replica.replace_replica(replacement).await?;
+                Response::Done
+            }
+        })
+    }
+
+    fn check_sender(&self) -> Result<(), String> {
+        let hello = self
+            .hello
+            .as_ref()
+            .ok_or("the first request must be Hello")?;
+        let identity = &self.replica.context.storage.identity;
+        let (owner, roster) = (identity.owner(), identity.get_roster());
+        if hello.target_name != owner.name || hello.replica_names != owner.replica_names {
+            return Err(format!(
+                "the address of {:?} of {:?} reaches {:?} of {:?}; the configurations differ",
+                hello.target_name, hello.replica_names, owner.name, owner.replica_names
+            ));
+        }
+        if let (Some(own_id), Some(sender_id)) = (roster.cluster_id, hello.roster.cluster_id)
+            && own_id != sender_id
+        {
+            return Err(format!(
+                "cluster ID {sender_id:016x} differs from {own_id:016x} of {:?}; \
+                 one data directory belongs to an earlier cluster",
+                owner.name
+            ));
+        }
+        if let Some(sender) = &hello.sender {
+            let address = roster.resolve_address(&sender.name, &sender.address);
+            if address != sender.address {
+                return Err(format!(
+                    "replica {sender} has been replaced by the one at {address}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn append_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<Response, Refusal> {
+        self.replica.wait_for_raft().await?;
+        if self.snapshot.len() + chunk.len() > MAX_SNAPSHOT_BYTES {
+            let reason = format!("snapshot exceeds the limit of {MAX_SNAPSHOT_BYTES} bytes");
+            return Err(Refusal::Invalid(reason));
+        }
+        self.snapshot.extend_from_slice(chunk);
+        Ok(Response::Done)
+    }
+
+    async fn install_snapshot(&mut self, vote: Vote) -> Result<Response, Refusal> {
+        let raft = self.replica.wait_for_raft().await?;
+        let content = Bytes::from(std::mem::take(&mut self.snapshot));
+        let snapshot = SnapshotData::Received(content.clone());
+        let verify_snapshot = move || parse_snapshot(&content).map(|(meta, _)| meta);
+        let Ok(Ok(meta)) = tokio::task::spawn_blocking(verify_snapshot).await else {
+            return Err(Refusal::UnusableSnapshot);
+        };
+        tracing::info!(
+            index = meta.last_log_id.map(|log_id| log_id.index),
+            "installing a snapshot"
+        );
+        let result = raft
+            .install_full_snapshot(vote, Snapshot { meta, snapshot })
+            .await;
+        Ok(Response::Snapshot(result.map_err(report_failure)?.vote))
+    }
+}
+
+fn report_failure(error: impl ToString) -> Refusal {
+    Refusal::Failed(error.to_string())
+}

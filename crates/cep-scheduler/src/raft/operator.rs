@@ -1,0 +1,69 @@
+//! Operator commands that are sent to running replicas with a scheduler credential.
+
+use std::time::Duration;
+
+use cep_transport::{Config, Endpoint, Role, SchedulerAddress};
+
+use super::{
+    network::{Hello, Refusal, Request, RpcConnection, RpcError},
+    roster::Roster,
+};
+use crate::Error;
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Makes every other replica finish its recovery without the replicas named in `excluded`.
+///
+/// If one of those replicas has an old or empty disk, this can lose acknowledged publications and
+/// requests that only the excluded replicas hold. The override lasts until a replica restarts.
+pub async fn force_recovery(config: &Config, excluded: &[String]) -> Result<(), Error> {
+    config.require_role(Role::Scheduler, "overriding recovery")?;
+    for name in excluded {
+        super::find_replica(&config.schedulers, name)?;
+    }
+    let remaining: Vec<_> = (config.schedulers.iter())
+        .filter(|replica| !excluded.contains(&replica.name))
+        .collect();
+    cep_core::recovery::check_majority(remaining.len(), config.schedulers.len())?;
+    let endpoint = Endpoint::new(config)?;
+    let request = Request::ExcludeReplicas(excluded.to_vec());
+    for replica in remaining {
+        let result = call_replica(config, &endpoint, replica, &request).await;
+        result.map_err(|cause| Error::from_replica(replica, cause))?;
+    }
+    Ok(())
+}
+
+/// Commits a new address for a stopped replica. Its successor starts there with an empty disk.
+pub async fn replace_replica(config: &Config, replacement: &SchedulerAddress) -> Result<(), Error> {
+    config.require_role(Role::Scheduler, "replacing a scheduler")?;
+    super::find_replica(&config.schedulers, &replacement.name)?;
+    let endpoint = Endpoint::new(config)?;
+    let request = Request::ReplaceReplica(replacement.clone());
+    for replica in &config.schedulers {
+        match call_replica(config, &endpoint, replica, &request).await {
+            Ok(()) => return Ok(()),
+            Err(cause) if cause.is_permanent() => return Err(Error::from_replica(replica, cause)),
+            Err(RpcError::Refused(Refusal::NotLeader)) => {}
+            Err(error) => tracing::debug!(%replica, %error, "replica did not answer"),
+        }
+    }
+    Err(Error::NoLeader)
+}
+
+async fn call_replica(
+    config: &Config,
+    endpoint: &Endpoint,
+    replica: &SchedulerAddress,
+    request: &Request,
+) -> Result<(), RpcError> {
+    let replicas = super::sort_replicas(config);
+    let hello = Hello {
+        sender: None,
+        target_name: replica.name.clone(),
+        replica_names: replicas.into_iter().map(|replica| replica.name).collect(),
+        roster: Roster::default(),
+    };
+    let (mut connection, _) = RpcConnection::open(endpoint, &replica.address, hello).await?;
+    connection.call(request, COMMAND_TIMEOUT).await.map(drop)
+}

@@ -1,0 +1,211 @@
+//! The life cycle of a replica: recovery, then openraft and its background tasks.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use cep_messages::{
+    raft::{LogPosition, Probe, ProbeReply, ReplicaPosition},
+    session::Leadership,
+};
+use cep_transport::SchedulerAddress;
+use openraft::{SnapshotPolicy, storage::RaftLogStorage};
+use tokio::sync::{SetOnce, watch};
+
+use super::{
+    context::ReplicaContext,
+    monitor,
+    network::{NetworkFactory, Refusal},
+    probing::probe_until_caught_up,
+    roster::RosterChange,
+    types::{LogCommand, Raft, decode_term, get_log_position},
+};
+use crate::Error;
+
+const HEARTBEAT_INTERVAL_MS: u64 = 75;
+/// A follower campaigns after the leader's lease, which is the maximum, plus a timeout in this
+/// range: 0.9 to 1.2 s after the last heartbeat.
+const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..600;
+/// The entries before a snapshot's end that are kept for followers that lag slightly.
+const RETAINED_ENTRY_COUNT: u64 = 64;
+/// How long a leader tries to commit an entry for a recovery probe.
+const PROBE_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an inbound request waits for recovery to end before it is refused.
+const RECOVERY_WAIT: Duration = Duration::from_millis(250);
+
+pub(super) struct Replica {
+    pub context: Arc<ReplicaContext>,
+    /// Set once the recovery rule has produced a bound, so nothing can vote or append before.
+    pub raft: SetOnce<Raft>,
+    pub leadership: watch::Sender<Leadership>,
+    pub applied_index: watch::Sender<u64>,
+}
+
+impl Replica {
+    pub fn new(context: ReplicaContext) -> Self {
+        Self {
+            context: Arc::new(context),
+            raft: SetOnce::new(),
+            leadership: watch::Sender::default(),
+            applied_index: watch::Sender::default(),
+        }
+    }
+
+    /// Runs until openraft stops on a storage error.
+    pub async fn run(&self, snapshot_threshold_bytes: u64) -> Result<Infallible, Error> {
+        let probing = async {
+            probe_until_caught_up(&self.context).await;
+            std::future::pending().await
+        };
+        let consensus = async {
+            let raft = self.start_raft(self.wait_for_bound().await).await?;
+            tokio::select! {
+                error = monitor::publish_changes(self, &raft) => Err(error),
+                never = monitor::commit_cluster_id(self, &raft) => Ok(never),
+                never = monitor::schedule_snapshots(self, &raft, snapshot_threshold_bytes) => Ok(never),
+            }
+        };
+        tokio::select! {
+            never = probing => Ok(never),
+            result = consensus => result,
+        }
+    }
+
+    async fn wait_for_bound(&self) -> ReplicaPosition {
+        let mut recovery = self.context.recovery.subscribe();
+        loop {
+            if let Some(bound) = recovery.borrow_and_update().get_bound() {
+                return bound;
+            }
+            recovery
+                .changed()
+                .await
+                .expect("the context owns the sender");
+        }
+    }
+
+    async fn start_raft(&self, bound: ReplicaPosition) -> Result<Raft, Error> {
+        tracing::info!(
+            term = bound.term,
+            index = bound.last_log.index,
+            "obtained the recovery bound"
+        );
+        let context = &self.context;
+        let mut log = context.storage.log.clone();
+        if log.get_position().term < bound.term {
+            log.save_vote(&decode_term(bound.term))
+                .await
+                .map_err(Error::from_raft)?;
+        }
+        let is_new_cluster = log.get_position().term == 0;
+        let network = NetworkFactory(context.clone());
+        let state_machine = context.storage.state_machine.clone();
+        let raft = Raft::new(
+            context.id,
+            create_raft_config(),
+            network,
+            log,
+            state_machine,
+        );
+        let raft = raft.await.map_err(Error::from_raft)?;
+        let _ = self.raft.set(raft.clone());
+        if is_new_cluster && context.id == 0 {
+            // Saves one election timeout at the first start.
+            raft.trigger().elect(true).await.map_err(Error::from_raft)?;
+        }
+        Ok(raft)
+    }
+
+    pub async fn wait_for_raft(&self) -> Result<&Raft, Refusal> {
+        let result = tokio::time::timeout(RECOVERY_WAIT, self.raft.wait()).await;
+        result.map_err(|_| Refusal::Recovering)
+    }
+
+    pub async fn answer_probe(&self, probe: Probe) -> ProbeReply {
+        let committed = match self.raft.get() {
+            Some(raft) if probe.requests_commit && raft.is_leader() => {
+                commit_blank_entry(raft).await
+            }
+            _ => None,
+        };
+        ProbeReply {
+            probe,
+            incarnation: self.context.incarnation,
+            position: self.context.storage.log.get_position(),
+            committed,
+        }
+    }
+
+    /// Commits the new address of a stopped replica. Its old address is refused from then on.
+    pub async fn replace_replica(&self, replacement: SchedulerAddress) -> Result<(), Refusal> {
+        let raft = self
+            .raft
+            .get()
+            .filter(|raft| raft.is_leader())
+            .ok_or(Refusal::NotLeader)?;
+        replacement
+            .validate()
+            .map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let SchedulerAddress {
+            name,
+            address: new_address,
+        } = replacement;
+        let create_running_error =
+            || Refusal::Invalid(format!("replica {name:?} is still running; stop it first"));
+        if name == self.context.own_address.name {
+            return Err(create_running_error());
+        }
+        let client = &self.context.peers[&self.context.find_peer(&name)?];
+        let old_address = client.get_address();
+        if old_address == new_address {
+            return Ok(());
+        }
+        if (0..=self.context.peers.len() as u64)
+            .any(|id| self.context.get_address(id) == new_address)
+        {
+            return Err(Refusal::Invalid(format!(
+                "address {new_address} belongs to another replica"
+            )));
+        }
+        if client.connect().await.is_ok() {
+            return Err(create_running_error());
+        }
+        let change = RosterChange::MoveReplica {
+            name,
+            old_address,
+            new_address,
+        };
+        let result = raft.client_write(LogCommand::Roster(change)).await;
+        result.map(drop).map_err(|_| Refusal::NotLeader)
+    }
+}
+
+async fn commit_blank_entry(raft: &Raft) -> Option<LogPosition> {
+    let result = tokio::time::timeout(PROBE_COMMIT_TIMEOUT, raft.write_blank()).await;
+    Some(get_log_position(Some(&result.ok()?.ok()?.log_id)))
+}
+
+fn create_raft_config() -> Arc<openraft::Config> {
+    let config = openraft::Config {
+        cluster_name: "cep".to_owned(),
+        heartbeat_interval: HEARTBEAT_INTERVAL_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MS.start,
+        election_timeout_max: ELECTION_TIMEOUT_MS.end,
+        enable_pre_vote: Some(true),
+        // With the default, a restarted leader campaigns without a pre-vote.
+        enable_leader_restore: Some(false),
+        // Safe only together with the recovery rule.
+        allow_log_reversion: Some(true),
+        // A leader that can send but not receive falls silent, so that the others elect a new one.
+        quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
+        backoff: Some("100ms".to_owned()),
+        max_payload_entries: 4096,
+        // Snapshots are triggered by bytes, in `monitor::schedule_snapshots`.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
+        ..Default::default()
+    };
+    Arc::new(
+        config
+            .validate()
+            .expect("the constants form a valid configuration"),
+    )
+}

@@ -1,0 +1,93 @@
+//! The identity of the cluster and the addresses of its replicas.
+//!
+//! The set of replica names never changes. A replacement takes over a name, possibly at a new
+//! address, and recovers like a replica with an empty disk.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// A committed change to the [`Roster`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum RosterChange {
+    /// Has no effect if the cluster already has an ID.
+    SetClusterId(u64),
+    MoveReplica {
+        name: String,
+        old_address: String,
+        new_address: String,
+    },
+}
+
+/// Committed facts that a replica needs before it has caught up with the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Roster {
+    /// Random, and committed by the first leader.
+    pub cluster_id: Option<u64>,
+    /// For each replica that has moved: all its addresses, the current one last.
+    address_histories: BTreeMap<String, Vec<String>>,
+}
+
+impl Roster {
+    pub fn apply(&mut self, change: RosterChange) {
+        match change {
+            RosterChange::SetClusterId(id) => self.cluster_id = self.cluster_id.or(Some(id)),
+            RosterChange::MoveReplica {
+                name,
+                old_address,
+                new_address,
+            } => {
+                let history = self.address_histories.entry(name).or_default();
+                history.extend([old_address, new_address]);
+                history.dedup();
+            }
+        }
+    }
+
+    /// Adopts the moves that `other` has and this roster lacks.
+    pub fn merge_addresses(&mut self, other: &Roster) {
+        for (name, other_history) in &other.address_histories {
+            let history = self.address_histories.entry(name.clone()).or_default();
+            if other_history.len() > history.len() {
+                history.clone_from(other_history);
+            }
+        }
+    }
+
+    /// Returns the address to which replica `name` has moved from `address`, or else `address`.
+    pub fn resolve_address<'a>(&'a self, name: &str, address: &'a str) -> &'a str {
+        (self.address_histories.get(name))
+            .filter(|history| history.iter().any(|known| known == address))
+            .and_then(|history| history.last())
+            .map_or(address, String::as_str)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_move(old_address: &str, new_address: &str) -> RosterChange {
+        RosterChange::MoveReplica {
+            name: "a".to_owned(),
+            old_address: old_address.to_owned(),
+            new_address: new_address.to_owned(),
+        }
+    }
+
+    #[test]
+    fn every_former_address_resolves_to_the_latest_and_others_are_unchanged() {
+        let mut stale = Roster::default();
+        stale.apply(create_move("x:1", "y:1"));
+        let mut current = stale.clone();
+        current.apply(create_move("y:1", "z:1"));
+        current.merge_addresses(&stale);
+        stale.merge_addresses(&current);
+        for roster in [stale, current] {
+            assert_eq!(roster.resolve_address("a", "x:1"), "z:1");
+            assert_eq!(roster.resolve_address("a", "y:1"), "z:1");
+            assert_eq!(roster.resolve_address("a", "other:1"), "other:1");
+            assert_eq!(roster.resolve_address("b", "x:1"), "x:1");
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! The Raft log: every entry since the last snapshot in memory, backed by the write-ahead file.
+
+use std::{
+    collections::BTreeMap,
+    fmt::Debug,
+    io,
+    ops::RangeBounds,
+    path::Path,
+    sync::{Arc, mpsc},
+    time::Instant,
+};
+
+use cep_messages::raft::ReplicaPosition;
+use openraft::{
+    LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+    type_config::TypeConfigExt,
+};
+use parking_lot::Mutex;
+
+use super::log_file::{self, LogOperation, WriteRequest};
+use crate::raft::types::{
+    Entry, LogId, TypeConfig, Vote, encode_term, estimate_entry_bytes, get_log_position,
+};
+
+/// One replication request ends with the entry that reaches this size.
+const MAX_REPLICATION_BYTES: u64 = 1 << 20;
+/// An election takes about this many sequential vote syncs, over all replicas.
+const VOTE_SYNCS_PER_ELECTION: u32 = 4;
+
+/// The content of the log.
+#[derive(Default)]
+pub(super) struct LogContent {
+    pub vote: Option<Vote>,
+    pub last_purged: Option<LogId>,
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+impl LogContent {
+    pub fn apply(&mut self, operation: LogOperation) {
+        match operation {
+            LogOperation::SaveVote(vote) => self.vote = Some(vote),
+            LogOperation::Append(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            LogOperation::Truncate(index) => drop(self.entries.split_off(&index)),
+            LogOperation::Purge(log_id) => {
+                self.entries = self.entries.split_off(&(log_id.index + 1));
+                self.last_purged = Some(log_id);
+            }
+        }
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let last_entry = self.entries.values().next_back();
+        last_entry.map(|entry| entry.log_id).or(self.last_purged)
+    }
+
+    /// Returns the shortest list of operations that reproduces this content.
+    fn to_operations(&self) -> Vec<LogOperation> {
+        (self.vote.map(LogOperation::SaveVote).into_iter())
+            .chain(self.last_purged.map(LogOperation::Purge))
+            .chain(self.entries.values().cloned().map(LogOperation::Append))
+            .collect()
+    }
+}
+
+/// A handle to the log. Changes are readable at once and durable when their callback runs.
+#[derive(Clone)]
+pub(in crate::raft) struct LogStore {
+    content: Arc<Mutex<LogContent>>,
+    writer: mpsc::Sender<WriteRequest>,
+    election_pending_until: Arc<Mutex<Instant>>,
+}
+
+impl LogStore {
+    /// Writes `content` to `path` and opens it for appending.
+    pub(super) fn create(path: &Path, content: LogContent) -> io::Result<Self> {
+        Ok(Self {
+            writer: log_file::start_writer(path, &content.to_operations())?,
+            content: Arc::new(Mutex::new(content)),
+            election_pending_until: Arc::new(Mutex::new(Instant::now())),
+        })
+    }
+
+    /// Returns the vote and the last entry, which cover everything that this replica has sent.
+    pub fn get_position(&self) -> ReplicaPosition {
+        let content = self.content.lock();
+        ReplicaPosition {
+            term: content.vote.map_or(0, |vote| encode_term(&vote.leader_id)),
+            last_log: get_log_position(content.get_last_log_id().as_ref()),
+        }
+    }
+
+    /// Returns whether the election of the last vote may still be waiting for disks.
+    ///
+    /// On a disk whose sync is slower than the election timeout, campaigning during that time
+    /// would interrupt every election.
+    pub fn is_election_pending(&self) -> bool {
+        Instant::now() < *self.election_pending_until.lock()
+    }
+
+    fn submit(
+        &self,
+        operations: Vec<LogOperation>,
+        callback: IOFlushed<TypeConfig>,
+    ) -> io::Result<()> {
+        let mut content = self.content.lock();
+        for operation in &operations {
+            content.apply(operation.clone());
+        }
+        let is_rewrite = matches!(operations[..], [LogOperation::Purge(_)]);
+        let request = WriteRequest {
+            operations: if is_rewrite {
+                content.to_operations()
+            } else {
+                operations
+            },
+            is_rewrite,
+            callback,
+        };
+        self.writer
+            .send(request)
+            .map_err(|_| create_stopped_error())
+    }
+}
+
+fn create_stopped_error() -> io::Error {
+    io::Error::other("the log writer thread has stopped")
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        // `BTreeMap::range` panics on an inverted range, which openraft may pass.
+        let tail = (range.start_bound().cloned(), std::ops::Bound::Unbounded);
+        let content = self.content.lock();
+        let entries = content
+            .entries
+            .range(tail)
+            .take_while(|(index, _)| range.contains(index));
+        Ok(entries.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut byte_count = 0;
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        entries.retain(|entry| {
+            let has_room = byte_count < MAX_REPLICATION_BYTES;
+            byte_count += estimate_entry_bytes(entry);
+            has_room
+        });
+        Ok(entries)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.content.lock().vote)
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let content = self.content.lock();
+        Ok(LogState {
+            last_purged_log_id: content.last_purged,
+            last_log_id: content.get_last_log_id(),
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let start = Instant::now();
+        let (sender, receiver) = TypeConfig::oneshot();
+        self.submit(
+            vec![LogOperation::SaveVote(*vote)],
+            IOFlushed::signal(sender),
+        )?;
+        receiver.await.map_err(|_| create_stopped_error())??;
+        *self.election_pending_until.lock() =
+            Instant::now() + start.elapsed() * VOTE_SYNCS_PER_ELECTION;
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        self.submit(
+            entries.into_iter().map(LogOperation::Append).collect(),
+            callback,
+        )
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let operation = LogOperation::Truncate(last_log_id.next_index());
+        self.submit(vec![operation], IOFlushed::noop())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.submit(vec![LogOperation::Purge(log_id)], IOFlushed::noop())
+    }
+}

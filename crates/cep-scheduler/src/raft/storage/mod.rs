@@ -1,0 +1,228 @@
+//! A replica's data directory: `identity`, `log` and `snapshot`.
+//!
+//! A snapshot is durable before the log entries that it covers are purged. Damaged files are moved
+//! aside and the readable prefix of the log is kept. That is equivalent to an old disk, which the
+//! recovery rule tolerates.
+
+mod identity;
+mod log;
+mod log_file;
+mod record;
+mod snapshot;
+mod state_machine;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File, TryLockError},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use openraft::{EntryPayload, Membership};
+
+pub use self::record::FormatError;
+pub(super) use self::{
+    identity::{IdentityFile, Owner},
+    log::LogStore,
+    snapshot::{SnapshotData, parse_snapshot},
+    state_machine::StateMachine,
+};
+use self::{
+    log::LogContent, log_file::LogOperation, snapshot::SnapshotFile, state_machine::AppliedState,
+};
+use super::{
+    roster::Roster,
+    types::{Entry, LogId, decode_term},
+};
+
+const IDENTITY_FILE: &str = "identity";
+const LOG_FILE: &str = "log";
+const SNAPSHOT_FILE: &str = "snapshot";
+
+/// A data directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("another scheduler process is using it")]
+    Locked,
+    #[error("it belongs to {0}")]
+    WrongOwner(String),
+    #[error("file `{file}`: {cause}")]
+    Format {
+        file: &'static str,
+        cause: FormatError,
+    },
+    #[error(
+        "file `{0}` is corrupt or missing, and a cluster with one scheduler has no other copy; \
+         restore the directory from a backup, or remove it and publish again"
+    )]
+    OnlyCopyDamaged(&'static str),
+}
+
+/// An open, locked data directory.
+pub(super) struct Storage {
+    pub identity: Arc<IdentityFile>,
+    pub log: LogStore,
+    pub state_machine: StateMachine,
+    _lock: File,
+}
+
+impl Storage {
+    /// Opens or creates the data directory at `path`. Blocks.
+    pub fn open(path: &Path, owner: Owner) -> Result<Self, StorageError> {
+        let directory = Directory {
+            path: path.to_owned(),
+            replica_count: owner.replica_names.len(),
+        };
+        let lock = directory.lock()?;
+        let roster = directory.load_roster(&owner)?;
+        let (state, snapshot_bytes) = directory.load_snapshot()?;
+        let mut content = directory.load_log(&roster)?;
+        directory.align_log(&mut content, state.meta.last_log_id)?;
+
+        let identity = Arc::new(IdentityFile::create(
+            &path.join(IDENTITY_FILE),
+            owner,
+            roster,
+        )?);
+        let snapshot_meta = state.meta.last_log_id.map(|_| state.meta.clone());
+        let snapshot_file = SnapshotFile::new(&path.join(SNAPSHOT_FILE), snapshot_meta);
+        Ok(Self {
+            log: LogStore::create(&path.join(LOG_FILE), content)?,
+            state_machine: StateMachine::new(
+                state,
+                snapshot_file,
+                snapshot_bytes,
+                identity.clone(),
+            ),
+            identity,
+            _lock: lock,
+        })
+    }
+}
+
+struct Directory {
+    path: PathBuf,
+    replica_count: usize,
+}
+
+impl Directory {
+    fn lock(&self) -> Result<File, StorageError> {
+        fs::create_dir_all(&self.path)?;
+        cep_store::files::sync_directory(&self.path.join(".."))?;
+        let lock = File::create(self.path.join("lock"))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(lock),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    fn load_roster(&self, expected_owner: &Owner) -> Result<Roster, StorageError> {
+        let Some((owner, roster)) = self.load_file(IDENTITY_FILE, identity::parse_identity)? else {
+            return Ok(Roster::default());
+        };
+        match owner.describe_mismatch(expected_owner) {
+            Some(mismatch) => Err(StorageError::WrongOwner(mismatch)),
+            None => Ok(roster),
+        }
+    }
+
+    fn load_snapshot(&self) -> Result<(AppliedState, u64), StorageError> {
+        let loaded = self.load_file(SNAPSHOT_FILE, |content| {
+            let (meta, state) = parse_snapshot(content)?;
+            Ok((AppliedState::decode(meta, state)?, state.len() as u64))
+        })?;
+        Ok(loaded.unwrap_or_default())
+    }
+
+    fn load_log(&self, roster: &Roster) -> Result<LogContent, StorageError> {
+        let parsed = self.load_file(LOG_FILE, log_file::parse_log)?;
+        let is_lost = parsed.is_none() && roster.cluster_id.is_some();
+        let parsed = parsed.unwrap_or_default();
+        if parsed.is_corrupt || is_lost {
+            self.handle_damage(LOG_FILE)?;
+        }
+        let mut content = LogContent::default();
+        for operation in parsed.operations {
+            content.apply(operation);
+        }
+        Ok(content)
+    }
+
+    /// Makes `content` a continuation of the snapshot that ends at `snapshot_end`.
+    fn align_log(
+        &self,
+        content: &mut LogContent,
+        snapshot_end: Option<LogId>,
+    ) -> Result<(), StorageError> {
+        if content.last_purged > snapshot_end {
+            self.check_other_copy(SNAPSHOT_FILE)?;
+            self.handle_damage(LOG_FILE)?;
+        }
+        let is_continuation = content.last_purged == snapshot_end
+            || snapshot_end.is_some_and(|end| {
+                (content.entries.get(&end.index)).is_some_and(|entry| entry.log_id == end)
+            });
+        if !is_continuation {
+            content.entries.clear();
+            content.last_purged = snapshot_end;
+        }
+        if content.get_last_log_id().is_none() {
+            content.apply(LogOperation::Append(create_first_entry(self.replica_count)));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if `file` is missing or was corrupt.
+    fn load_file<T>(
+        &self,
+        file: &'static str,
+        parse: impl FnOnce(&[u8]) -> Result<T, FormatError>,
+    ) -> Result<Option<T>, StorageError> {
+        let content = record::read_file(&self.path.join(file))?;
+        match content.as_deref().map(parse).transpose() {
+            Err(FormatError::Corrupt) => self.handle_damage(file).map(|()| None),
+            result => result.map_err(|cause| StorageError::Format { file, cause }),
+        }
+    }
+
+    fn check_other_copy(&self, file: &'static str) -> Result<(), StorageError> {
+        // The identity file can be derived from the configuration and the log.
+        if self.replica_count == 1 && file != IDENTITY_FILE {
+            return Err(StorageError::OnlyCopyDamaged(file));
+        }
+        Ok(())
+    }
+
+    /// Moves `file` aside, if it exists. Fails if there is no replica to recover from.
+    fn handle_damage(&self, file: &'static str) -> Result<(), StorageError> {
+        self.check_other_copy(file)?;
+        let (path, aside_path) = (
+            self.path.join(file),
+            self.path.join(format!("{file}.corrupt")),
+        );
+        tracing::warn!(
+            ?path,
+            ?aside_path,
+            "file is damaged; recovering its content"
+        );
+        if path.exists() {
+            fs::rename(path, aside_path)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the entry that starts every replica's log: the fixed set of voters.
+fn create_first_entry(replica_count: usize) -> Entry {
+    let voters = BTreeSet::from_iter(0..replica_count as u64);
+    Entry {
+        log_id: LogId::new(decode_term(0).leader_id, 0),
+        payload: EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
+    }
+}

@@ -1,0 +1,107 @@
+//! The snapshot file: the version record, a summary record, and the encoded state.
+//!
+//! The same bytes are sent to a follower, which verifies them before it installs them.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::record::{self, FormatError};
+use crate::raft::types::SnapshotMeta;
+
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    meta: SnapshotMeta,
+    state_hash: [u8; 32],
+}
+
+/// Verifies the content of a snapshot file and returns its metadata and encoded state.
+pub(in crate::raft) fn parse_snapshot(
+    content: &[u8],
+) -> Result<(SnapshotMeta, &[u8]), FormatError> {
+    let mut bytes = record::skip_version(content)?;
+    let summary: Summary = record::take_record(&mut bytes)?;
+    if blake3::hash(bytes) != summary.state_hash {
+        return Err(FormatError::Corrupt);
+    }
+    Ok((summary.meta, bytes))
+}
+
+/// The content of a snapshot file.
+pub(in crate::raft) enum SnapshotData {
+    /// Remains readable after a newer snapshot has replaced it.
+    Stored(File),
+    Received(Bytes),
+}
+
+impl SnapshotData {
+    /// Reads up to `max_length` bytes at `offset`. An empty result is the end. Blocks.
+    pub fn read_chunk(&self, offset: usize, max_length: usize) -> io::Result<Bytes> {
+        match self {
+            Self::Stored(file) => {
+                let mut chunk = vec![0; max_length];
+                let length = file.read_at(&mut chunk, offset as u64)?;
+                chunk.truncate(length);
+                Ok(chunk.into())
+            }
+            Self::Received(bytes) => {
+                Ok(bytes.slice(offset.min(bytes.len())..bytes.len().min(offset + max_length)))
+            }
+        }
+    }
+
+    pub(super) fn read_all(self) -> io::Result<Bytes> {
+        match self {
+            Self::Stored(mut file) => {
+                let mut content = Vec::new();
+                file.read_to_end(&mut content)?;
+                Ok(content.into())
+            }
+            Self::Received(bytes) => Ok(bytes),
+        }
+    }
+}
+
+/// The one snapshot file of a replica. Its methods block.
+pub(super) struct SnapshotFile {
+    path: PathBuf,
+    /// Held while the file is replaced or opened.
+    meta: Mutex<Option<SnapshotMeta>>,
+}
+
+impl SnapshotFile {
+    /// `meta` describes the existing file at `path`, if there is one.
+    pub fn new(path: &Path, meta: Option<SnapshotMeta>) -> Self {
+        Self {
+            path: path.to_owned(),
+            meta: Mutex::new(meta),
+        }
+    }
+
+    /// Durably replaces the snapshot, unless a newer one was installed while this one was built.
+    pub fn save(&self, meta: &SnapshotMeta, state: &[u8]) -> io::Result<()> {
+        let summary = record::encode_record(&Summary {
+            meta: meta.clone(),
+            state_hash: blake3::hash(state).into(),
+        });
+        let mut current = self.meta.lock();
+        if (current.as_ref()).is_none_or(|current| current.last_log_id <= meta.last_log_id) {
+            record::replace_file(&self.path, &[&summary[..], state])?;
+            *current = Some(meta.clone());
+        }
+        Ok(())
+    }
+
+    pub fn open(&self) -> io::Result<Option<(SnapshotMeta, SnapshotData)>> {
+        let current = self.meta.lock();
+        let open_file = |meta| Ok((meta, SnapshotData::Stored(File::open(&self.path)?)));
+        current.clone().map(open_file).transpose()
+    }
+}

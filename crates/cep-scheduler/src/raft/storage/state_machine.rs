@@ -1,0 +1,223 @@
+//! Applies committed entries to the in-memory [`ClusterState`], and builds and installs snapshots.
+//!
+//! All of that runs on blocking threads, so that it never delays a heartbeat.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use cep_core::state::ClusterState;
+use cep_messages::{log::CommandResult, session::CallError};
+use futures_util::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder, StoredMembership,
+    storage::{EntryResponder, RaftStateMachine},
+    type_config::alias::{SnapshotOf, StoredMembershipOf},
+};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    identity::IdentityFile,
+    record::FormatError,
+    snapshot::{SnapshotData, SnapshotFile, parse_snapshot},
+};
+use crate::raft::{
+    roster::Roster,
+    types::{Entry, LogCommand, LogId, SnapshotMeta, TypeConfig, estimate_entry_bytes},
+};
+
+type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
+
+/// The result of applying a prefix of the log.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(in crate::raft) struct AppliedState {
+    #[serde(skip)]
+    pub meta: SnapshotMeta,
+    pub roster: Roster,
+    pub cluster: ClusterState,
+}
+
+impl AppliedState {
+    pub(super) fn decode(meta: SnapshotMeta, bytes: &[u8]) -> Result<Self, FormatError> {
+        let state = cep_messages::decode(bytes)?;
+        Ok(Self { meta, ..state })
+    }
+
+    fn apply(&mut self, entry: Entry) -> Option<CommandResult> {
+        self.meta.last_log_id = Some(entry.log_id);
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(membership) => {
+                self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+            }
+            EntryPayload::Normal(LogCommand::Roster(change)) => self.roster.apply(change),
+            EntryPayload::Normal(LogCommand::Application(bytes)) => {
+                return Some(match cep_messages::decode(&bytes) {
+                    Ok(command) => self.cluster.apply(entry.log_id.index, command),
+                    // Every replica reaches the same result, whereas stopping would stop them all.
+                    Err(error) => Err(CallError::Invalid(format!("invalid log command: {error}"))),
+                });
+            }
+        }
+        None
+    }
+}
+
+/// A handle to the replicated state and its snapshot.
+#[derive(Clone)]
+pub(in crate::raft) struct StateMachine(Arc<Shared>);
+
+struct Shared {
+    state: RwLock<AppliedState>,
+    snapshot_file: SnapshotFile,
+    identity: Arc<IdentityFile>,
+    snapshot_bytes: AtomicU64,
+    /// The size of the entries applied since the last snapshot.
+    applied_bytes: AtomicU64,
+}
+
+impl StateMachine {
+    /// `state` is the content of `snapshot_file`, where its encoding has `snapshot_bytes`.
+    pub(super) fn new(
+        state: AppliedState,
+        snapshot_file: SnapshotFile,
+        snapshot_bytes: u64,
+        identity: Arc<IdentityFile>,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            state: RwLock::new(state),
+            snapshot_file,
+            identity,
+            snapshot_bytes: snapshot_bytes.into(),
+            applied_bytes: 0.into(),
+        }))
+    }
+
+    /// Calls `function` under the shared lock. Nested calls do not deadlock.
+    pub fn read<T>(&self, function: impl FnOnce(&AppliedState) -> T) -> T {
+        function(&self.0.state.read_recursive())
+    }
+
+    /// Returns whether the log has outgrown both `threshold_bytes` and the last snapshot.
+    ///
+    /// The second condition keeps the bytes written for snapshots proportional to those of the log.
+    pub fn is_snapshot_due(&self, threshold_bytes: u64) -> bool {
+        let snapshot_bytes = self.0.snapshot_bytes.load(Relaxed);
+        self.0.applied_bytes.load(Relaxed) > threshold_bytes.max(snapshot_bytes)
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Shared) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let shared = self.0.clone();
+        tokio::task::spawn_blocking(move || function(&shared)).await?
+    }
+}
+
+impl Shared {
+    fn apply_entries(&self, entries: Vec<EntryResponder<TypeConfig>>) -> io::Result<()> {
+        for (entry, responder) in entries {
+            self.applied_bytes
+                .fetch_add(estimate_entry_bytes(&entry), Relaxed);
+            let changes_roster =
+                matches!(entry.payload, EntryPayload::Normal(LogCommand::Roster(_)));
+            let result = self.state.write().apply(entry);
+            if changes_roster {
+                self.save_roster()?;
+            }
+            if let Some(responder) = responder {
+                responder.send(result);
+            }
+        }
+        Ok(())
+    }
+
+    fn save_roster(&self) -> io::Result<()> {
+        let applied = self.state.read().roster.clone();
+        self.identity.update_roster(|roster| {
+            roster.cluster_id = applied.cluster_id.or(roster.cluster_id);
+            roster.merge_addresses(&applied);
+        })
+    }
+
+    fn save_snapshot(&self, meta: &SnapshotMeta, state: &[u8]) -> io::Result<()> {
+        self.snapshot_bytes.store(state.len() as u64, Relaxed);
+        self.snapshot_file.save(meta, state)
+    }
+
+    fn install_snapshot(&self, meta: SnapshotMeta, data: SnapshotData) -> io::Result<()> {
+        let content = data.read_all()?;
+        let (_, encoded_state) = parse_snapshot(&content)?;
+        let state = AppliedState::decode(meta, encoded_state)?;
+        self.save_snapshot(&state.meta, encoded_state)?;
+        self.applied_bytes.store(0, Relaxed);
+        // The previous state is freed after the lock is released.
+        let _previous_state = std::mem::replace(&mut *self.state.write(), state);
+        self.save_roster()
+    }
+
+    fn open_snapshot(&self) -> io::Result<Option<Snapshot>> {
+        let opened = self.snapshot_file.open()?;
+        Ok(opened.map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+impl RaftStateMachine<TypeConfig> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(
+        &mut self,
+    ) -> io::Result<(Option<LogId>, StoredMembershipOf<TypeConfig>)> {
+        let meta = self.read(|state| state.meta.clone());
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        let entries = entries.try_collect().await?;
+        self.run_blocking(|shared| shared.apply_entries(entries))
+            .await
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let meta = meta.clone();
+        self.run_blocking(|shared| shared.install_snapshot(meta, data))
+            .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        self.run_blocking(Shared::open_snapshot).await
+    }
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        self.run_blocking(|shared| {
+            shared.applied_bytes.store(0, Relaxed);
+            // Manifests and selections are shared, so the lock is held only to copy small tables.
+            let state = shared.state.read().clone();
+            shared.save_snapshot(&state.meta, &cep_messages::encode(&state))?;
+            (shared.open_snapshot()?).ok_or_else(|| io::ErrorKind::NotFound.into())
+        })
+        .await
+    }
+}

@@ -1,0 +1,233 @@
+use bytes::Bytes;
+use openraft::{
+    RaftLogReader, RaftSnapshotBuilder,
+    storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine},
+    testing::log::{StoreBuilder, Suite},
+};
+use tempfile::TempDir;
+
+use super::*;
+use crate::raft::types::{LogCommand, TypeConfig, Vote};
+
+fn create_owner(replica_count: usize) -> Owner {
+    Owner {
+        authority: vec![1],
+        name: "0".to_owned(),
+        replica_names: (0..replica_count).map(|id| id.to_string()).collect(),
+    }
+}
+
+fn create_entry(term: u64, index: u64) -> Entry {
+    Entry {
+        log_id: LogId::new(Vote::new(term, 0).leader_id, index),
+        payload: EntryPayload::Normal(LogCommand::Application(Bytes::from_static(b"command"))),
+    }
+}
+
+/// A data directory with a vote and entries 1 to 5, each written by its own sync.
+struct Fixture {
+    directory: TempDir,
+    replica_count: usize,
+}
+
+impl Fixture {
+    async fn new(replica_count: usize) -> Self {
+        let fixture = Self {
+            directory: tempfile::tempdir().unwrap(),
+            replica_count,
+        };
+        let mut storage = fixture.open().unwrap();
+        storage.log.save_vote(&Vote::new(1, 0)).await.unwrap();
+        for index in 1..=5 {
+            storage
+                .log
+                .blocking_append([create_entry(1, index)])
+                .await
+                .unwrap();
+        }
+        fixture
+    }
+
+    /// Also has a snapshot that ends at entry 3, and a log purged up to there.
+    async fn with_snapshot(replica_count: usize) -> Self {
+        let fixture = Self::new(replica_count).await;
+        let mut storage = fixture.open().unwrap();
+        let entries = storage.log.try_get_log_entries(..=3).await.unwrap();
+        let entries =
+            futures_util::stream::iter(entries.into_iter().map(|entry| Ok((entry, None))));
+        storage.state_machine.apply(entries).await.unwrap();
+        let snapshot = storage.state_machine.build_snapshot().await.unwrap();
+        storage
+            .log
+            .purge(snapshot.meta.last_log_id.unwrap())
+            .await
+            .unwrap();
+        storage.log.save_vote(&Vote::new(2, 0)).await.unwrap();
+        fixture
+    }
+
+    fn open(&self) -> Result<Storage, StorageError> {
+        Storage::open(self.directory.path(), create_owner(self.replica_count))
+    }
+
+    fn get_last_index(&self) -> u64 {
+        self.open().unwrap().log.get_position().last_log.index
+    }
+
+    fn get_path(&self, file: &str) -> PathBuf {
+        self.directory.path().join(file)
+    }
+
+    fn read_file(&self, file: &str) -> Vec<u8> {
+        fs::read(self.get_path(file)).unwrap()
+    }
+
+    fn write_file(&self, file: &str, content: &[u8]) {
+        fs::write(self.get_path(file), content).unwrap();
+    }
+
+    fn flip_middle_byte(&self, file: &str) {
+        let mut content = self.read_file(file);
+        let middle = content.len() / 2;
+        content[middle] ^= 1;
+        self.write_file(file, &content);
+    }
+}
+
+struct EmptyStoreBuilder;
+
+impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for EmptyStoreBuilder {
+    async fn build(
+        &self,
+    ) -> Result<(TempDir, LogStore, StateMachine), openraft::StorageError<TypeConfig>> {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open(directory.path(), create_owner(1)).unwrap();
+        let log = LogStore::create(&directory.path().join("empty-log"), LogContent::default());
+        Ok((directory, log.unwrap(), storage.state_machine))
+    }
+}
+
+#[tokio::test]
+async fn storage_passes_the_openraft_suite() {
+    Suite::test_all(EmptyStoreBuilder).await.unwrap();
+}
+
+#[tokio::test]
+async fn votes_truncations_and_snapshots_survive_a_restart() {
+    let fixture = Fixture::with_snapshot(3).await;
+    let mut storage = fixture.open().unwrap();
+    storage
+        .log
+        .truncate_after(Some(create_entry(1, 3).log_id))
+        .await
+        .unwrap();
+    storage
+        .log
+        .blocking_append([create_entry(2, 4)])
+        .await
+        .unwrap();
+    drop(storage);
+
+    let mut storage = fixture.open().unwrap();
+    assert_eq!(
+        storage.log.read_vote().await.unwrap(),
+        Some(Vote::new(2, 0))
+    );
+    let entries = storage.log.try_get_log_entries(..).await.unwrap();
+    let log_ids: Vec<_> = entries.iter().map(|entry| entry.log_id).collect();
+    assert_eq!(log_ids, [create_entry(2, 4).log_id]);
+    let (last_applied, _) = storage.state_machine.applied_state().await.unwrap();
+    assert_eq!(last_applied, Some(create_entry(1, 3).log_id));
+}
+
+#[tokio::test]
+async fn a_torn_last_record_is_dropped_without_counting_as_corruption() {
+    let fixture = Fixture::new(1).await;
+    let content = fixture.read_file(LOG_FILE);
+    for missing_length in 1..30 {
+        fixture.write_file(LOG_FILE, &content[..content.len() - missing_length]);
+        assert_eq!(fixture.get_last_index(), 4);
+    }
+}
+
+#[tokio::test]
+async fn any_flipped_byte_leaves_a_prefix_of_the_log() {
+    let fixture = Fixture::new(3).await;
+    let content = fixture.read_file(LOG_FILE);
+    let mut previous_last_index = 0;
+    for offset in (0..content.len()).step_by(3) {
+        let mut damaged = content.clone();
+        damaged[offset] ^= 0x40;
+        fixture.write_file(LOG_FILE, &damaged);
+        let last_index = fixture.get_last_index();
+        assert!(
+            (previous_last_index..5).contains(&last_index),
+            "offset {offset}"
+        );
+        assert!(
+            last_index == 4 || fixture.read_file("log.corrupt") == damaged,
+            "offset {offset}"
+        );
+        previous_last_index = last_index;
+    }
+    assert_eq!(previous_last_index, 4);
+}
+
+#[tokio::test]
+async fn a_corrupt_snapshot_is_moved_aside_with_the_log_that_depends_on_it() {
+    let fixture = Fixture::with_snapshot(3).await;
+    fixture.flip_middle_byte(SNAPSHOT_FILE);
+    assert_eq!(fixture.get_last_index(), 0);
+    assert!(
+        fixture.get_path("snapshot.corrupt").exists() && fixture.get_path("log.corrupt").exists()
+    );
+}
+
+#[tokio::test]
+async fn a_log_that_is_older_than_the_snapshot_continues_from_the_snapshot() {
+    let fixture = Fixture::with_snapshot(3).await;
+    fs::remove_file(fixture.get_path(LOG_FILE)).unwrap();
+    assert_eq!(fixture.get_last_index(), 3);
+}
+
+#[tokio::test]
+async fn a_single_replica_refuses_to_start_from_a_damaged_file() {
+    for file in [LOG_FILE, SNAPSHOT_FILE] {
+        let fixture = Fixture::with_snapshot(1).await;
+        fixture.flip_middle_byte(file);
+        for _attempt in 0..2 {
+            assert!(
+                matches!(fixture.open(), Err(StorageError::OnlyCopyDamaged(name)) if name == file)
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_directory_in_use_of_another_owner_or_of_another_format_is_refused() {
+    let fixture = Fixture::new(3).await;
+    let storage = fixture.open().unwrap();
+    assert!(matches!(fixture.open(), Err(StorageError::Locked)));
+    drop(storage);
+
+    let other_owners = [
+        Owner {
+            name: "1".to_owned(),
+            ..create_owner(3)
+        },
+        Owner {
+            authority: vec![2],
+            ..create_owner(3)
+        },
+        create_owner(5),
+    ];
+    for owner in other_owners {
+        let result = Storage::open(fixture.directory.path(), owner);
+        assert!(matches!(result, Err(StorageError::WrongOwner(_))));
+    }
+    fixture.write_file(
+        LOG_FILE,
+        &record::encode_record(&(record::FORMAT_VERSION + 1)),
+    );
+    assert!(matches!(fixture.open(), Err(StorageError::Format { .. })));
+}
