@@ -49,7 +49,10 @@ pub struct Recovery {
     /// The replicas that must reply in every round.
     peers: BTreeSet<ReplicaId>,
     round: u64,
-    replies: BTreeMap<ReplicaId, (Incarnation, ReplicaPosition)>,
+    /// The incarnations that have replied in the current round.
+    incarnations: BTreeMap<ReplicaId, Incarnation>,
+    /// The highest term and the highest log position in those replies.
+    highest: ReplicaPosition,
     /// The incarnations that replied in the previous round.
     previous_incarnations: BTreeMap<ReplicaId, Incarnation>,
     bound: Option<ReplicaPosition>,
@@ -65,7 +68,8 @@ impl Recovery {
             bound: peers.is_empty().then(ReplicaPosition::default),
             peers,
             round: 0,
-            replies: BTreeMap::new(),
+            incarnations: BTreeMap::new(),
+            highest: ReplicaPosition::default(),
             previous_incarnations: BTreeMap::new(),
             has_caught_up: false,
         }
@@ -91,8 +95,10 @@ impl Recovery {
 
     /// Returns the peers that have not replied in the current round.
     pub fn get_awaited_peers(&self) -> impl Iterator<Item = ReplicaId> {
-        let is_awaited = |peer: &ReplicaId| !self.has_caught_up && !self.replies.contains_key(peer);
-        self.peers.iter().copied().filter(is_awaited)
+        self.peers
+            .iter()
+            .copied()
+            .filter(|&peer| self.is_awaited(peer))
     }
 
     /// Returns whether this replica may vote for `candidate`, which may be itself.
@@ -111,9 +117,10 @@ impl Recovery {
         if let (Some(last_log), None) = (reply.committed, self.bound) {
             let term = last_log.term;
             self.bound = Some(ReplicaPosition { term, last_log });
-        } else if reply.probe.round == self.round && self.peers.contains(&peer) {
-            let entry = (reply.incarnation, reply.position);
-            self.replies.insert(peer, entry);
+        } else if reply.probe.round == self.round && self.is_awaited(peer) {
+            self.incarnations.insert(peer, reply.incarnation);
+            self.highest.term = self.highest.term.max(reply.position.term);
+            self.highest.last_log = self.highest.last_log.max(reply.position.last_log);
             self.finish_round_if_complete();
         }
     }
@@ -127,8 +134,6 @@ impl Recovery {
         {
             bound.last_log = LogPosition::default();
             self.has_caught_up = true;
-            self.replies.clear();
-            self.previous_incarnations.clear();
         }
     }
 
@@ -139,32 +144,30 @@ impl Recovery {
         let peers = &self.peers - excluded;
         check_majority(peers.len() + 1, self.replica_count)?;
         self.peers = peers;
-        self.start_round(BTreeMap::new());
+        self.incarnations.clear();
+        self.start_round();
         Ok(())
     }
 
-    fn finish_round_if_complete(&mut self) {
-        if self.replies.len() < self.peers.len() {
-            return;
-        }
-        let mut incarnations = BTreeMap::new();
-        let mut highest = ReplicaPosition::default();
-        for (&peer, &(incarnation, position)) in &self.replies {
-            incarnations.insert(peer, incarnation);
-            highest.term = highest.term.max(position.term);
-            highest.last_log = highest.last_log.max(position.last_log);
-        }
-        if incarnations == self.previous_incarnations {
-            // Each bound is sufficient by itself, so the lower log position is too.
-            let bound = self.bound.get_or_insert(highest);
-            bound.last_log = bound.last_log.min(highest.last_log);
-        }
-        self.start_round(incarnations);
+    fn is_awaited(&self, peer: ReplicaId) -> bool {
+        !self.has_caught_up && self.peers.contains(&peer) && !self.incarnations.contains_key(&peer)
     }
 
-    fn start_round(&mut self, previous_incarnations: BTreeMap<ReplicaId, Incarnation>) {
+    fn finish_round_if_complete(&mut self) {
+        if self.incarnations.len() < self.peers.len() {
+            return;
+        }
+        if self.incarnations == self.previous_incarnations {
+            // Each bound is sufficient by itself, so the lower log position is too.
+            let bound = self.bound.get_or_insert(self.highest);
+            bound.last_log = bound.last_log.min(self.highest.last_log);
+        }
+        self.start_round();
+    }
+
+    fn start_round(&mut self) {
         self.round += 1;
-        self.replies.clear();
-        self.previous_incarnations = previous_incarnations;
+        self.previous_incarnations = std::mem::take(&mut self.incarnations);
+        self.highest = ReplicaPosition::default();
     }
 }
