@@ -1,5 +1,7 @@
 //! Verifies a payload against the root, and keeps the hashes that a relay needs.
 
+use std::convert::Infallible;
+
 use cep_layout::{Hash, RangeSet};
 
 use crate::block::{Block, ProofError};
@@ -39,12 +41,9 @@ impl Block<'_> {
         let mut siblings = self.siblings.iter().peekable();
         let mut entries = Vec::with_capacity(self.siblings.len() + data.len() / 8192);
         let mut row = Row::from_bytes(&self.offsets, data);
-        loop {
+        while row.level() < self.tree.get_root().level {
             if row.level() >= GROUP_LEVEL {
                 entries.extend(row.iter());
-            }
-            if row.level() == self.tree.get_root().level {
-                break;
             }
             row = row.hash_parents(|node| {
                 let hash = match siblings.next_if(|(sibling, _)| *sibling == node) {
@@ -67,7 +66,7 @@ impl Block<'_> {
     }
 }
 
-/// The siblings of a verified block up to the root, and its own nodes from [`GROUP_LEVEL`] up.
+/// The siblings of a verified block, and its own nodes from [`GROUP_LEVEL`] to below the root.
 ///
 /// With the block's bytes, they prove any subset of its leaves to any receiver.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,7 +82,7 @@ impl BlockHashes {
     pub fn decode<'b>(tree: &Tree, leaves: &RangeSet, bytes: &'b [u8]) -> Option<(Self, &'b [u8])> {
         let mut nodes = tree.list_siblings(leaves);
         let mut indexes = leaves.clone();
-        for level in 0..=tree.get_root().level {
+        for level in 0..tree.get_root().level {
             if level >= GROUP_LEVEL {
                 nodes.extend(list_nodes(level, &indexes));
             }
@@ -116,28 +115,39 @@ impl BlockHashes {
         offsets: &RangeSet,
         data: &[u8],
     ) -> RangeSet {
-        let root_level = tree.get_root().level;
-        let fold_to = |mut row: Row, level: u8| {
-            while row.level() < level {
-                let Ok(parents) =
-                    row.hash_parents(|node| Ok::<_, std::convert::Infallible>(self.get_hash(node)));
-                row = parents;
-            }
-            row
+        let root_node = tree.get_root();
+        let get_expected_hash = |node| match node == root_node {
+            true => *root,
+            false => self.get_hash(node).unwrap_or_default(),
         };
-        let groups = fold_to(Row::from_bytes(offsets, data), GROUP_LEVEL.min(root_level));
-        let expected_hashes: Vec<Hash> = groups
-            .iter()
-            .map(|(node, _)| self.get_hash(node).unwrap_or(*root))
-            .collect();
-        let intact_groups: RangeSet = (groups.iter().zip(&expected_hashes))
-            .filter(|((_, hash), expected_hash)| hash == *expected_hash)
-            .map(|((node, _), _)| node.get_leaves())
-            .collect();
-        let expected_groups = Row::new(groups.level(), groups.indexes().clone(), expected_hashes);
-        match fold_to(expected_groups, root_level).hashes() == [*root] {
-            true => get_leaves(offsets).intersect(&intact_groups),
-            false => RangeSet::new(),
+        let mut row = Row::from_bytes(offsets, data);
+        while row.level() < GROUP_LEVEL.min(root_node.level) {
+            row = self.hash_parents(&row);
         }
+        let intact_groups: RangeSet = (row.iter())
+            .filter(|&(node, hash)| hash == get_expected_hash(node))
+            .map(|(node, _)| node.get_leaves())
+            .collect();
+        let expected_hashes = row.iter().map(|(node, _)| get_expected_hash(node));
+        row = Row::new(
+            row.level(),
+            row.indexes().clone(),
+            expected_hashes.collect(),
+        );
+        while row.level() < root_node.level {
+            row = self.hash_parents(&row);
+            if row
+                .iter()
+                .any(|(node, hash)| hash != get_expected_hash(node))
+            {
+                return RangeSet::new();
+            }
+        }
+        get_leaves(offsets).intersect(&intact_groups)
+    }
+
+    fn hash_parents(&self, row: &Row) -> Row {
+        let Ok(parents) = row.hash_parents(|node| Ok::<_, Infallible>(self.get_hash(node)));
+        parents
     }
 }

@@ -1,0 +1,179 @@
+//! Resuming from intact and damaged state.
+
+use std::fs;
+
+use cep_layout::RangeSet;
+use cep_store::worker::{OutputForm, StoreError, WorkerStore, verify_output};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fixture::*;
+
+/// A strided request whose first run ended after the first of two segments.
+struct Interrupted {
+    version: Version,
+    offsets: RangeSet,
+    output: Output,
+    durable_bytes: u64,
+}
+
+impl Interrupted {
+    fn new() -> Self {
+        let version = Version::generate_file(1);
+        let offsets = stride_offsets(5, 700, 1500, 200_000);
+        let output = Output::new(OutputForm::Packed);
+        let store = output.open(&version.select(Some(&offsets)));
+        let received_bytes = pull_segment(&store, &version, 0);
+        let durable_bytes = store.sync().unwrap();
+        assert_eq!(durable_bytes, received_bytes);
+        Self {
+            version,
+            offsets,
+            output,
+            durable_bytes,
+        }
+    }
+
+    fn open(&self) -> WorkerStore {
+        self.output.open(&self.version.select(Some(&self.offsets)))
+    }
+
+    /// Runs the request again, checks its output, and returns the resumed bytes.
+    fn complete(&self) -> u64 {
+        let (resumed_bytes, received_bytes) = complete(&self.open(), &self.version);
+        assert_eq!(resumed_bytes + received_bytes, self.offsets.count());
+        assert_eq!(
+            self.output.read(),
+            gather_bytes(self.version.get_content(0), &self.offsets)
+        );
+        verify_output(&self.output.path).unwrap();
+        resumed_bytes
+    }
+}
+
+#[test]
+fn durable_bytes_are_not_fetched_again() {
+    let run = Interrupted::new();
+    let request_id = run.open().get_request_id();
+    assert_eq!(run.complete(), run.durable_bytes);
+    assert_eq!(run.open().get_request_id(), request_id);
+}
+
+#[test]
+fn recorded_blocks_are_relayed_only_after_verification() {
+    let run = Interrupted::new();
+    let store = run.open();
+    let receiver = WorkerStore::in_memory(run.version.select(None));
+    assert_eq!(pull_missing(&receiver, &store), 0);
+    // New blocks may arrive before the old ones are verified.
+    let received_bytes = pull_segment(&store, &run.version, 1);
+    assert_eq!(store.sync().unwrap(), received_bytes);
+    assert_eq!(resume(&store), run.durable_bytes);
+    store.finish().unwrap();
+    assert!(pull_missing(&receiver, &store) > run.offsets.count());
+}
+
+#[test]
+fn zeroed_truncated_or_deleted_state_is_fetched_again() {
+    for name in ["request", "journal", "payload"] {
+        for damage in ["zero", "truncate", "delete"] {
+            let run = Interrupted::new();
+            let path = run.output.get_state_path(name);
+            match damage {
+                "zero" => edit_file(&path, |bytes| bytes.fill(0)),
+                "truncate" => edit_file(&path, |bytes| bytes.truncate(bytes.len() / 3)),
+                _ => fs::remove_file(path).unwrap(),
+            }
+            let resumed_bytes = run.complete();
+            match (name, damage) {
+                ("request", _) => assert_eq!(resumed_bytes, run.durable_bytes),
+                (_, "truncate") => assert!((1..run.durable_bytes).contains(&resumed_bytes)),
+                _ => assert_eq!(resumed_bytes, 0, "{damage} {name}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn flipped_byte_in_the_state_costs_at_most_one_block() {
+    let mut random = StdRng::seed_from_u64(1);
+    for name in ["request", "journal", "payload"].repeat(8) {
+        let run = Interrupted::new();
+        edit_file(&run.output.get_state_path(name), |bytes| {
+            let position = random.random_range(0..bytes.len());
+            bytes[position] ^= 0x40;
+        });
+        assert!(run.complete() >= run.durable_bytes - 100 * 256);
+    }
+}
+
+#[test]
+fn fuzzed_records_with_valid_checksums_never_yield_wrong_bytes() {
+    let mut random = StdRng::seed_from_u64(2);
+    for _ in 0..30 {
+        let run = Interrupted::new();
+        let path = run.output.get_state_path("journal");
+        let mut journal = Vec::new();
+        cep_store::files::scan_records(&fs::File::open(&path).unwrap(), 1 << 20, |_, body| {
+            let mut body = body.to_vec();
+            let position = random.random_range(0..body.len()) >> random.random_range(0..12);
+            match random.random_bool(0.8) {
+                true => body[position] = random.random(),
+                false => body.truncate(position),
+            }
+            cep_store::files::append_record(&mut journal, &[&body]);
+        })
+        .unwrap();
+        fs::write(path, journal).unwrap();
+        let store = run.open();
+        resume(&store);
+        let receiver = WorkerStore::in_memory(store.layout().clone());
+        assert_eq!(pull_missing(&receiver, &store), store.get_held_bytes());
+        drop(store);
+        run.complete();
+    }
+}
+
+#[test]
+fn repaired_block_resumes_without_another_fetch() {
+    let run = Interrupted::new();
+    edit_file(&run.output.get_state_path("payload"), |bytes| {
+        bytes[9_000] ^= 1
+    });
+    let store = run.open();
+    assert!(resume(&store) < run.durable_bytes);
+    pull_segment(&store, &run.version, 0);
+    drop(store);
+    assert_eq!(run.complete(), run.durable_bytes);
+}
+
+#[test]
+fn payload_truncated_during_the_transfer_is_not_delivered() {
+    let run = Interrupted::new();
+    let store = run.open();
+    resume(&store);
+    pull_missing(&store, &run.version);
+    edit_file(&run.output.get_state_path("payload"), |bytes| {
+        bytes.truncate(1000)
+    });
+    assert!(matches!(
+        store.finish(),
+        Err(StoreError::StateChanged { .. })
+    ));
+    assert!(!run.output.path.exists());
+    drop(store);
+    run.complete();
+}
+
+#[test]
+fn full_disk_is_reported_as_such() {
+    let run = Interrupted::new();
+    let journal_path = run.output.get_state_path("journal");
+    fs::remove_file(&journal_path).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &journal_path).unwrap();
+    let store = run.open();
+    pull_missing(&store, &run.version);
+    assert!(matches!(store.sync(), Err(StoreError::DiskFull { .. })));
+    assert!(matches!(store.finish(), Err(StoreError::DiskFull { .. })));
+    assert!(!run.output.path.exists());
+}
