@@ -1,0 +1,237 @@
+//! The assignments in progress, and the load that they put on receivers and sources.
+
+use cep_messages::dispatch::{Assignment, AssignmentId, Rank, WorkerCommand};
+use smallvec::SmallVec;
+
+use crate::cells::{self, CellMask};
+use crate::index::{EntryIndex, EntryRef};
+use crate::peer::PeerKey;
+use crate::planner::{Output, Planner};
+
+/// The incomplete cells of an assignment in one region.
+#[derive(Clone, Copy, Debug)]
+pub struct Piece {
+    pub entry: EntryIndex,
+    pub cells: CellMask,
+    /// The mean wire bytes per cell.
+    pub cell_bytes: u64,
+}
+
+impl Piece {
+    pub fn count_bytes(&self) -> u64 {
+        self.cell_bytes * u64::from(self.cells.count_ones())
+    }
+}
+
+pub type Pieces = SmallVec<[Piece; 2]>;
+
+/// An assignment that has not ended.
+#[derive(Clone, Debug)]
+pub struct ActiveAssignment {
+    pub id: AssignmentId,
+    /// The source and the owner of its link. Either may have been removed, and both are null keys
+    /// for an adopted assignment whose source has not joined in this term.
+    pub source: PeerKey,
+    pub link_owner: PeerKey,
+    pub is_direct: bool,
+    pub pieces: Pieces,
+    pub issued_at: f64,
+    /// The estimated time of completion.
+    pub due_at: f64,
+    /// Whether a later assignment has the same cells.
+    pub is_shared: bool,
+}
+
+impl ActiveAssignment {
+    pub fn count_bytes(&self) -> u64 {
+        self.pieces.iter().map(Piece::count_bytes).sum()
+    }
+}
+
+/// An assignment that the dispatcher has decided on.
+#[derive(Debug)]
+pub struct Draft {
+    pub source: PeerKey,
+    pub fallback: Option<PeerKey>,
+    pub pieces: Pieces,
+    pub priority: u8,
+    /// Set if the source is still receiving some of the cells: the time at which it has them.
+    pub source_ready_at: Option<f64>,
+}
+
+impl Planner {
+    pub(crate) fn create_piece(&self, target: EntryRef, cells: CellMask) -> Piece {
+        let request = &self.requests[target.request];
+        let version = &self.versions[&request.version];
+        let region = self.get_entry(target).region;
+        let selected_bytes = version.count_selected_bytes(&request.selection, region, cells);
+        let wire_bytes = selected_bytes as f64 * request.get_shape().overhead_factor;
+        Piece {
+            entry: target.index,
+            cells,
+            cell_bytes: wire_bytes as u64 / u64::from(cells.count_ones()) + 1,
+        }
+    }
+
+    /// Records an assignment for `key`, and adds it to the receiver's next message.
+    pub(crate) fn issue_assignment(&mut self, key: PeerKey, draft: Draft) {
+        let get_source = |source: PeerKey| self.peers[source].get_source();
+        let source = get_source(draft.source).expect("only peers with an address are sources");
+        let fallbacks = draft.fallback.and_then(get_source).into_iter().collect();
+        let (term, sequence) = (self.term, self.next_sequence());
+        let id = AssignmentId { term, sequence };
+        // An assignment that waits for no relay has the lowest rank, so that every child of its
+        // receiver waits for it, even if it replaces an earlier one.
+        let order = draft.source_ready_at.map_or(0, |_| sequence);
+        let request = &mut self.requests[key];
+        let masks = (draft.pieces.iter())
+            .map(|piece| (request.entries[piece.entry as usize].region, piece.cells));
+        request.unsent_assignments.push(Assignment {
+            id,
+            rank: Rank { term, order },
+            priority: draft.priority,
+            cells: cells::collect_cells(masks),
+            source,
+            fallbacks,
+        });
+        self.add_assignment(key, id, draft.source, draft.pieces, draft.source_ready_at);
+    }
+
+    /// Records an assignment that `key` has, or is about to get.
+    pub(crate) fn add_assignment(
+        &mut self,
+        key: PeerKey,
+        id: AssignmentId,
+        source: PeerKey,
+        pieces: Pieces,
+        source_ready_at: Option<f64>,
+    ) {
+        let link_owner = self
+            .peers
+            .get(source)
+            .map_or(source, |peer| peer.link_owner);
+        let mut assignment = ActiveAssignment {
+            id,
+            source,
+            link_owner,
+            is_direct: self.holders.contains_key(source),
+            pieces,
+            issued_at: self.now,
+            due_at: self.now,
+            is_shared: false,
+        };
+        self.add_load(key, &assignment);
+        let request = &self.requests[key];
+        let mut rounds = self.get_download_rounds(request, request.assigned_bytes);
+        if self.peers.contains_key(source) {
+            rounds = rounds.max(self.get_upload_rounds(source));
+            self.peers[source].receivers.push(key);
+            self.requests[key].record_connection(source);
+        }
+        let hop_s = self.settings.hop_rounds * self.pace.round_s;
+        let due_at = (self.now + rounds * self.pace.round_s)
+            .max(source_ready_at.map_or(0.0, |ready_at| ready_at + hop_s));
+        assignment.due_at = due_at;
+        for piece in &assignment.pieces {
+            self.update_entry(EntryRef::new(key, piece.entry), |entry| {
+                entry.assigned |= piece.cells;
+                entry.ready_at = due_at;
+            });
+        }
+        self.requests[key].assignments.push(assignment);
+    }
+
+    /// Removes the assignments of `key` that satisfy `predicate`, and returns them. Their cells are
+    /// needed again unless another assignment has them.
+    pub(crate) fn remove_assignments(
+        &mut self,
+        key: PeerKey,
+        mut predicate: impl FnMut(&ActiveAssignment) -> bool,
+    ) -> Vec<ActiveAssignment> {
+        let request = &mut self.requests[key];
+        let removed: Vec<_> = (request.assignments)
+            .extract_if(.., |assignment| predicate(assignment))
+            .collect();
+        for assignment in &removed {
+            self.subtract_load(key, assignment, assignment.count_bytes());
+            if let Some(source) = self.peers.get_mut(assignment.source)
+                && let Some(index) = source.receivers.iter().position(|&other| other == key)
+            {
+                source.receivers.swap_remove(index);
+            }
+            for piece in &assignment.pieces {
+                let assigned = (self.requests[key].assignments.iter())
+                    .flat_map(|other| &other.pieces)
+                    .filter(|other| other.entry == piece.entry)
+                    .fold(0, |cells, other| cells | other.cells);
+                self.update_entry(EntryRef::new(key, piece.entry), |entry| {
+                    entry.assigned = assigned;
+                });
+            }
+            self.requests[key].dispatch.last_active_at = self.now;
+        }
+        removed
+    }
+
+    /// Removes the cells that are no longer missing from the assignments of `key`, and offers the
+    /// capacity that this frees to other receivers.
+    pub(crate) fn trim_assignments(&mut self, key: PeerKey) {
+        let mut assignments = std::mem::take(&mut self.requests[key].assignments);
+        for assignment in &mut assignments {
+            let (old_bytes, entries) = (assignment.count_bytes(), &self.requests[key].entries);
+            let first_piece = assignment.pieces.first();
+            let region = first_piece.map(|piece| entries[piece.entry as usize].region);
+            assignment.pieces.retain(|piece| {
+                piece.cells &= entries[piece.entry as usize].missing;
+                piece.cells != 0
+            });
+            let completed_bytes = old_bytes - assignment.count_bytes();
+            if let Some(region) = region.filter(|_| completed_bytes > 0) {
+                self.subtract_load(key, assignment, completed_bytes);
+                self.offer_source(assignment.source, region);
+            }
+        }
+        self.requests[key].assignments = assignments;
+        self.remove_assignments(key, |assignment| assignment.pieces.is_empty());
+    }
+
+    /// Sends the new assignments and revocations of `key` in one message.
+    pub(crate) fn flush_commands(&mut self, key: PeerKey) {
+        let request = &mut self.requests[key];
+        if request.unsent_assignments.is_empty() && request.unsent_revocations.is_empty() {
+            return;
+        }
+        let command = WorkerCommand::Assign {
+            assignments: std::mem::take(&mut request.unsent_assignments),
+            revocations: std::mem::take(&mut request.unsent_revocations),
+            report_interval_ms: (self.pace.round_s * 1000.0) as u32,
+        };
+        (self.outputs).push_back((self.peers[key].id, Output::Worker(command)));
+    }
+
+    fn add_load(&mut self, key: PeerKey, assignment: &ActiveAssignment) {
+        let bytes = assignment.count_bytes();
+        let direct_bytes = if assignment.is_direct { bytes } else { 0 };
+        self.requests[key].assigned_bytes += bytes;
+        self.requests[key].direct_bytes += direct_bytes;
+        if let Some(owner) = self.peers.get_mut(assignment.link_owner) {
+            owner.uplink.add_backlog(self.now, bytes);
+        }
+        if let Some(holder) = self.holders.get_mut(assignment.source) {
+            holder.direct_bytes += bytes;
+        }
+    }
+
+    fn subtract_load(&mut self, key: PeerKey, assignment: &ActiveAssignment, bytes: u64) {
+        let direct_bytes = if assignment.is_direct { bytes } else { 0 };
+        self.requests[key].assigned_bytes -= bytes;
+        self.requests[key].direct_bytes -= direct_bytes;
+        if let Some(owner) = self.peers.get_mut(assignment.link_owner) {
+            owner.uplink.backlog_bytes -= bytes;
+        }
+        if let Some(holder) = self.holders.get_mut(assignment.source) {
+            holder.direct_bytes -= bytes;
+            self.queue_holder(assignment.source);
+        }
+    }
+}

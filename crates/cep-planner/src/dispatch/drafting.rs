@@ -1,0 +1,237 @@
+//! Turns a pick into an assignment: its size, its exact cells, its priority and its fallback.
+
+use super::{Pick, PickKind};
+use crate::assignments::{Draft, Piece, Pieces};
+use crate::cells::{self, CellMask, RegionId};
+use crate::index::{Entry, EntryIndex, EntryRef};
+use crate::peer::PeerKey;
+use crate::planner::Planner;
+use crate::request::Request;
+
+const SMALL_PRIORITY: u8 = 0;
+/// A holder's link is the scarcest, so its receivers must not leave it idle.
+const FIRST_COPY_PRIORITY: u8 = 1;
+const CRITICAL_PRIORITY: u8 = 2;
+const NORMAL_PRIORITY: u8 = 3;
+
+/// The number of further entries in which an assignment that is too small looks for cells.
+const MAX_EXTENSION_COUNT: usize = 64;
+/// The share of its target size from which an assignment is not extended.
+const FULL_SHARE: f64 = 0.7;
+
+impl Planner {
+    /// Assigns about one assignment's worth of the cells of `pick`, and of the following entries.
+    pub(super) fn assign_pick(&mut self, key: PeerKey, pick: Pick) {
+        let request = &self.requests[key];
+        let rate = (self.get_download_rate(request)).min(self.get_upload_rate(pick.source));
+        let target_bytes = match self.is_small(request) {
+            true => request.get_shape().total_bytes * 2.0,
+            false => self.settings.assignment_rounds * self.pace.round_s * rate,
+        };
+        let cells = self.select_first_cells(request, &pick, target_bytes);
+        let mut pick = Pick { cells, ..pick };
+        pick = self.find_local_relay(key, &pick).unwrap_or(pick);
+        let mut draft = self.create_draft(key, &mut pick);
+        self.extend_draft(key, &pick, &mut draft, target_bytes);
+        self.commit_draft(key, pick.kind, draft);
+    }
+
+    /// Assigns exactly the cells of `pick`, and returns those that the assignment has.
+    pub(super) fn assign_cells(&mut self, key: PeerKey, mut pick: Pick) -> CellMask {
+        let draft = self.create_draft(key, &mut pick);
+        self.commit_draft(key, pick.kind, draft);
+        pick.cells
+    }
+
+    /// Assigns the cells of `pick` a second time, with those of the other `pieces` of their first
+    /// assignment that the same source holds.
+    pub(super) fn assign_shared_pieces(&mut self, key: PeerKey, mut pick: Pick, pieces: &[Piece]) {
+        let mut draft = self.create_draft(key, &mut pick);
+        let request = &self.requests[key];
+        for piece in pieces.iter().filter(|piece| piece.entry != pick.entry) {
+            let region = request.entries[piece.entry as usize].region;
+            let cells = piece.cells & self.get_held_cells(request, pick.source, region);
+            if cells != 0 {
+                draft.pieces.push(Piece { cells, ..*piece });
+            }
+        }
+        self.commit_draft(key, pick.kind, draft);
+    }
+
+    /// Returns the cells of `region` that `source` holds, and that `request` may ask it for.
+    fn get_held_cells(&self, request: &Request, source: PeerKey, region: RegionId) -> CellMask {
+        let held = match self.requests.get(source) {
+            Some(relay) => relay.find_entry(region).map_or(0, |entry| entry.held),
+            None => (self.versions[&request.version].shares.get(&source))
+                .map_or(0, |share| share.intact.get_mask(region)),
+        };
+        held & !request.get_excluded_cells(source, region, self.now)
+    }
+
+    /// Returns about `target_bytes` of the cells of `pick`: the most demanded ones for a first
+    /// copy, otherwise the rarest ones.
+    fn select_first_cells(&self, request: &Request, pick: &Pick, target_bytes: f64) -> CellMask {
+        let entry = &request.entries[pick.entry as usize];
+        let region = self.versions[&request.version].get_region(entry.region);
+        let (best, similar) = if pick.kind == PickKind::FirstCopy {
+            let (best, count) = region.waiting.select_largest(pick.cells);
+            (
+                best,
+                region
+                    .waiting
+                    .select_at_least(count.max(1).ilog2() as usize),
+            )
+        } else {
+            let (best, count) = region.copies.select_smallest(pick.cells);
+            (
+                best,
+                !region
+                    .copies
+                    .select_at_least(count.max(1).ilog2() as usize + 2),
+            )
+        };
+        let cell_count = count_cells(request, target_bytes);
+        let preferred = pick.cells & (best | similar);
+        let cells = match 2 * preferred.count_ones() >= cell_count {
+            true => preferred,
+            false => pick.cells,
+        };
+        cells::take_cells(cells, best.trailing_zeros(), cell_count)
+    }
+
+    /// Returns a draft of the cells of `pick`, which it restricts to those of the fallback.
+    fn create_draft(&self, key: PeerKey, pick: &mut Pick) -> Draft {
+        let request = &self.requests[key];
+        let region = request.entries[pick.entry as usize].region;
+        let fallback = self.select_fallback(request, pick);
+        if let Some((_, cells)) = fallback {
+            pick.cells = cells;
+        }
+        let relay_entry =
+            (self.requests.get(pick.source)).and_then(|relay| relay.find_entry(region));
+        let piece = self.create_piece(EntryRef::new(key, pick.entry), pick.cells);
+        Draft {
+            source: pick.source,
+            fallback: fallback.map(|(holder, _)| holder),
+            pieces: Pieces::from_slice(&[piece]),
+            priority: self.get_priority(request, pick.kind),
+            source_ready_at: (relay_entry.filter(|_| pick.kind == PickKind::CutThrough))
+                .map(|entry| entry.ready_at),
+        }
+    }
+
+    /// Returns the holder of the bytes that the relay of `pick` may lack, and its cells of `pick`.
+    fn select_fallback(&self, request: &Request, pick: &Pick) -> Option<(PeerKey, CellMask)> {
+        let relay = self.requests.get(pick.source)?;
+        let region = request.entries[pick.entry as usize].region;
+        let is_complete = |run: cep_layout::Cell<'_>| {
+            run.count_selected_bytes(&relay.selection) == run.count_bytes()
+        };
+        let mut runs = self.versions[&request.version].iter_runs(region, pick.cells);
+        if relay.get_shape().is_dense() && runs.all(is_complete) {
+            return None;
+        }
+        let get_cost = |&(holder, cells): &(PeerKey, CellMask)| {
+            let is_connected = request.connections.contains(&holder);
+            let cost = self.get_upload_rounds(holder) + if is_connected { 0.0 } else { 4.0 };
+            cost / f64::from(cells.count_ones())
+        };
+        (self.iter_holders(request, region, pick.cells))
+            .filter(|&(holder, _)| !self.peers[holder].is_suspended(self.now))
+            .min_by(|left, right| get_cost(left).total_cmp(&get_cost(right)))
+    }
+
+    fn get_priority(&self, request: &Request, kind: PickKind) -> u8 {
+        match (kind, self.is_critical(request)) {
+            _ if self.is_small(request) => SMALL_PRIORITY,
+            _ if request.is_stage => FIRST_COPY_PRIORITY,
+            (PickKind::FirstCopy, _) | (PickKind::ExtraCopy, true) => FIRST_COPY_PRIORITY,
+            (_, true) => CRITICAL_PRIORITY,
+            (_, false) => NORMAL_PRIORITY,
+        }
+    }
+
+    /// Adds cells of the entries after that of `pick` until `draft` has about `target_bytes`.
+    fn extend_draft(&self, key: PeerKey, pick: &Pick, draft: &mut Draft, target_bytes: f64) {
+        let request = &self.requests[key];
+        let mut free_bytes =
+            target_bytes - draft.pieces.iter().map(Piece::count_bytes).sum::<u64>() as f64;
+        let indexes = pick.entry + 1..request.entries.len() as EntryIndex;
+        for index in indexes.take(MAX_EXTENSION_COUNT) {
+            if free_bytes < (1.0 - FULL_SHARE) * target_bytes {
+                return;
+            }
+            let available = self.select_similar_cells(request, index, pick, draft.fallback);
+            if available != 0 {
+                let cells = cells::take_cells(available, 0, count_cells(request, free_bytes));
+                let piece = self.create_piece(EntryRef::new(key, index), cells);
+                free_bytes -= piece.count_bytes() as f64;
+                draft.pieces.push(piece);
+            }
+        }
+    }
+
+    /// Returns the needed cells of another entry that the source of `pick` can serve in the same way.
+    fn select_similar_cells(
+        &self,
+        request: &Request,
+        index: EntryIndex,
+        pick: &Pick,
+        fallback: Option<PeerKey>,
+    ) -> CellMask {
+        let entry = &request.entries[index as usize];
+        let version = &self.versions[&request.version];
+        let needed = entry.get_needed();
+        if needed == 0 {
+            return 0;
+        }
+        let held = needed & self.get_held_cells(request, pick.source, entry.region);
+        let region = version.get_region(entry.region);
+        let cells = match pick.kind {
+            PickKind::FirstCopy => {
+                let uncopied = self.select_uncopied(request, entry, region, held);
+                version.select_planned(pick.source, entry.region, uncopied)
+            }
+            PickKind::ExtraCopy => held & !self.select_hot_cells(pick.source, region),
+            PickKind::CutThrough if !entry.is_retried => {
+                let relay_entry = self.requests[pick.source].find_entry(entry.region);
+                let excluded = request.get_excluded_cells(pick.source, entry.region, self.now);
+                needed & relay_entry.map_or(0, Entry::get_offered) & !excluded
+            }
+            PickKind::Relay | PickKind::CutThrough => held,
+        };
+        let get_fallback_cells = |holder| self.get_held_cells(request, holder, entry.region);
+        cells & fallback.map_or(CellMask::MAX, get_fallback_cells)
+    }
+
+    /// Issues `draft`, and queues the peers for which it changes something.
+    fn commit_draft(&mut self, key: PeerKey, kind: PickKind, draft: Draft) {
+        let (source, fallback, pieces) = (draft.source, draft.fallback, draft.pieces.clone());
+        self.issue_assignment(key, draft);
+        if let Some(holder) = fallback {
+            self.requests[key].record_connection(holder);
+        }
+        let is_direct = self.holders.contains_key(source);
+        for piece in pieces.iter().filter(|_| is_direct) {
+            let target = EntryRef::new(key, piece.entry);
+            let id = self.get_entry(target).region;
+            let version = &mut self.versions[&self.requests[key].version];
+            version.get_region_mut(id).holder_copies.add(piece.cells);
+            if kind == PickKind::FirstCopy {
+                version.consume_flow(source, id, piece.cells, piece.count_bytes());
+            }
+            self.record_origin(target);
+        }
+        let region = self.requests[key].entries[pieces[0].entry as usize].region;
+        match is_direct {
+            true => self.queue_holder(source),
+            false => self.offer_source(source, region),
+        }
+        self.offer_source(key, region);
+    }
+}
+
+/// Returns the number of cells of `request` that have about `bytes`, and at least 1.
+fn count_cells(request: &Request, bytes: f64) -> u32 {
+    ((bytes / request.get_shape().cell_bytes).round() as u32).max(1)
+}

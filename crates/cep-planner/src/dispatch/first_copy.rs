@@ -1,0 +1,282 @@
+//! Chooses the first copy that a holder with free capacity sends next, and its receiver.
+
+use cep_layout::VersionId;
+use smallvec::SmallVec;
+
+use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind};
+use crate::cells::{CellMask, RegionId};
+use crate::index::EntryRef;
+use crate::peer::PeerKey;
+use crate::planner::Planner;
+use crate::request::Request;
+use crate::version::Version;
+
+/// The number of a holder's regions, and of their waiters, that one search visits at most.
+const REGION_SAMPLE_COUNT: usize = 512;
+const MAX_VISITED_WAITER_COUNT: usize = 256;
+/// The number of one region's waiters that are compared.
+const WAITER_SAMPLE_COUNT: usize = 16;
+/// The number of good regions that the next search visits again.
+const KEPT_REGION_COUNT: usize = 6;
+/// The share of its limit up to which a receiver takes first copies, which delay its other work.
+const MAX_ASSIGNED_SHARE: f64 = 1.6;
+/// The difference in coverage from which one request is the better first receiver of a cell.
+const COVERAGE_MARGIN: f32 = 0.002;
+/// The factor on the value of a first copy whose receiver is connected to the holder.
+const CONNECTED_FACTOR: f64 = 1.05;
+
+/// A request that needs some cells of a holder which no relay offers.
+#[derive(Clone, Copy)]
+struct Waiter {
+    entry: EntryRef,
+    cells: CellMask,
+    weight: f64,
+    has_capacity: bool,
+}
+
+/// The best first copy in one region.
+#[derive(Clone, Copy)]
+struct Candidate {
+    receiver: EntryRef,
+    cells: CellMask,
+    value: f64,
+}
+
+#[derive(Default)]
+struct Findings {
+    /// Each with the index of its region in the holder's share.
+    candidates: Vec<(usize, Candidate)>,
+    /// An underfilled receiver of an extra copy, in case that there is no first copy to send.
+    underfilled: Option<PeerKey>,
+    visited_waiter_count: usize,
+}
+
+impl Planner {
+    /// Gives a holder one assignment and queues it again, if it has free capacity and demand.
+    pub(super) fn serve_holder(&mut self, holder: PeerKey) {
+        let round_bytes = self.get_upload_rate(holder) * self.pace.round_s;
+        if self.holders[holder].direct_bytes as f64 >= self.settings.holder_rounds * round_bytes
+            || self.peers[holder].is_suspended(self.now)
+        {
+            return;
+        }
+        let versions = self.sample(&self.pace.active_versions, 4).copied();
+        let mut underfilled = None;
+        for version in versions.collect::<SmallVec<[VersionId; 4]>>() {
+            let findings = self.search_first_copies(holder, version);
+            if let Some(&(_, candidate)) = findings.candidates.first() {
+                let pick = Pick {
+                    source: holder,
+                    entry: candidate.receiver.index,
+                    cells: candidate.cells,
+                    kind: PickKind::FirstCopy,
+                    cost: 0.0,
+                };
+                self.assign_pick(candidate.receiver.request, pick);
+                self.queue_receiver(candidate.receiver.request);
+                return;
+            }
+            underfilled = underfilled.or(findings.underfilled);
+        }
+        if let Some(key) = underfilled
+            && self.get_upload_rounds(holder) < self.settings.holder_rounds
+        {
+            self.queue_receiver(key);
+        }
+    }
+
+    /// Evaluates the best regions of the previous search and the next ones of the holder's share.
+    /// The candidates are sorted by descending value.
+    fn search_first_copies(&mut self, holder: PeerKey, id: VersionId) -> Findings {
+        let mut findings = Findings::default();
+        let version = &self.versions[&id];
+        let Some(share) = version.shares.get(&holder) else {
+            return findings;
+        };
+        let mut visit = |index: usize| {
+            let (region, cells) = share.intact.get(index);
+            if let Some(candidate) =
+                self.evaluate_region(holder, version, region, cells, &mut findings)
+            {
+                findings.candidates.push((index, candidate));
+            }
+            findings.visited_waiter_count < MAX_VISITED_WAITER_COUNT
+        };
+        for &index in &share.best_indexes {
+            visit(index);
+        }
+        let mut cursor = share.cursor;
+        for _ in 0..REGION_SAMPLE_COUNT.min(share.intact.len()) {
+            cursor = (cursor + 1) % share.intact.len();
+            if !share.best_indexes.contains(&cursor) && !visit(cursor) {
+                break;
+            }
+        }
+        (findings.candidates).sort_by(|left, right| right.1.value.total_cmp(&left.1.value));
+        if let Some(share) = self.versions[&id].shares.get_mut(&holder) {
+            let best = findings.candidates.iter().take(KEPT_REGION_COUNT);
+            share.best_indexes = best.map(|&(index, _)| index).collect();
+            share.cursor = cursor;
+        }
+        findings
+    }
+
+    fn evaluate_region(
+        &self,
+        holder: PeerKey,
+        version: &Version,
+        id: RegionId,
+        stored: CellMask,
+        findings: &mut Findings,
+    ) -> Option<Candidate> {
+        let region = version.find_region(id)?;
+        let demanded = stored & region.waiting.select_positive();
+        if demanded == 0 {
+            return None;
+        }
+        if findings.underfilled.is_none() {
+            let spare = demanded & !self.select_hot_cells(holder, region);
+            let is_waiting = |waiter: &&EntryRef| {
+                let dispatch = &self.requests[waiter.request].dispatch;
+                dispatch.is_underfilled && self.get_entry(**waiter).get_needed() & spare != 0
+            };
+            let waiter = self.sample(&region.waiters, 2).find(is_waiting);
+            findings.underfilled = waiter.map(|waiter| waiter.request);
+        }
+        let open = demanded & !region.dense_copies.select_positive();
+        if open == 0 {
+            return None;
+        }
+        let sample = self.sample(&region.waiters, WAITER_SAMPLE_COUNT).copied();
+        let sample_count = region.waiters.len().clamp(1, WAITER_SAMPLE_COUNT);
+        findings.visited_waiter_count += sample_count;
+        let waiters: SmallVec<[Waiter; WAITER_SAMPLE_COUNT]> = (self
+            .sample(&region.stage_waiters, WAITER_SAMPLE_COUNT)
+            .copied())
+        .chain(sample)
+        .filter_map(|waiter| self.create_waiter(holder, version, waiter, open))
+        .collect();
+
+        let receiver = self.select_first_receiver(id, &waiters)?;
+        let planned = version.select_planned(holder, id, receiver.cells);
+        let (cells, mut factor) = match planned {
+            0 => (receiver.cells, self.settings.unplanned_factor),
+            _ => (planned, 1.0),
+        };
+        if (self.requests[receiver.entry.request].connections).contains(&holder) {
+            factor *= CONNECTED_FACTOR;
+        }
+        let most_demanded = region.waiting.select_largest(cells).0;
+        let value = self.sum_benefits(id, &receiver, most_demanded, &waiters)
+            * (region.waiters.len().max(1) as f64 / sample_count as f64);
+        Some(Candidate {
+            receiver: receiver.entry,
+            cells,
+            value: value * factor,
+        })
+    }
+
+    fn create_waiter(
+        &self,
+        holder: PeerKey,
+        version: &Version,
+        waiter: EntryRef,
+        open: CellMask,
+    ) -> Option<Waiter> {
+        let (request, entry) = (&self.requests[waiter.request], self.get_entry(waiter));
+        let needed = entry.get_needed() & open;
+        if needed == 0 {
+            return None;
+        }
+        let allowed = needed & !request.get_excluded_cells(holder, entry.region, self.now);
+        let cells = self.select_uncopied(request, entry, version.get_region(entry.region), allowed);
+        let direct_rounds = self.get_download_rounds(request, request.direct_bytes);
+        (cells != 0).then(|| Waiter {
+            entry: waiter,
+            cells,
+            weight: self.get_weight(request),
+            has_capacity: direct_rounds < self.settings.receiver_rounds
+                && request.assignments.len() < MAX_ASSIGNMENT_COUNT
+                && self.get_assigned_share(request) < MAX_ASSIGNED_SHARE,
+        })
+    }
+
+    /// Returns how much the job gains from a byte that `request` receives now rather than later.
+    fn get_weight(&self, request: &Request) -> f64 {
+        let settings = &self.settings;
+        let shortness = 1.0 - (request.get_missing_bytes() / self.pace.max_missing_bytes).min(1.0);
+        let lowest_urgency = 2.0 * settings.critical_urgency - 1.0;
+        let criticality = (self.get_urgency(request) - lowest_urgency) / (1.0 - lowest_urgency);
+        let need = if self.is_underfilled(request) {
+            1.0
+        } else {
+            0.5
+        };
+        1.0 + settings.shortest_weight * shortness
+            + settings.critical_weight * need * criticality.clamp(0.0, 1.5).powi(2)
+    }
+
+    /// Returns the waiter that can relay the most to the others, unless it has no free capacity.
+    fn select_first_receiver(&self, region: RegionId, waiters: &[Waiter]) -> Option<Waiter> {
+        let best = waiters.iter().copied().reduce(|best, other| {
+            let common = best.cells & other.cells;
+            let advantage = match common {
+                0 => 0.0,
+                _ => {
+                    self.get_relayed_share(region, &other, &best)
+                        - self.get_relayed_share(region, &best, &other)
+                }
+            };
+            let is_better = match advantage.abs() > COVERAGE_MARGIN {
+                true if other.has_capacity == best.has_capacity || advantage.abs() > 0.2 => {
+                    advantage > 0.0
+                }
+                _ => self.get_fitness(&other) > self.get_fitness(&best),
+            };
+            if is_better { other } else { best }
+        })?;
+        best.has_capacity.then_some(best)
+    }
+
+    /// Returns the share of the bytes of `receiver` in their common cells that `relay` can serve.
+    fn get_relayed_share(&self, region: RegionId, relay: &Waiter, receiver: &Waiter) -> f32 {
+        let [relay_key, receiver_key] = [relay, receiver].map(|waiter| waiter.entry.request);
+        if !self.requests[relay_key].is_relay {
+            return 0.0;
+        }
+        let common = self.get_entry(relay.entry).missing & self.get_entry(receiver.entry).missing;
+        self.get_coverage(&self.requests[receiver_key], relay_key, region, common)
+    }
+
+    /// Ranks waiters of equal coverage: by capacity, then by need and by speed as a relay.
+    fn get_fitness(&self, waiter: &Waiter) -> (bool, bool, f64) {
+        let key = waiter.entry.request;
+        let request = &self.requests[key];
+        let speed = (self.get_upload_rate(key) / self.pace.typical_bytes_per_s).min(2.0);
+        let load_rounds =
+            self.get_upload_rounds(key) + self.get_download_rounds(request, request.direct_bytes);
+        let score = waiter.weight + 2.0 * speed - 0.5 * load_rounds;
+        (waiter.has_capacity, request.is_stage, score)
+    }
+
+    /// Returns the weighted bytes that the waiters can get per byte of `cells` sent to `receiver`.
+    fn sum_benefits(
+        &self,
+        region: RegionId,
+        receiver: &Waiter,
+        cells: CellMask,
+        waiters: &[Waiter],
+    ) -> f64 {
+        let get_density = |waiter: &Waiter| self.requests[waiter.entry.request].get_shape().density;
+        let get_benefit = |waiter: &Waiter| {
+            let cell_share = (waiter.cells & cells).count_ones() as f32 / cells.count_ones() as f32;
+            if waiter.entry == receiver.entry || cell_share == 0.0 {
+                return waiter.weight * f64::from(cell_share);
+            }
+            let byte_share = self.get_relayed_share(region, receiver, waiter) * get_density(waiter)
+                / get_density(receiver).max(f32::MIN_POSITIVE);
+            waiter.weight * f64::from(cell_share * byte_share.min(1.0))
+        };
+        waiters.iter().map(get_benefit).sum()
+    }
+}

@@ -1,0 +1,119 @@
+//! Finds a holder for a receiver that no relay can serve now.
+
+use super::{Pick, PickKind, select_cheapest};
+use crate::cells::{CellMask, RegionId};
+use crate::index::{EntryIndex, Region};
+use crate::peer::PeerKey;
+use crate::planner::Planner;
+use crate::request::Request;
+use crate::version::{Share, Version};
+
+const ENTRY_SAMPLE_COUNT: usize = 12;
+/// The number of (holder, segment) pairs of one entry that are evaluated.
+const HOLDER_SAMPLE_COUNT: usize = 8;
+/// The penalty, in rounds, for cells that a relay offers or that the flow gives to other holders.
+const EXTRA_COPY_COST: f64 = 2.0;
+const UNPLANNED_COST: f64 = 1.0;
+/// The demand for a region, in multiples of a holder's rate, from which the holder cannot shorten
+/// the job by sending a cell more than twice.
+const HOT_DEMAND_FACTOR: f64 = 100.0;
+
+impl Planner {
+    /// Iterates over the live holders of the segments of `cells`, each with its share.
+    pub(super) fn iter_shares<'a>(
+        &'a self,
+        version: &'a Version,
+        region: RegionId,
+        cells: CellMask,
+    ) -> impl Iterator<Item = (PeerKey, &'a Share)> {
+        (version.iter_segments(region, cells))
+            .flat_map(|(segment, _)| version.placement.get_holders(segment))
+            .filter_map(|node| {
+                let holder = *self.nodes.get(node)?;
+                Some((holder, version.shares.get(&holder)?))
+            })
+    }
+
+    /// Iterates over some holders with an intact copy of some of `cells` that `request` may ask
+    /// them for, each with those cells.
+    pub(super) fn iter_holders<'a>(
+        &'a self,
+        request: &'a Request,
+        region: RegionId,
+        cells: CellMask,
+    ) -> impl Iterator<Item = (PeerKey, CellMask)> {
+        let version = &self.versions[&request.version];
+        let stored = cells & version.get_stored_cells(region);
+        (self.iter_shares(version, region, stored))
+            .map(move |(holder, share)| {
+                let excluded = request.get_excluded_cells(holder, region, self.now);
+                (holder, cells & share.intact.get_mask(region) & !excluded)
+            })
+            .filter(|&(_, cells)| cells != 0)
+            .take(HOLDER_SAMPLE_COUNT)
+    }
+
+    /// Returns the cells that holders should leave to the relays.
+    pub(super) fn select_hot_cells(&self, holder: PeerKey, region: &Region) -> CellMask {
+        let demand = region.count_requests() as f64 * self.pace.typical_bytes_per_s;
+        match demand >= HOT_DEMAND_FACTOR * self.get_upload_rate(holder) {
+            true => region.holder_copies.select_at_least(1),
+            false => 0,
+        }
+    }
+
+    /// Returns the cheapest holder with free capacity for some needed cells of `key`.
+    pub(super) fn search_holders(&self, key: PeerKey) -> Option<Pick> {
+        let request = &self.requests[key];
+        let limit_rounds = self.settings.holder_rounds * self.get_overbooking(request);
+        let entries = self.sample(&request.open_entries, ENTRY_SAMPLE_COUNT);
+        select_cheapest(entries.flat_map(|&index| {
+            let entry = &request.entries[index as usize];
+            (self.iter_holders(request, entry.region, entry.get_needed())).filter_map(
+                move |(holder, cells)| {
+                    let backlog_rounds = self.get_admitted_rounds(holder, limit_rounds)?;
+                    let mut pick = self.classify_holder_pick(request, index, holder, cells)?;
+                    pick.cost += backlog_rounds + self.get_connection_cost(request, holder);
+                    Some(pick)
+                },
+            )
+        }))
+    }
+
+    /// Returns the most useful part of `cells` for `holder` to send, with its penalty.
+    fn classify_holder_pick(
+        &self,
+        request: &Request,
+        index: EntryIndex,
+        holder: PeerKey,
+        cells: CellMask,
+    ) -> Option<Pick> {
+        let version = &self.versions[&request.version];
+        let entry = &request.entries[index as usize];
+        let region = version.get_region(entry.region);
+        let uncopied = self.select_uncopied(request, entry, region, cells);
+        let planned = version.select_planned(holder, entry.region, uncopied);
+        let (cells, kind, cost) = if planned != 0 {
+            (planned, PickKind::FirstCopy, 0.0)
+        } else if uncopied != 0 {
+            (uncopied, PickKind::FirstCopy, UNPLANNED_COST)
+        } else if self.is_underfilled(request) {
+            let cost = if self.is_small(request) {
+                0.0
+            } else {
+                EXTRA_COPY_COST
+            };
+            let cells = cells & !self.select_hot_cells(holder, region);
+            (cells, PickKind::ExtraCopy, cost)
+        } else {
+            return None;
+        };
+        (cells != 0).then_some(Pick {
+            source: holder,
+            entry: index,
+            cells,
+            kind,
+            cost,
+        })
+    }
+}

@@ -1,0 +1,210 @@
+//! Pairs sources and receivers that have free capacity.
+//!
+//! Holders choose first: each sends the first copies of the highest value. Receivers then take
+//! turns, one assignment each, which keeps forwarding trees shallow. Every search looks at a
+//! bounded sample, so its cost does not grow with the number of peers or cells.
+
+mod drafting;
+mod first_copy;
+mod holder_search;
+mod recovery;
+mod relay_search;
+mod staging;
+
+use crate::cells::{CellMask, RegionId};
+use crate::index::{EntryIndex, MIN_COVERAGE};
+use crate::peer::PeerKey;
+use crate::planner::Planner;
+use crate::request::Request;
+
+/// The share of its limit below which a receiver's assigned work may let its link go idle.
+const UNDERFILLED_SHARE: f64 = 0.6;
+/// The factor by which a small request may exceed a source's limit.
+const SMALL_OVERBOOKING: f64 = 3.0;
+/// The limit of the assignments of one receiver.
+const MAX_ASSIGNMENT_COUNT: usize = 96;
+const WAITER_SAMPLE_COUNT: usize = 24;
+/// The longest pause between two unsuccessful searches, in rounds and in seconds.
+const MAX_RETRY_ROUNDS: u32 = 3;
+const MAX_RETRY_S: f64 = 2.0;
+
+/// A candidate source for some cells of one entry.
+#[derive(Clone, Copy, Debug)]
+struct Pick {
+    source: PeerKey,
+    entry: EntryIndex,
+    cells: CellMask,
+    kind: PickKind,
+    /// The estimated delay in rounds, plus penalties.
+    cost: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum PickKind {
+    /// From a holder, of cells that no relay offers.
+    FirstCopy,
+    /// From a holder, although a relay offers the cells.
+    ExtraCopy,
+    /// From a relay that holds the cells.
+    Relay,
+    /// From a relay that is still receiving some of the cells.
+    CutThrough,
+}
+
+fn select_cheapest(picks: impl IntoIterator<Item = Pick>) -> Option<Pick> {
+    (picks.into_iter()).min_by(|left, right| left.cost.total_cmp(&right.cost))
+}
+
+impl Planner {
+    pub(crate) fn run_dispatch_step(&mut self) {
+        if let Some(key) = self.holder_queue.pop_front() {
+            if let Some(holder) = self.holders.get_mut(key) {
+                holder.is_queued = false;
+                self.serve_holder(key);
+            }
+        } else if let Some(key) = self.receiver_queue.pop_front()
+            && let Some(request) = self.requests.get_mut(key)
+        {
+            request.dispatch.is_queued = false;
+            self.serve_receiver(key);
+        }
+    }
+
+    pub(crate) fn queue_holder(&mut self, key: PeerKey) {
+        if !std::mem::replace(&mut self.holders[key].is_queued, true) {
+            self.holder_queue.push_back(key);
+        }
+    }
+
+    pub(crate) fn queue_receiver(&mut self, key: PeerKey) {
+        if !std::mem::replace(&mut self.requests[key].dispatch.is_queued, true) {
+            self.receiver_queue.push_back(key);
+        }
+    }
+
+    /// Queues every holder, and the receivers that wait for a source or for a late assignment.
+    /// Events make most of these searches unnecessary; this one makes the planner live.
+    pub(crate) fn queue_periodic_dispatch(&mut self) {
+        if self.pace.active_versions.is_empty() {
+            return;
+        }
+        for key in self.holders.keys().collect::<Vec<_>>() {
+            self.queue_holder(key);
+        }
+        let is_due = |request: &Request| {
+            request.missing_cell_count > 0
+                && self.now >= request.dispatch.retry_at
+                && self.now - request.progress_at >= self.pace.round_s.min(MAX_RETRY_S)
+        };
+        let due = self.requests.iter().filter(|(_, request)| is_due(request));
+        for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.queue_receiver(key);
+        }
+    }
+
+    /// Gives a receiver one assignment and queues it again, or sends what it has been given.
+    fn serve_receiver(&mut self, key: PeerKey) {
+        if self.share_late_assignment(key) || self.assign_needed_cells(key) {
+            self.requests[key].dispatch.miss_count = 0;
+            self.queue_receiver(key);
+            return;
+        }
+        self.assign_to_idle_receiver(key);
+        let request = &self.requests[key];
+        let is_underfilled = !request.open_entries.is_empty() && self.is_underfilled(request);
+        let dispatch = &mut self.requests[key].dispatch;
+        dispatch.is_underfilled = is_underfilled;
+        dispatch.miss_count = MAX_RETRY_ROUNDS.min(dispatch.miss_count + 1);
+        let pause_s = f64::from(dispatch.miss_count) * self.pace.round_s;
+        dispatch.retry_at = self.now + pause_s.min(MAX_RETRY_S);
+        self.flush_commands(key);
+    }
+
+    fn assign_needed_cells(&mut self, key: PeerKey) -> bool {
+        let hint = self.requests[key].dispatch.hint.take();
+        let request = &self.requests[key];
+        if request.open_entries.is_empty()
+            || request.assignments.len() >= MAX_ASSIGNMENT_COUNT
+            || self.get_assigned_share(request) >= 1.0
+        {
+            return false;
+        }
+        let pick = match self.is_small(request) {
+            true => select_cheapest(
+                [self.search_holders(key), self.search_relays(key, hint)]
+                    .into_iter()
+                    .flatten(),
+            ),
+            false => (self.search_relays(key, hint)).or_else(|| self.search_holders(key)),
+        };
+        pick.map(|pick| self.assign_pick(key, pick)).is_some()
+    }
+
+    /// Returns the assigned work of `request` over its limit.
+    fn get_assigned_share(&self, request: &Request) -> f64 {
+        self.get_download_rounds(request, request.assigned_bytes) / self.settings.receiver_rounds
+    }
+
+    fn is_underfilled(&self, request: &Request) -> bool {
+        self.get_assigned_share(request) < UNDERFILLED_SHARE
+    }
+
+    /// Returns the factor by which `request` may exceed the limit of a source.
+    fn get_overbooking(&self, request: &Request) -> f64 {
+        if self.is_small(request) {
+            SMALL_OVERBOOKING
+        } else if self.is_critical(request) && self.is_underfilled(request) {
+            self.settings.overbooking
+        } else {
+            1.0
+        }
+    }
+
+    /// Returns the rounds of work of `source` if it is in service and has fewer than `limit`.
+    fn get_admitted_rounds(&self, source: PeerKey, limit: f64) -> Option<f64> {
+        let peer = self.peers.get(source)?;
+        let rounds = (self.peers.contains_key(peer.link_owner) && !peer.is_suspended(self.now))
+            .then(|| self.get_upload_rounds(source))?;
+        (rounds < limit).then_some(rounds)
+    }
+
+    /// Returns the penalty for a new connection, or for further assignments on an open one.
+    fn get_connection_cost(&self, request: &Request, source: PeerKey) -> f64 {
+        if !request.connections.contains(&source) {
+            return self.settings.connection_cost;
+        }
+        let parallel = (request.assignments.iter()).filter(|active| active.source == source);
+        self.settings.parallel_cost * parallel.count() as f64
+    }
+
+    /// Queues one underfilled receiver that needs what `source` offers in `region`, if `source` is
+    /// a relay with free capacity.
+    pub(crate) fn offer_source(&mut self, source: PeerKey, region: RegionId) {
+        if let Some(key) = self.find_waiting_receiver(source, region) {
+            self.requests[key].dispatch.hint = Some((source, region));
+            self.queue_receiver(key);
+        }
+    }
+
+    fn find_waiting_receiver(&self, source: PeerKey, region: RegionId) -> Option<PeerKey> {
+        let relay = self.requests.get(source).filter(|relay| relay.is_relay)?;
+        self.get_admitted_rounds(source, self.settings.relay_rounds)?;
+        let offered = relay.find_entry(region)?.get_offered();
+        let lists = self.versions[&relay.version].get_region(region);
+        let waiters = [&lists.stage_waiters, &lists.waiters].into_iter();
+        let sample = waiters.flat_map(|waiters| self.sample(waiters, WAITER_SAMPLE_COUNT));
+        let candidates = sample.filter(|waiter| {
+            let request = &self.requests[waiter.request];
+            if !request.dispatch.is_underfilled || request.dispatch.is_queued {
+                return false;
+            }
+            let entry = self.get_entry(**waiter);
+            entry.get_needed() & offered != 0
+                && self.get_coverage(request, source, region, entry.missing & offered)
+                    >= MIN_COVERAGE
+        });
+        let get_urgency = |key: &PeerKey| self.get_urgency(&self.requests[*key]);
+        (candidates.map(|waiter| waiter.request).take(4))
+            .max_by(|left, right| get_urgency(left).total_cmp(&get_urgency(right)))
+    }
+}

@@ -1,0 +1,296 @@
+//! Finds new sources for cells whose assignment has failed or is late, and guarantees progress.
+//!
+//! These searches ignore the limits of the sources, and use only sources that hold the cells.
+
+use cep_messages::dispatch::Revocation;
+
+use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind, select_cheapest};
+use crate::assignments::ActiveAssignment;
+use crate::cells::{self, CellMask};
+use crate::index::{EntryIndex, EntryRef, MIN_COVERAGE};
+use crate::peer::PeerKey;
+use crate::planner::Planner;
+use crate::request::Request;
+
+const RELAY_SAMPLE_COUNT: usize = 24;
+/// The penalties, in rounds, of a holder, of a holder of hot cells and of a suspended source.
+const HOLDER_COST: f64 = 1.0;
+const HOT_HOLDER_COST: f64 = 100.0;
+const SUSPENDED_COST: f64 = 1000.0;
+/// The number of exhausted relays of a cell after which no further sparse relay is tried.
+const MAX_EXHAUSTED_RELAY_COUNT: usize = 8;
+/// The time without an assignment, in rounds, after which a receiver gets one from a busy source,
+/// and its bounds in seconds.
+const IDLE_ROUNDS: f64 = 10.0;
+const IDLE_RANGE_S: (f64, f64) = (2.0, 10.0);
+const IDLE_ENTRY_SAMPLE_COUNT: usize = 4096;
+/// The rounds by which a second source must be earlier than the first.
+const SHARING_MARGIN_ROUNDS: f64 = 0.5;
+
+impl Planner {
+    /// Replaces the assignments of `key` whose source has been removed.
+    pub(crate) fn reassign_orphans(&mut self, key: PeerKey) {
+        let Some(request) = self.requests.get(key) else {
+            return;
+        };
+        let is_orphan =
+            |assignment: &&ActiveAssignment| !self.peers.contains_key(assignment.source);
+        let ids: Vec<_> = (request.assignments.iter().filter(is_orphan))
+            .map(|assignment| assignment.id)
+            .collect();
+        let orphans = self.remove_assignments(key, |assignment| ids.contains(&assignment.id));
+        let request = &mut self.requests[key];
+        (request.unsent_assignments).retain(|assignment| !ids.contains(&assignment.id));
+        for orphan in &orphans {
+            let masks = (orphan.pieces.iter())
+                .map(|piece| (request.entries[piece.entry as usize].region, piece.cells));
+            request.unsent_revocations.push(Revocation {
+                id: orphan.id,
+                cells: cells::collect_cells(masks),
+            });
+        }
+        self.reassign(key, &orphans);
+        self.flush_commands(key);
+        self.queue_receiver(key);
+    }
+
+    /// Assigns the needed cells of assignments that have `ended` at once, since children may be
+    /// waiting for them.
+    pub(crate) fn reassign(&mut self, key: PeerKey, ended: &[ActiveAssignment]) {
+        for piece in ended.iter().flat_map(|assignment| &assignment.pieces) {
+            let target = EntryRef::new(key, piece.entry);
+            let mut cells = piece.cells & self.get_entry(target).get_needed();
+            while cells != 0
+                && self.requests[key].assignments.len() < 2 * MAX_ASSIGNMENT_COUNT
+                && let Some(pick) = self.search_any_source(target, cells)
+            {
+                cells &= !self.assign_cells(key, pick);
+            }
+            if cells != 0 {
+                self.update_entry(target, |entry| entry.is_retried = true);
+                self.route_through_stage(target);
+            }
+        }
+    }
+
+    /// Gives a receiver that has been idle for long, or whose cells no holder can serve, work from
+    /// any source. This makes the planner live whatever the samples and the limits exclude.
+    pub(super) fn assign_to_idle_receiver(&mut self, key: PeerKey) {
+        let request = &self.requests[key];
+        if !request.assignments.is_empty() || request.missing_cell_count == 0 {
+            return;
+        }
+        let timeout_s = (IDLE_ROUNDS * self.pace.round_s).clamp(IDLE_RANGE_S.0, IDLE_RANGE_S.1);
+        let is_overdue = self.now - request.dispatch.last_active_at >= timeout_s;
+        let version = &self.versions[&request.version];
+                let has_failures = !request.failures.is_empty();
+        let pick = self.sample(&request.open_entries, IDLE_ENTRY_SAMPLE_COUNT).find_map(|&index| {
+            let entry = &request.entries[index as usize];
+            let cells = match is_overdue || has_failures {
+                true => entry.get_needed(),
+                false => entry.get_needed() & !version.get_stored_cells(entry.region),
+            };
+            (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
+        });
+        match pick {
+            Some(pick) => self.assign_pick(key, pick),
+            None if request.unindexed.is_some() => self.index_queue.push_back(key),
+            None => {}
+        }
+    }
+
+    /// Adds a second source to one assignment of `key` that its first source delays.
+    pub(super) fn share_late_assignment(&mut self, key: PeerKey) -> bool {
+        let request = &self.requests[key];
+        if !self.settings.sharing
+            || !self.pace.is_measured
+            || request.assignments.len() >= MAX_ASSIGNMENT_COUNT
+        {
+            return false;
+        }
+        let found = (request.assignments.iter().enumerate()).find_map(|(index, assignment)| {
+            let max_rounds = self.get_sharing_limit(request, assignment)?;
+            let piece = assignment.pieces.last()?;
+            let picks = self.iter_holding_sources(EntryRef::new(key, piece.entry), piece.cells);
+            let pick = select_cheapest(picks.filter(|pick| {
+                pick.source != assignment.source
+                    && pick.cost < HOT_HOLDER_COST
+                    && self.get_upload_rounds(pick.source) < max_rounds
+            }))?;
+            Some((index, pick))
+        });
+        let Some((index, pick)) = found else {
+            return false;
+        };
+        let pieces = self.requests[key].assignments[index].pieces.clone();
+        self.requests[key].assignments[index].is_shared = true;
+        self.assign_shared_pieces(key, pick, &pieces);
+        true
+    }
+
+    /// Returns the backlog, in rounds, below which a second source would speed up `assignment`.
+    fn get_sharing_limit(&self, request: &Request, assignment: &ActiveAssignment) -> Option<f64> {
+        if assignment.is_shared {
+            return None;
+        }
+        let late_rounds = (self.now - assignment.due_at) / self.pace.round_s;
+        if late_rounds > self.settings.overdue_rounds && !self.is_download_link_busy(request) {
+            return Some(self.settings.relay_rounds);
+        }
+        if !request.open_entries.is_empty() || !self.peers.contains_key(assignment.source) {
+            return None;
+        }
+        let max_rounds = self.get_upload_rounds(assignment.source) - SHARING_MARGIN_ROUNDS;
+        let own_rounds = self.get_download_rounds(request, request.assigned_bytes);
+        let is_recent = self.now - assignment.issued_at < SHARING_MARGIN_ROUNDS * self.pace.round_s;
+        (own_rounds < max_rounds && !is_recent).then_some(max_rounds - SHARING_MARGIN_ROUNDS)
+    }
+
+    /// Returns the best source of some of `cells`, or else any source that may have some bytes.
+    fn search_any_source(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
+        select_cheapest(self.iter_holding_sources(target, cells))
+            .or_else(|| {
+                select_cheapest(
+                    self.iter_untried_relays(target, cells)
+                        .take(RELAY_SAMPLE_COUNT),
+                )
+            })
+            .or_else(|| self.find_damaged_holder(target, cells))
+    }
+
+    /// Iterates over holders, and a sample of the relays, that hold all bytes of some of `cells`
+    /// or most of them. After one exhausted relay, only a dense relay qualifies.
+    fn iter_holding_sources(
+        &self,
+        target: EntryRef,
+        cells: CellMask,
+    ) -> impl Iterator<Item = Pick> {
+        let (request, id) = (
+            &self.requests[target.request],
+            self.get_entry(target).region,
+        );
+        let region = self.versions[&request.version].get_region(id);
+        let holders = self
+            .iter_holders(request, id, cells)
+            .map(move |(holder, cells)| {
+                let is_hot = cells & !self.select_hot_cells(holder, region) == 0;
+                let penalty = if is_hot { HOT_HOLDER_COST } else { HOLDER_COST };
+                self.create_pick(target, holder, cells, penalty)
+            });
+        let is_remainder = count_exhausted_relays(request, target.index, cells) > 0;
+        let connected = (request.connections.iter().rev().take(RELAY_SAMPLE_COUNT))
+            .filter_map(move |&source| self.find_relay_entry(request, source, id));
+        let relays = [&region.stages, &region.relays]
+            .into_iter()
+            .flat_map(|relays| self.sample(relays, RELAY_SAMPLE_COUNT).copied())
+            .chain(connected)
+            .filter(move |relay| {
+                !is_remainder || self.requests[relay.request].get_shape().is_dense()
+            })
+            .filter_map(move |relay| {
+                self.evaluate_holding_relay(target, cells, relay, MIN_COVERAGE)
+            });
+        holders.chain(relays)
+    }
+
+    /// Iterates over all relays that hold some of `cells` and have not been tried for them.
+    fn iter_untried_relays(&self, target: EntryRef, cells: CellMask) -> impl Iterator<Item = Pick> {
+        let (request, id) = (
+            &self.requests[target.request],
+            self.get_entry(target).region,
+        );
+        let region = self.versions[&request.version].get_region(id);
+        let offered = cells & region.copies.select_positive();
+        let lists = [&region.stages, &region.relays].into_iter();
+        (lists.filter(move |_| offered != 0).flatten())
+            .filter_map(move |&relay| self.evaluate_holding_relay(target, offered, relay, 0.0))
+            .filter(move |pick| {
+                count_exhausted_relays(request, target.index, pick.cells)
+                    < MAX_EXHAUSTED_RELAY_COUNT
+            })
+    }
+
+    /// Returns the cells of `target` for which a relay is still to be tried and is not failing.
+    pub(crate) fn select_relayed_cells(&self, target: EntryRef, cells: CellMask) -> CellMask {
+        let failures = &self.requests[target.request].failures;
+        let mut relayed = 0;
+        for pick in self.iter_untried_relays(target, cells) {
+            if !failures.contains_key(&pick.source) && pick.cost < SUSPENDED_COST {
+                relayed |= pick.cells;
+            }
+            if relayed == cells {
+                break;
+            }
+        }
+        relayed
+    }
+
+    fn evaluate_holding_relay(
+        &self,
+        target: EntryRef,
+        cells: CellMask,
+        relay: EntryRef,
+        min_coverage: f32,
+    ) -> Option<Pick> {
+        let (request, entry) = (&self.requests[target.request], self.get_entry(target));
+        let held = self.get_entry(relay).held;
+        let cells = Some(cells & held).filter(|&cells| cells != 0)?
+            & !request.get_excluded_cells(relay.request, entry.region, self.now);
+        if cells == 0 {
+            return None;
+        }
+        let coverage =
+            self.get_coverage(request, relay.request, entry.region, entry.missing & held);
+        let penalty = self.settings.coverage_cost * f64::from(1.0 - coverage);
+        (coverage >= min_coverage).then(|| self.create_pick(target, relay.request, cells, penalty))
+    }
+
+    fn find_damaged_holder(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
+        let (request, region) = (
+            &self.requests[target.request],
+            self.get_entry(target).region,
+        );
+        let mut shares = self.iter_shares(&self.versions[&request.version], region, cells);
+        shares.find_map(|(holder, share)| {
+            let excluded = request.get_excluded_cells(holder, region, self.now);
+            let cells = cells & share.damaged.get_mask(region) & !excluded;
+            (cells != 0).then(|| self.create_pick(target, holder, cells, HOLDER_COST))
+        })
+    }
+
+    fn create_pick(
+        &self,
+        target: EntryRef,
+        source: PeerKey,
+        cells: CellMask,
+        penalty: f64,
+    ) -> Pick {
+        let request = &self.requests[target.request];
+        let is_failing =
+            self.peers[source].is_suspended(self.now) || request.failures.contains_key(&source);
+        let kind = match self.holders.contains_key(source) {
+            true => PickKind::FirstCopy,
+            false => PickKind::Relay,
+        };
+        Pick {
+            source,
+            entry: target.index,
+            cells,
+            kind,
+            cost: penalty
+                + self.get_upload_rounds(source).min(HOT_HOLDER_COST)
+                + self.get_connection_cost(request, source)
+                + if is_failing { SUSPENDED_COST } else { 0.0 },
+        }
+    }
+}
+
+/// Returns the number of relays that have been exhausted for every one of `cells`.
+fn count_exhausted_relays(request: &Request, index: EntryIndex, cells: CellMask) -> usize {
+    let exclusions = request
+        .exclusions
+        .get(&request.entries[index as usize].region);
+    (exclusions.into_iter().flatten())
+        .filter(|exclusion| exclusion.until.is_infinite() && cells & !exclusion.cells == 0)
+        .count()
+}

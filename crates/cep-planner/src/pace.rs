@@ -1,0 +1,200 @@
+//! The planner's time scale, derived from observed rates, and its periodic work.
+//!
+//! A *round* is a fixed share of the download time of a request of mean size. Receivers report
+//! once per round, and every link has a few rounds of work assigned. So the number of messages per
+//! request depends neither on its bytes nor on the link rates.
+
+use std::time::Duration;
+
+use cep_layout::VersionId;
+
+use crate::peer::PeerKey;
+use crate::planner::Planner;
+use crate::request::Request;
+
+const MAX_ROUND_S: f64 = 30.0;
+const MAX_TICK_S: f64 = 0.25;
+/// Until a rate has been observed, a request of mean size is assumed to take this long, at no less
+/// than this rate. The first assignments are a fixed share of a request whatever these values are.
+const ASSUMED_DOWNLOAD_S: f64 = 5.0;
+const MIN_ASSUMED_BYTES_PER_S: f64 = 500_000.0;
+/// The assumed upload rate of a holder over the typical download rate, until it is measured.
+const ASSUMED_HOLDER_FACTOR: f64 = 2.0;
+/// The quantile of the requests' remaining times that counts as the job's, to ignore outliers.
+const TIME_LEFT_QUANTILE: f64 = 0.98;
+/// The time without a report, in rounds and in seconds, after which a loaded source is suspended.
+const SILENCE_ROUNDS: f64 = 4.0;
+const MIN_SILENCE_S: f64 = 0.75;
+/// The size up to which a request is small whatever the round is.
+const SMALL_REQUEST_BYTES: f64 = 131_072.0;
+/// The share of its rate from which a receiver's link is the limit.
+const BUSY_LINK_SHARE: f64 = 0.8;
+
+#[derive(Debug)]
+pub struct Pace {
+    pub round_s: f64,
+    /// The median download rate.
+    pub typical_bytes_per_s: f64,
+    /// Whether `typical_bytes_per_s` has been observed, so that times can be compared with a clock.
+    pub is_measured: bool,
+    /// The estimated time until the current requests are complete.
+    pub time_left_s: f64,
+    pub max_missing_bytes: f64,
+    /// The number of incomplete workers at the last tick, and of those that have joined since.
+    pub active_count: usize,
+    pub joined_count: usize,
+    /// The versions with an incomplete request.
+    pub active_versions: Vec<VersionId>,
+    pub next_tick_at: Option<Duration>,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            round_s: MAX_TICK_S,
+            typical_bytes_per_s: MIN_ASSUMED_BYTES_PER_S,
+            is_measured: false,
+            time_left_s: ASSUMED_DOWNLOAD_S,
+            max_missing_bytes: 1.0,
+            active_count: 0,
+            joined_count: 0,
+            active_versions: Vec::new(),
+            next_tick_at: None,
+        }
+    }
+}
+
+fn get_quantile(mut values: Vec<f64>, quantile: f64) -> Option<f64> {
+    let index = (values.len() as f64 * quantile) as usize;
+    (index < values.len()).then(|| *values.select_nth_unstable_by(index, f64::total_cmp).1)
+}
+
+impl Planner {
+    pub(crate) fn get_download_rate(&self, request: &Request) -> f64 {
+        (request.measured_bytes_per_s).unwrap_or(self.pace.typical_bytes_per_s)
+    }
+
+    pub(crate) fn get_upload_rate(&self, source: PeerKey) -> f64 {
+        let owner = &self.peers[self.peers[source].link_owner];
+        let factor = owner.node.map_or(1.0, |_| ASSUMED_HOLDER_FACTOR);
+        (owner.uplink).get_rate(self.pace.typical_bytes_per_s * factor)
+    }
+
+    /// Returns the rounds of work that are assigned to the link of `source`.
+    pub(crate) fn get_upload_rounds(&self, source: PeerKey) -> f64 {
+        let uplink = &self.peers[self.peers[source].link_owner].uplink;
+        uplink.backlog_bytes as f64 / (self.get_upload_rate(source) * self.pace.round_s)
+    }
+
+    /// Returns the rounds in which `request` downloads `bytes`.
+    pub(crate) fn get_download_rounds(&self, request: &Request, bytes: u64) -> f64 {
+        bytes as f64 / (self.get_download_rate(request) * self.pace.round_s)
+    }
+
+    /// Returns the remaining download time of `request` over the job's. At 1 it has no slack.
+    pub(crate) fn get_urgency(&self, request: &Request) -> f64 {
+        request.get_missing_bytes() / (self.get_download_rate(request) * self.pace.time_left_s)
+    }
+
+    pub(crate) fn is_critical(&self, request: &Request) -> bool {
+        request.is_stage || self.get_urgency(request) >= self.settings.critical_urgency
+    }
+
+    pub(crate) fn is_small(&self, request: &Request) -> bool {
+        let round_bytes = self.pace.typical_bytes_per_s * self.pace.round_s;
+        !request.is_stage && request.get_shape().total_bytes <= SMALL_REQUEST_BYTES.max(round_bytes)
+    }
+
+    pub(crate) fn is_download_link_busy(&self, request: &Request) -> bool {
+        self.now - request.progress_at < 2.0 * self.pace.round_s
+            && request.recent_bytes_per_s >= BUSY_LINK_SHARE * self.get_download_rate(request)
+    }
+
+    /// Records that a request has missing cells. The time scale follows at once if the number of
+    /// requests has doubled.
+    pub(crate) fn record_demand(&mut self, now: Duration, version: VersionId) {
+        if !self.pace.active_versions.contains(&version) {
+            self.pace.active_versions.push(version);
+        }
+        self.pace.joined_count += 1;
+        if self.pace.joined_count > self.pace.active_count || self.pace.next_tick_at.is_none() {
+            self.pace.next_tick_at = Some(now);
+        }
+    }
+
+    pub(crate) fn run_tick(&mut self, now: Duration) {
+        let is_growing = self.pace.joined_count * 20 > self.pace.active_count;
+        self.update_pace();
+        self.suspend_silent_sources();
+        for version in self.pace.active_versions.clone() {
+            if self.settings.first_copy_flow {
+                self.start_flow(version);
+            }
+            if self.settings.staging && self.pace.is_measured && !is_growing {
+                self.stage_hot_cells(version);
+            }
+        }
+        let has_stages = self.stop_unused_stages();
+        self.queue_periodic_dispatch();
+        let tick = Duration::from_secs_f64(MAX_TICK_S.min(self.pace.round_s / 2.0));
+        let is_active = has_stages || !self.pace.active_versions.is_empty();
+        self.pace.next_tick_at = is_active.then_some(now + tick.max(Duration::from_millis(1)));
+    }
+
+    fn update_pace(&mut self) {
+        let incomplete =
+            || (self.requests.values()).filter(|request| request.missing_cell_count > 0);
+        let mut versions: Vec<_> = incomplete().map(|request| request.version).collect();
+        versions.dedup();
+        versions.sort_unstable();
+        versions.dedup();
+        let workers: Vec<_> = incomplete().filter(|request| !request.is_stage).collect();
+        self.pace.active_versions = versions;
+        (self.pace.active_count, self.pace.joined_count) = (workers.len(), 0);
+        if workers.is_empty() {
+            return;
+        }
+
+        let sizes = workers
+            .iter()
+            .map(|request| request.get_shape().total_bytes);
+        let mean_bytes = sizes.sum::<f64>() / workers.len() as f64;
+        let rates = (workers.iter()).filter_map(|request| request.measured_bytes_per_s);
+        if let Some(median) = get_quantile(rates.collect(), 0.5) {
+            (self.pace.typical_bytes_per_s, self.pace.is_measured) = (median, true);
+        } else if !self.pace.is_measured {
+            self.pace.typical_bytes_per_s =
+                MIN_ASSUMED_BYTES_PER_S.max(mean_bytes / ASSUMED_DOWNLOAD_S);
+        }
+        let round_s = mean_bytes / self.pace.typical_bytes_per_s / self.settings.round_count;
+        self.pace.round_s = round_s.max(self.settings.min_round_s).min(MAX_ROUND_S);
+
+        let missing_bytes = workers.iter().map(|request| request.get_missing_bytes());
+        self.pace.max_missing_bytes = missing_bytes.fold(1.0, f64::max);
+        let download_times = (workers.iter())
+            .map(|request| request.get_missing_bytes() / self.get_download_rate(request));
+        let download_s = get_quantile(download_times.collect(), TIME_LEFT_QUANTILE);
+        let first_copy_times = (self.holders.keys())
+            .map(|holder| self.get_first_copy_bytes(holder) as f64 / self.get_upload_rate(holder));
+        self.pace.time_left_s = first_copy_times
+            .chain(download_s)
+            .fold(self.pace.round_s, f64::max);
+    }
+
+    /// Returns the bytes of first copies that `holder` has yet to be assigned, in all versions.
+    pub(crate) fn get_first_copy_bytes(&self, holder: PeerKey) -> u64 {
+        (self.pace.active_versions.iter())
+            .filter_map(|version| self.versions[version].first_copies.get_load(holder))
+            .sum()
+    }
+
+    /// Suspends the sources that have work and do not report, until their next report.
+    fn suspend_silent_sources(&mut self) {
+        let silence_s = MIN_SILENCE_S.max(SILENCE_ROUNDS * self.pace.round_s);
+        for uplink in self.peers.values_mut().map(|peer| &mut peer.uplink) {
+            if uplink.backlog_bytes > 0 && self.now - uplink.report_expected_since > silence_s {
+                uplink.silent_until = self.now + 2.0 * silence_s;
+            }
+        }
+    }
+}

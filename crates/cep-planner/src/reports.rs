@@ -1,0 +1,218 @@
+//! Applies the reports of receivers and holders.
+
+use std::time::Duration;
+
+use cep_layout::{PeerId, RangeSet};
+use cep_messages::dispatch::{
+    Assignment, AssignmentResult, Progress, Shortfall, ShortfallCause, Snapshot, UploadLoad,
+    WorkerReport,
+};
+
+use crate::assignments::Pieces;
+use crate::cells::{self, CellMask, RegionId};
+use crate::peer::{Backoff, PeerKey};
+use crate::planner::Planner;
+use crate::request::Exclusion;
+
+/// The age at which an assignment that a snapshot does not know counts as lost.
+const MAX_TRANSIT_S: f64 = 1.0;
+/// The number of a snapshot's assignments that count as load. Cells of further ones are assigned
+/// again, which moves no byte twice.
+const MAX_ADOPTED_ASSIGNMENT_COUNT: usize = 256;
+/// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
+const HOLDER_EXCLUSION_S: f64 = 5.0;
+/// The rounds over which an upload rate is averaged, and the least time.
+const UPLOAD_WINDOW_ROUNDS: f64 = 3.0;
+const MIN_UPLOAD_WINDOW_S: f64 = 0.5;
+/// The factor by which one report can lower the estimate of a download link.
+const DOWNLOAD_RATE_DECAY: f64 = 0.95;
+
+impl Planner {
+    /// Applies a report of a worker or a stage.
+    pub fn handle_report(&mut self, now: Duration, peer: PeerId, report: &WorkerReport) {
+        self.set_time(now);
+        let key = self.keys.get(&peer).copied().unwrap_or_default();
+        let Some(request) = self.requests.get(key) else {
+            return;
+        };
+        match report {
+            WorkerReport::Snapshot(snapshot) => {
+                let (was_complete, version) = (request.missing_cell_count == 0, request.version);
+                self.apply_snapshot(key, snapshot);
+                if was_complete && self.requests[key].missing_cell_count > 0 {
+                    self.record_demand(now, version);
+                }
+            }
+            WorkerReport::Progress(_) if request.shape.is_none() => {}
+            WorkerReport::Progress(progress) => self.apply_progress(key, progress),
+        }
+    }
+
+    /// Applies the upload counters of a holder.
+    pub fn handle_upload_load(&mut self, now: Duration, peer: PeerId, load: UploadLoad) {
+        self.set_time(now);
+        if let Some(key) = self.find_holder(peer) {
+            self.record_upload_load(key, load);
+        }
+    }
+
+    fn record_upload_load(&mut self, key: PeerKey, load: UploadLoad) {
+        let window_s = MIN_UPLOAD_WINDOW_S.max(UPLOAD_WINDOW_ROUNDS * self.pace.round_s);
+        self.peers[key].uplink.record_load(self.now, load, window_s);
+    }
+
+    fn apply_snapshot(&mut self, key: PeerKey, snapshot: &Snapshot) {
+        if self.requests[key].shape.is_none() {
+            self.requests[key].dispatch.last_active_at = self.now;
+        }
+        self.flush_commands(key);
+        let previous = self.remove_assignments(key, |_| true);
+        let entries = &self.requests[key].entries;
+        let in_transit: Vec<_> = (previous.iter())
+            .filter(|assignment| Some(assignment.id) > snapshot.last_assignment)
+            .filter(|assignment| self.now - assignment.issued_at < MAX_TRANSIT_S)
+            .filter(|assignment| self.peers.contains_key(assignment.source))
+            .map(|assignment| {
+                let masks = (assignment.pieces.iter())
+                    .map(|piece| (entries[piece.entry as usize].region, piece.cells));
+                (assignment, cells::collect_cells(masks))
+            })
+            .collect();
+
+        self.start_indexing(key, snapshot);
+        for (assignment, cells) in in_transit {
+            let pieces = self.create_missing_pieces(key, &cells);
+            if !pieces.is_empty() {
+                self.add_assignment(key, assignment.id, assignment.source, pieces, None);
+                let restored = self.requests[key].assignments.last_mut();
+                restored.expect("it has just been added").issued_at = assignment.issued_at;
+            }
+        }
+        for assignment in (snapshot.assignments.iter()).take(MAX_ADOPTED_ASSIGNMENT_COUNT) {
+            self.adopt_assignment(key, assignment);
+        }
+        if self.requests[key].is_stage {
+            self.adopt_stage_cells(key, &snapshot.missing_cells.union(&snapshot.held_cells));
+        }
+    }
+
+    fn adopt_assignment(&mut self, key: PeerKey, assignment: &Assignment) {
+        let source = self.keys.get(&assignment.source.peer).copied();
+        let source = source.filter(|&source| self.peers[source].address.is_some());
+        let pieces = self.create_missing_pieces(key, &assignment.cells);
+        if !pieces.is_empty() {
+            self.add_assignment(key, assignment.id, source.unwrap_or_default(), pieces, None);
+        }
+    }
+
+    fn collect_masks(&self, key: PeerKey, cells: &RangeSet) -> Vec<(RegionId, CellMask)> {
+        let version = &self.versions[&self.requests[key].version];
+        version.iter_masks(cells).collect()
+    }
+
+    fn create_missing_pieces(&mut self, key: PeerKey, cells: &RangeSet) -> Pieces {
+        let mut pieces = Pieces::new();
+        for (region, cells) in self.collect_masks(key, cells) {
+            let target = self.get_or_insert_entry(key, region);
+            let missing = cells & self.get_entry(target).missing;
+            if missing != 0 {
+                pieces.push(self.create_piece(target, missing));
+            }
+        }
+        pieces
+    }
+
+    fn apply_progress(&mut self, key: PeerKey, progress: &Progress) {
+        self.record_rates(key, progress);
+        for (region, cells) in self.collect_masks(key, &progress.completed_cells) {
+            let target = self.get_or_insert_entry(key, region);
+            let completed = cells & self.get_entry(target).missing;
+            self.update_entry(target, |entry| {
+                entry.missing &= !cells;
+                entry.held |= cells;
+            });
+            let request = &mut self.requests[key];
+            request.missing_cell_count -= u64::from(completed.count_ones());
+            if request.entries[target.index as usize].missing == 0 {
+                request.exclusions.remove(&region);
+            }
+        }
+        for result in &progress.ended_assignments {
+            self.record_result(key, result);
+        }
+        self.trim_assignments(key);
+        let results = &progress.ended_assignments;
+        let incomplete = self.remove_assignments(key, |assignment| {
+            results.iter().any(|result| result.id == assignment.id)
+        });
+        self.reassign(key, &incomplete);
+        self.resume_indexing(key);
+        self.queue_receiver(key);
+    }
+
+    fn record_rates(&mut self, key: PeerKey, progress: &Progress) {
+        let request = &mut self.requests[key];
+        if progress.download_bytes_per_s > 0 {
+            let floor = request.measured_bytes_per_s.unwrap_or(0.0) * DOWNLOAD_RATE_DECAY;
+            request.measured_bytes_per_s = Some(floor.max(progress.download_bytes_per_s as f64));
+        }
+        let new_bytes = progress.held_bytes.saturating_sub(request.held_bytes) as f64
+            * request.get_shape().overhead_factor;
+        let window_s = self.pace.round_s.max(self.now - request.progress_at);
+        let kept_share = 1.0 - (self.now - request.progress_at) / window_s;
+        request.recent_bytes_per_s = request.recent_bytes_per_s * kept_share + new_bytes / window_s;
+        (request.held_bytes, request.progress_at) = (progress.held_bytes, self.now);
+        if !request.is_stage {
+            self.record_upload_load(key, progress.upload);
+        }
+    }
+
+    fn record_result(&mut self, key: PeerKey, result: &AssignmentResult) {
+        let request = &mut self.requests[key];
+        let assignment = (request.assignments.iter()).find(|active| active.id == result.id);
+        let has_failed = |shortfall: &Shortfall| shortfall.cause == ShortfallCause::Failed;
+        if let Some(source) = assignment.map(|assignment| assignment.source)
+            && result.source_bytes > 0
+            && !result.shortfalls.iter().any(has_failed)
+        {
+            request.failures.remove(&source);
+            if let Some(peer) = self.peers.get_mut(source) {
+                peer.failures = Backoff::default();
+            }
+        }
+        for shortfall in &result.shortfalls {
+            if let Some(&source) = self.keys.get(&shortfall.peer) {
+                self.record_shortfall(key, source, shortfall);
+            }
+        }
+    }
+
+    fn record_shortfall(&mut self, key: PeerKey, source: PeerKey, shortfall: &Shortfall) {
+        let now = self.now;
+        let until = match shortfall.cause {
+            ShortfallCause::Failed => {
+                let failures = &mut self.requests[key].failures;
+                failures.retain(|&other, _| self.peers.contains_key(other));
+                let backoff = failures.entry(source).or_default();
+                if !backoff.is_active(now) {
+                    backoff.record_failure(now);
+                    self.peers[source].failures.record_failure(now);
+                }
+                return;
+            }
+            ShortfallCause::Unready => now + self.pace.round_s.min(HOLDER_EXCLUSION_S),
+            ShortfallCause::Exhausted if self.holders.contains_key(source) => {
+                now + HOLDER_EXCLUSION_S
+            }
+            ShortfallCause::Exhausted => f64::INFINITY,
+        };
+        for (region, cells) in self.collect_masks(key, &shortfall.cells) {
+            let exclusion = Exclusion {
+                source,
+                cells,
+                until,
+            };
+            self.requests[key].add_exclusion(region, exclusion, now);
+        }
+    }
+}

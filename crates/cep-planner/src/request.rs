@@ -1,0 +1,163 @@
+//! What the planner knows about a receiver: its cells, its assignments and its sources.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use cep_layout::{RangeSet, Selection, VersionId};
+use cep_messages::dispatch::{Assignment, Revocation};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::assignments::ActiveAssignment;
+use crate::cells::{CellMask, RegionId};
+use crate::index::{Entry, EntryIndex, Shape};
+use crate::peer::{Backoff, PeerKey};
+
+/// The number of recent sources to which a receiver is assumed to have a connection.
+const MAX_CONNECTION_COUNT: usize = 64;
+
+/// A worker or a stage.
+#[derive(Debug)]
+pub struct Request {
+    pub version: VersionId,
+    pub selection: Arc<Selection>,
+    pub is_stage: bool,
+    /// Whether other receivers can connect to this one.
+    pub is_relay: bool,
+    /// `None` until the first snapshot of this session.
+    pub shape: Option<Shape>,
+
+    pub entries: Vec<Entry>,
+    pub entry_indexes: FxHashMap<RegionId, EntryIndex>,
+    /// The entries that have needed cells, in any order.
+    pub open_entries: Vec<EntryIndex>,
+    /// The part of the last snapshot that has no entries yet.
+    pub unindexed: Option<UnindexedCells>,
+    pub missing_cell_count: u64,
+    pub held_bytes: u64,
+
+    pub assignments: Vec<ActiveAssignment>,
+    /// The incomplete bytes of `assignments`, and the part of them that comes from holders.
+    pub assigned_bytes: u64,
+    pub direct_bytes: u64,
+    pub unsent_assignments: Vec<Assignment>,
+    pub unsent_revocations: Vec<Revocation>,
+    /// The estimated capacity of the download link.
+    pub measured_bytes_per_s: Option<f64>,
+    /// The throughput up to `progress_at`, the time of the last report.
+    pub recent_bytes_per_s: f64,
+    pub progress_at: f64,
+
+    /// The recent sources, latest last.
+    pub connections: Vec<PeerKey>,
+    pub failures: FxHashMap<PeerKey, Backoff>,
+    pub exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
+    /// The estimated share of this request's bytes in a cell that each other request selects.
+    pub coverages: RefCell<FxHashMap<PeerKey, f32>>,
+
+    pub dispatch: DispatchState,
+}
+
+/// The cells of a snapshot from `next_region` on.
+#[derive(Debug)]
+pub struct UnindexedCells {
+    pub missing: RangeSet,
+    pub held: RangeSet,
+    pub next_region: RegionId,
+}
+
+/// Cells that `source` did not deliver, and is not asked for again before `until`.
+#[derive(Clone, Copy, Debug)]
+pub struct Exclusion {
+    pub source: PeerKey,
+    pub cells: CellMask,
+    pub until: f64,
+}
+
+/// The dispatcher's working state for one receiver.
+#[derive(Debug, Default)]
+pub struct DispatchState {
+    pub is_queued: bool,
+    /// Whether the last search ended without a source while the receiver had free capacity.
+    pub is_underfilled: bool,
+    /// The number of consecutive searches without a result.
+    pub miss_count: u32,
+    pub retry_at: f64,
+    /// The last time at which the receiver had an assignment, or its first report.
+    pub last_active_at: f64,
+    /// A relay and a region of it that the next search tries first.
+    pub hint: Option<(PeerKey, RegionId)>,
+}
+
+impl Request {
+    pub fn new(version: VersionId, selection: Arc<Selection>, is_relay: bool) -> Self {
+        Self {
+            version,
+            selection,
+            is_stage: false,
+            is_relay,
+            shape: None,
+            entries: Vec::new(),
+            entry_indexes: FxHashMap::default(),
+            open_entries: Vec::new(),
+            unindexed: None,
+            missing_cell_count: 0,
+            held_bytes: 0,
+            assignments: Vec::new(),
+            assigned_bytes: 0,
+            direct_bytes: 0,
+            unsent_assignments: Vec::new(),
+            unsent_revocations: Vec::new(),
+            measured_bytes_per_s: None,
+            recent_bytes_per_s: 0.0,
+            progress_at: 0.0,
+            connections: Vec::new(),
+            failures: FxHashMap::default(),
+            exclusions: FxHashMap::default(),
+            coverages: RefCell::default(),
+            dispatch: DispatchState::default(),
+        }
+    }
+
+    pub fn get_shape(&self) -> Shape {
+        self.shape.unwrap_or_default()
+    }
+
+    pub fn find_entry(&self, region: RegionId) -> Option<&Entry> {
+        Some(&self.entries[*self.entry_indexes.get(&region)? as usize])
+    }
+
+    /// Returns the estimated wire bytes of the missing cells.
+    pub fn get_missing_bytes(&self) -> f64 {
+        self.missing_cell_count as f64 * self.get_shape().cell_bytes
+    }
+
+    /// Returns the cells of `region` that `source` must not be asked for at `now`.
+    pub fn get_excluded_cells(&self, source: PeerKey, region: RegionId, now: f64) -> CellMask {
+        let is_failing = |backoff: &Backoff| backoff.is_active(now);
+        if self.failures.get(&source).is_some_and(is_failing) {
+            return CellMask::MAX;
+        }
+        (self.exclusions.get(&region).into_iter().flatten())
+            .filter(|exclusion| exclusion.source == source && now < exclusion.until)
+            .fold(0, |cells, exclusion| cells | exclusion.cells)
+    }
+
+    pub fn add_exclusion(&mut self, region: RegionId, exclusion: Exclusion, now: f64) {
+        let missing = self.find_entry(region).map_or(0, |entry| entry.missing);
+        let exclusions = self.exclusions.entry(region).or_default();
+        exclusions.push(exclusion);
+        exclusions.retain(|exclusion| now < exclusion.until && exclusion.cells & missing != 0);
+        if exclusions.is_empty() {
+            self.exclusions.remove(&region);
+        }
+    }
+
+    pub fn record_connection(&mut self, source: PeerKey) {
+        self.connections.retain(|&connection| connection != source);
+        if self.connections.len() == MAX_CONNECTION_COUNT {
+            self.connections.remove(0);
+        }
+        self.connections.push(source);
+    }
+}
