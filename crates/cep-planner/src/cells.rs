@@ -234,11 +234,12 @@ mod tests {
     fn counts_match_an_array_of_counters() {
         let mut rng = StdRng::seed_from_u64(2);
         let mut counts = CellCounts::default();
-        let mut masks = [0; 40];
+        let mut masks: [CellMask; 40] = [0; 40];
         for _ in 0..1000 {
             let (index, new) = (rng.random_range(0..masks.len()), rng.random());
             counts.replace(std::mem::replace(&mut masks[index], new), new);
-            let get_count = |bit| masks.iter().filter(|&mask| mask >> bit & 1 == 1).count() as u32;
+            let get_count =
+                |bit: u32| masks.iter().filter(|&mask| mask >> bit & 1 == 1).count() as u32;
             let cells = rng.random::<u64>() | 1;
             let bits = || (0..64).filter(|bit| cells >> bit & 1 == 1);
             let select = |count| {

@@ -26,4 +26,4 @@ mod version;
 
 pub use planner::{Output, Planner};
 pub use settings::{Settings, SettingsError};
-pub use status::{Bottleneck, HolderLoad, RegionDemand, RequestStatus, SourceCells};
+pub use status::{RegionDemand, SourceCells};

@@ -1,11 +1,9 @@
 //! Read-only views of the planner, for heartbeats, `cep status` and metrics.
 
-use std::fmt;
+use cep_layout::{PeerId, RangeSet, VersionId};
+use cep_messages::admin::{Bottleneck, NodeLoad, RequestProgress};
 
-use cep_layout::{CellId, FileId, PeerId, RangeSet, VersionId};
-use serde::{Deserialize, Serialize};
-
-use crate::cells::{self, CellMask, RegionId};
+use crate::cells::{self, CellMask};
 use crate::index::{Entry, EntryIndex, EntryRef};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
@@ -18,63 +16,9 @@ pub struct SourceCells {
     pub relayed_cells: RangeSet,
 }
 
-/// What currently limits a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Bottleneck {
-    /// No cell is missing.
-    None,
-    NotReported,
-    DownloadLink,
-    BusySources,
-    FailingSources,
-    NoSource,
-}
-
-impl fmt::Display for Bottleneck {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::None => "no bytes are missing",
-            Self::NotReported => "the worker has not reported to this leader",
-            Self::DownloadLink => "the worker's download link is full",
-            Self::BusySources => "the sources are busy with other requests",
-            Self::FailingSources => "the worker fails to pull from some sources",
-            Self::NoSource => "no live holder or relay has some of the missing bytes",
-        })
-    }
-}
-
-/// The progress of one request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestStatus {
-    pub held_bytes: u64,
-    /// The wire bytes that have a source and have not been reported complete.
-    pub assigned_bytes: u64,
-    pub source_count: u32,
-    /// The throughput in the last round.
-    pub download_bytes_per_s: u64,
-    pub bottleneck: Bottleneck,
-}
-
-/// The load of one holder, including its stages.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HolderLoad {
-    /// The bytes sent since the holder's process started.
-    pub sent_bytes: u64,
-    pub assigned_bytes: u64,
-    /// The first copies that the flow gives to this holder and that are not assigned yet.
-    pub first_copy_bytes: u64,
-    /// The estimated capacity of the link.
-    pub upload_bytes_per_s: u64,
-    pub receiver_count: u32,
-    pub stage_count: u32,
-}
-
-/// The demand for a run of cells, which starts at `first_offset` of `first_file`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The demand for a run of cells.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RegionDemand {
-    pub first_file: FileId,
-    pub first_offset: u64,
     /// The largest number of requests that wait for a source of one cell.
     pub waiting_request_count: u32,
     /// The largest number of relays that offer one cell.
@@ -113,10 +57,10 @@ impl Planner {
     }
 
     /// Returns the progress of a receiver, and what limits it.
-    pub fn get_request_status(&self, peer: PeerId) -> Option<RequestStatus> {
+    pub fn get_request_status(&self, peer: PeerId) -> Option<RequestProgress> {
         let (_, request) = self.find_request(peer)?;
         let is_recent = self.now - request.progress_at < 2.0 * self.pace.round_s;
-        Some(RequestStatus {
+        Some(RequestProgress {
             held_bytes: request.held_bytes,
             assigned_bytes: request.assigned_bytes,
             source_count: count_distinct(request.assignments.iter().map(|active| active.source)),
@@ -130,14 +74,14 @@ impl Planner {
     }
 
     /// Returns the load of a live holder.
-    pub fn get_holder_load(&self, peer: PeerId) -> Option<HolderLoad> {
+    pub fn get_holder_load(&self, peer: PeerId) -> Option<NodeLoad> {
         let key = self.find_holder(peer)?;
         let (peer, stages) = (&self.peers[key], &self.holders[key].stages);
         let stage_peers = stages
             .iter()
             .filter_map(|stage| self.peers.get(stage.peer?));
         let receivers = stage_peers.chain([peer]).flat_map(|peer| &peer.receivers);
-        Some(HolderLoad {
+        Some(NodeLoad {
             sent_bytes: peer.uplink.load.sent_bytes,
             assigned_bytes: peer.uplink.backlog_bytes,
             first_copy_bytes: self.get_first_copy_bytes(key),
@@ -149,25 +93,25 @@ impl Planner {
 
     /// Splits a version into at most `bucket_count` equal runs of cells, and returns their demand.
     pub fn get_region_demand(&self, version: VersionId, bucket_count: usize) -> Vec<RegionDemand> {
-        let Some(version) = self.versions.get(&version).filter(|_| bucket_count > 0) else {
+        let Some(version) = self.versions.get(&version) else {
             return Vec::new();
         };
-        let bucket_length = version.regions.len().div_ceil(bucket_count).max(1);
-        let buckets = version.regions.chunks(bucket_length).enumerate();
-        let demands = buckets.map(|(bucket, regions)| {
-            let first_cell = cells::get_region_cells((bucket * bucket_length) as RegionId).start;
-            let cell = version.manifest.get_cell(first_cell as CellId);
-            let regions = || regions.iter().flatten();
-            let waiting_counts =
-                regions().map(|region| region.waiting.select_largest(CellMask::MAX).1);
-            let relay_counts =
-                regions().map(|region| region.copies.select_largest(CellMask::MAX).1);
-            RegionDemand {
-                first_file: cell.file,
-                first_offset: cell.offsets.start,
-                waiting_request_count: waiting_counts.max().unwrap_or(0),
-                relay_count: relay_counts.max().unwrap_or(0),
-            }
+        let cell_count = version.get_cells().end;
+        let bucket_count = cell_count.min(bucket_count as u64);
+        let get_start = |bucket: u64| cell_count * bucket / bucket_count;
+        let demands = (0..bucket_count).map(|bucket| {
+            let masks =
+                cells::iter_masks(std::iter::once(get_start(bucket)..get_start(bucket + 1)));
+            let regions = masks.filter_map(|(id, cells)| Some((version.find_region(id)?, cells)));
+            regions.fold(RegionDemand::default(), |demand, (region, cells)| {
+                RegionDemand {
+                    waiting_request_count: (demand.waiting_request_count)
+                        .max(region.waiting.select_largest(cells).1),
+                    relay_count: demand
+                        .relay_count
+                        .max(region.copies.select_largest(cells).1),
+                }
+            })
         });
         demands.collect()
     }

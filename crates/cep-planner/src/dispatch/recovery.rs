@@ -83,15 +83,17 @@ impl Planner {
         let timeout_s = (IDLE_ROUNDS * self.pace.round_s).clamp(IDLE_RANGE_S.0, IDLE_RANGE_S.1);
         let is_overdue = self.now - request.dispatch.last_active_at >= timeout_s;
         let version = &self.versions[&request.version];
-                let has_failures = !request.failures.is_empty();
-        let pick = self.sample(&request.open_entries, IDLE_ENTRY_SAMPLE_COUNT).find_map(|&index| {
-            let entry = &request.entries[index as usize];
-            let cells = match is_overdue || has_failures {
-                true => entry.get_needed(),
-                false => entry.get_needed() & !version.get_stored_cells(entry.region),
-            };
-            (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
-        });
+        let has_failures = !request.failures.is_empty();
+        let pick = self
+            .sample(&request.open_entries, IDLE_ENTRY_SAMPLE_COUNT)
+            .find_map(|&index| {
+                let entry = &request.entries[index as usize];
+                let cells = match is_overdue || has_failures {
+                    true => entry.get_needed(),
+                    false => entry.get_needed() & !version.get_stored_cells(entry.region),
+                };
+                (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
+            });
         match pick {
             Some(pick) => self.assign_pick(key, pick),
             None if request.unindexed.is_some() => self.index_queue.push_back(key),

@@ -173,7 +173,9 @@ impl Planner {
             (request.failures.get(holder))
                 .is_some_and(|backoff| backoff.count >= ROUTING_FAILURE_COUNT)
         };
-        let Some((_, share)) = (self.iter_shares(version, entry.region, entry.get_needed())).find(|(holder, _)| is_unreachable(holder)) else {
+        let Some((_, share)) = (self.iter_shares(version, entry.region, entry.get_needed()))
+            .find(|(holder, _)| is_unreachable(holder))
+        else {
             return;
         };
         let reachable: Vec<_> = (self.holders.keys())
