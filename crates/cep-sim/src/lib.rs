@@ -1,1 +1,3 @@
 //! Seeded simulation of the state machines.
+
+pub mod links;

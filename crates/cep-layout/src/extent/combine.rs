@@ -299,6 +299,11 @@ impl Extent {
         combiner.unite(extents)
     }
 
+    /// Returns the union of `extents`, which may come in any order and may overlap.
+    pub fn from_extents(extents: Vec<Self>) -> Result<Self, LayoutError> {
+        Combiner::new(MAX_COMBINE_STEPS).unite(extents)
+    }
+
     /// Returns the bytes of either extent.
     pub fn union(&self, other: &Self) -> Result<Self, LayoutError> {
         Combiner::new(MAX_COMBINE_STEPS).combine(Operation::Union, self, other)

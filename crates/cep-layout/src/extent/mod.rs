@@ -17,7 +17,8 @@ pub(crate) use builder::ExtentBuilder;
 pub(crate) use combine::{Combiner, Operation};
 
 use crate::encoding::Reader;
-use crate::{MAX_FILE_BYTES, RangeSet};
+use crate::error::check_limit;
+use crate::{LayoutError, MAX_FILE_BYTES, RangeSet};
 
 /// A set of bytes in one file: a part, a segment or a request's bytes. Cheap to clone.
 ///
@@ -106,6 +107,11 @@ impl Extent {
     }
 
     /// Returns the same shape with its first byte at `start`.
+    pub fn with_start(&self, start: u64) -> Result<Self, LayoutError> {
+        check_limit("range end", start.saturating_add(self.span), MAX_FILE_BYTES)?;
+        Ok(self.move_to(start))
+    }
+
     fn move_to(&self, start: u64) -> Self {
         match self.is_empty() {
             true => Self::EMPTY,

@@ -1,0 +1,235 @@
+//! The leader: one thread that passes messages to the real planner. The virtual clock advances by
+//! the CPU time of each call, so a slow planner delays its commands.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cep_layout::{NodeId, PeerId, RangeSet, VersionId};
+use cep_messages::dispatch::{Holdings, UploadLoad, WorkerCommand, WorkerReport};
+use cep_planner::{Output, Planner};
+
+use super::Simulation;
+use super::events::{Event, PeerIndex};
+use super::peers::Role;
+
+const VERSION: VersionId = VersionId(1);
+/// The messages that the leader handles between two steps of the planner.
+const MAX_BATCH_LENGTH: usize = 64;
+/// The virtual time of a step, so that the clock advances even if no CPU time is measured.
+const MIN_STEP_TIME: Duration = Duration::from_micros(1);
+
+pub(super) enum LeaderInput {
+    /// A peer opens its session. A receiver's first snapshot is taken when the leader reads this,
+    /// so that thousands of snapshots never wait in memory.
+    Register(PeerIndex),
+    Report(PeerIndex, WorkerReport),
+    UploadLoad(PeerIndex, UploadLoad),
+    /// The session has closed, or the lease has expired.
+    Remove(PeerIndex),
+}
+
+/// The leader of one term.
+pub(super) struct Leader {
+    pub term: u64,
+    planner: Planner,
+    inbox: VecDeque<LeaderInput>,
+    /// The end of the planner's last call.
+    busy_until: Duration,
+    wake_timer: Option<Duration>,
+    /// While the state of an earlier term is being rebuilt: its start, and the number of
+    /// registrations that have yet to be read.
+    rebuild: Option<(Duration, usize)>,
+}
+
+impl Simulation<'_> {
+    /// Starts a new term, in which every live peer registers.
+    pub(super) fn elect_leader(&mut self) {
+        self.term += 1;
+        let peers: Vec<_> = (0..self.peers.len())
+            .filter(|&peer| self.peers[peer].is_alive())
+            .collect();
+        let mut leader = Leader {
+            term: self.term,
+            planner: Planner::with_settings(self.term, self.options.settings.clone()),
+            inbox: VecDeque::new(),
+            busy_until: self.queue.now(),
+            wake_timer: None,
+            rebuild: (!peers.is_empty()).then_some((self.queue.now(), peers.len())),
+        };
+        let (manifest, placement) = (
+            self.dataset.manifest.clone(),
+            self.dataset.placement.clone(),
+        );
+        self.call_planner(&mut leader, "set_version", |planner, _| {
+            planner.set_version(VERSION, manifest, placement)
+        });
+        self.leader = Some(leader);
+        peers
+            .into_iter()
+            .for_each(|peer| self.send_to_leader(LeaderInput::Register(peer)));
+    }
+
+    pub(super) fn send_to_leader(&mut self, input: LeaderInput) {
+        self.send_to_leader_after(self.options.latency, input);
+    }
+
+    pub(super) fn send_to_leader_after(&mut self, delay: Duration, input: LeaderInput) {
+        if let Some(Leader { term, .. }) = self.leader {
+            self.queue
+                .schedule_after(delay, Event::LeaderMessage { term, input });
+        }
+    }
+
+    pub(super) fn handle_leader_message(&mut self, term: u64, input: LeaderInput) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+            leader.inbox.push_back(input);
+            self.queue
+                .set_timer(&mut leader.wake_timer, leader.busy_until, Event::LeaderWake);
+        }
+    }
+
+    /// Handles a batch of messages, runs one step, and sends the commands.
+    pub(super) fn run_leader(&mut self) {
+        let Some(mut leader) = self
+            .leader
+            .take_if(|leader| self.queue.expire_timer(&mut leader.wake_timer))
+        else {
+            return;
+        };
+        leader.busy_until = leader.busy_until.max(self.queue.now()) + MIN_STEP_TIME;
+        for _ in 0..leader.inbox.len().min(MAX_BATCH_LENGTH) {
+            let input = leader
+                .inbox
+                .pop_front()
+                .expect("the loop is bounded by the length");
+            self.apply_input(&mut leader, input);
+        }
+        let (has_work, outputs) = self.call_planner(&mut leader, "run_step", |planner, now| {
+            (
+                planner.run_step(now),
+                std::iter::from_fn(|| planner.poll_output()).collect::<Vec<_>>(),
+            )
+        });
+        for (PeerId(peer), output) in outputs {
+            let peer = peer as PeerIndex;
+            if let Output::Worker(WorkerCommand::Assign { assignments, .. }) = &output {
+                self.statistics
+                    .record_assignments(leader.busy_until, peer, assignments);
+            }
+            let event = Event::Command {
+                term: leader.term,
+                peer,
+                output,
+            };
+            self.queue
+                .schedule_at(leader.busy_until + self.options.latency, event);
+        }
+        if let Some((start, _)) = leader
+            .rebuild
+            .take_if(|(_, unread_count)| *unread_count == 0 && !has_work)
+        {
+            self.statistics.record_rebuild(leader.busy_until - start);
+        }
+        let is_busy = has_work || !leader.inbox.is_empty();
+        if let Some(time) = is_busy
+            .then_some(Duration::ZERO)
+            .or_else(|| leader.planner.poll_timeout())
+        {
+            self.queue.set_timer(
+                &mut leader.wake_timer,
+                time.max(leader.busy_until),
+                Event::LeaderWake,
+            );
+        }
+        self.leader = Some(leader);
+    }
+
+    fn apply_input(&mut self, leader: &mut Leader, input: LeaderInput) {
+        match input {
+            LeaderInput::Register(peer) => {
+                if let Some((_, unread_count)) = &mut leader.rebuild {
+                    *unread_count = unread_count.saturating_sub(1);
+                }
+                if self.peers[peer].is_alive() {
+                    self.register_peer(leader, peer);
+                }
+            }
+            LeaderInput::Report(peer, report) => self.apply_report(leader, peer, &report),
+            LeaderInput::UploadLoad(peer, load) => {
+                self.call_planner(leader, "handle_upload_load", |planner, now| {
+                    planner.handle_upload_load(now, PeerId(peer as u64), load);
+                })
+            }
+            LeaderInput::Remove(peer) => {
+                self.record_orphans(leader.busy_until, peer);
+                self.call_planner(leader, "remove_peer", |planner, now| {
+                    planner.remove_peer(now, PeerId(peer as u64))
+                });
+            }
+        }
+    }
+
+    fn register_peer(&mut self, leader: &mut Leader, index: PeerIndex) {
+        let peer = &mut self.peers[index];
+        peer.session_term = leader.term;
+        let (id, address, node) = (
+            PeerId(index as u64),
+            peer.get_address(),
+            NodeId(peer.host as u64),
+        );
+        match peer.role.clone() {
+            Role::Holder => {
+                let segments = self.holdings[peer.host].clone();
+                let holdings = Holdings {
+                    version: VERSION,
+                    segments,
+                    damaged_cells: RangeSet::new(),
+                };
+                return self.call_planner(leader, "add_holder", |planner, now| {
+                    planner.add_holder(now, id, node, address);
+                    planner.handle_holdings(now, id, &holdings);
+                });
+            }
+            Role::Worker { selection } => {
+                self.call_planner(leader, "add_worker", |planner, now| {
+                    planner.add_worker(now, id, Some(address), VERSION, selection);
+                })
+            }
+            Role::Stage {
+                selection,
+                holder,
+                stage_id,
+            } => self.call_planner(leader, "add_stager", |planner, now| {
+                planner.add_stager(now, id, PeerId(holder as u64), stage_id, VERSION, selection);
+            }),
+        }
+        let snapshot = self.peers[index].take_snapshot(self.queue.now(), self.dataset);
+        self.apply_report(leader, index, &snapshot);
+        self.wake_receiver_at(index, leader.busy_until);
+    }
+
+    fn apply_report(&mut self, leader: &mut Leader, peer: PeerIndex, report: &WorkerReport) {
+        self.statistics.report_count += 1;
+        let name = match report {
+            WorkerReport::Snapshot(_) => "handle_report (snapshot)",
+            WorkerReport::Progress(_) => "handle_report (progress)",
+        };
+        self.call_planner(leader, name, |planner, now| {
+            planner.handle_report(now, PeerId(peer as u64), report)
+        });
+    }
+
+    fn call_planner<T>(
+        &mut self,
+        leader: &mut Leader,
+        name: &'static str,
+        call: impl FnOnce(&mut Planner, Duration) -> T,
+    ) -> T {
+        let start = (self.options.read_cpu_time)();
+        let result = call(&mut leader.planner, leader.busy_until);
+        let cpu_time = (self.options.read_cpu_time)().saturating_sub(start);
+        leader.busy_until += cpu_time;
+        self.statistics.record_call(name, cpu_time);
+        result
+    }
+}

@@ -1,0 +1,156 @@
+//! A receiver as `cep_messages::dispatch` specifies it, with cells in place of leaves.
+
+mod assignment;
+mod pulls;
+mod reports;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use assignment::ActiveAssignment;
+use cep_layout::{CellId, Extent, RangeSet};
+use cep_messages::dispatch::{AssignmentId, Rank, WorkerCommand};
+pub(super) use pulls::PullContext;
+use pulls::{Connection, OutstandingPull, RecentBytes};
+use rangemap::RangeMap;
+use reports::Reporter;
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use super::events::PeerIndex;
+
+/// Whether a relay has the cells of a child's pull that belong to its own selection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RelayState {
+    Ready,
+    /// It lacks some, and has no assignment that the pull may wait for.
+    Unassigned,
+    /// An assignment of a lower rank will deliver some of those that it lacks.
+    Receiving,
+}
+
+/// What survives a restart.
+#[derive(Clone, Default)]
+pub(super) struct Coverage {
+    missing: RoaringBitmap,
+    /// The bytes that are still needed in the cells that a relay has served in part.
+    remainders: RangeMap<CellId, Extent>,
+    held_bytes: u64,
+}
+
+impl Coverage {
+    pub fn from_missing(cells: &RangeSet) -> Self {
+        let mut coverage = Self::default();
+        for range in cells {
+            coverage
+                .missing
+                .insert_range(range.start as CellId..range.end as CellId);
+        }
+        coverage.missing.optimize();
+        coverage
+    }
+}
+
+/// The state of one request in one process. The default needs nothing, like a holder.
+#[derive(Default)]
+pub(super) struct Receiver {
+    coverage: Coverage,
+    /// Sorted by priority and ID.
+    assignments: Vec<ActiveAssignment>,
+    last_assignment: Option<AssignmentId>,
+    pulls: Vec<OutstandingPull>,
+    pull_count: u64,
+    connections: FxHashMap<PeerIndex, Connection>,
+    recent_bytes: RecentBytes,
+    reporter: Reporter,
+    pub wake_timer: Option<Duration>,
+}
+
+impl Receiver {
+    pub fn new(coverage: Coverage) -> Self {
+        Self {
+            coverage,
+            ..Self::default()
+        }
+    }
+
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.coverage.missing.is_empty()
+    }
+
+    pub fn handle_command(&mut self, command: WorkerCommand) {
+        let WorkerCommand::Assign {
+            assignments,
+            revocations,
+            report_interval_ms,
+        } = command
+        else {
+            return;
+        };
+        self.reporter.interval = Duration::from_millis(report_interval_ms.into());
+        for revocation in revocations {
+            let revoked = self
+                .assignments
+                .iter_mut()
+                .filter(|a| a.message.id == revocation.id);
+            revoked.for_each(|assignment| assignment.revoke(&revocation.cells));
+        }
+        for message in assignments {
+            self.last_assignment = self.last_assignment.max(Some(message.id));
+            self.assignments.push(ActiveAssignment::new(message));
+        }
+        self.assignments
+            .sort_by_key(|assignment| (assignment.message.priority, assignment.message.id));
+    }
+
+    /// Returns the state of `cells` for a child's pull of rank `rank`.
+    pub fn get_relay_state(&self, rank: Rank, cells: &Range<CellId>) -> RelayState {
+        let mut state = RelayState::Ready;
+        for cell in self.coverage.missing.range(cells.clone()) {
+            let is_receiving = match self.pulls.iter().find(|pull| pull.cells.contains(&cell)) {
+                Some(pull) => pull.rank < rank,
+                None => (self.assignments.iter()).any(|assignment| {
+                    assignment.message.rank < rank && assignment.is_pending(cell)
+                }),
+            };
+            if is_receiving {
+                return RelayState::Receiving;
+            }
+            state = RelayState::Unassigned;
+        }
+        state
+    }
+
+    /// Iterates over the missing cells of each assignment whose first source is `source`.
+    pub fn list_orphaned_cells(&self, source: PeerIndex) -> impl Iterator<Item = RangeSet> {
+        let assignments = self
+            .assignments
+            .iter()
+            .filter(move |a| a.legs[0].source == source);
+        assignments.map(|assignment| self.coverage.filter_missing(&assignment.message.cells))
+    }
+}
+
+impl Coverage {
+    fn filter_missing(&self, cells: &RangeSet) -> RangeSet {
+        let ranges = cells
+            .iter()
+            .map(|range| range.start as CellId..range.end as CellId);
+        collect_cells(ranges.flat_map(|range| self.missing.range(range)))
+    }
+}
+
+/// Collects ascending cells.
+fn collect_cells(cells: impl Iterator<Item = CellId>) -> RangeSet {
+    let mut set = RangeSet::new();
+    cells.for_each(|cell| set.push(widen(&(cell..cell + 1))));
+    set
+}
+
+fn widen(cells: &Range<CellId>) -> Range<u64> {
+    cells.start.into()..cells.end.into()
+}

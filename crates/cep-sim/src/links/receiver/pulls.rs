@@ -1,0 +1,316 @@
+//! Issues pulls within the receiver's window and each source's window, and applies the responses.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cep_layout::{CellId, Extent, RangeSet};
+use cep_messages::dispatch::{AssignmentId, Rank, ShortfallCause};
+
+use super::{Coverage, PeerIndex, Receiver, widen};
+use crate::links::Dataset;
+use crate::links::pull::{Granularity, Outcome, Pull, Response};
+
+/// The windows before any delivery, in blocks. Later windows add the recent deliveries.
+const BASE_WINDOW_BLOCKS: f64 = 2.5;
+const BASE_SOURCE_WINDOW_BLOCKS: f64 = 1.5;
+/// A source's recent deliveries are divided into this many pulls.
+const PULLS_PER_WINDOW: f64 = 3.0;
+/// The queueing delay that a window aims for.
+const QUEUE_TARGET: Duration = Duration::from_millis(30);
+/// An older pull does not count toward the receiver's window.
+const OVERDUE_AGE: Duration = Duration::from_millis(430);
+
+/// What a receiver needs to know in order to pull.
+pub struct PullContext<'a> {
+    pub now: Duration,
+    pub peer: PeerIndex,
+    /// The flat offsets of the receiver's selection.
+    pub extent: &'a Extent,
+    pub dataset: &'a Dataset,
+    pub granularity: Granularity,
+    pub round_trip: Duration,
+}
+
+/// The delivered bytes, which decay over the round trip plus [`QUEUE_TARGET`].
+#[derive(Default)]
+pub(super) struct RecentBytes {
+    byte_count: f64,
+    updated_at: Duration,
+}
+
+impl RecentBytes {
+    fn add(&mut self, context: &PullContext, byte_count: u64) -> f64 {
+        if self.updated_at < context.now {
+            let age =
+                (context.now - self.updated_at).div_duration_f64(context.round_trip + QUEUE_TARGET);
+            self.byte_count *= (-age).exp();
+            self.updated_at = context.now;
+        }
+        self.byte_count += byte_count as f64;
+        self.byte_count
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Connection {
+    is_open: bool,
+    outstanding_bytes: u64,
+    recent_bytes: RecentBytes,
+}
+
+pub(super) struct OutstandingPull {
+    id: u64,
+    pub assignment: AssignmentId,
+    pub rank: Rank,
+    pub cells: Range<CellId>,
+    source: PeerIndex,
+    leg_index: usize,
+    byte_count: u64,
+    /// The time until which the pull counts toward the receiver's window. A deferral ends it.
+    counted_until: Duration,
+}
+
+impl Receiver {
+    /// Gives the free window to the assignments in order, fallbacks first. Returns the time at
+    /// which a full window opens without a delivery.
+    pub fn issue_pulls(
+        &mut self,
+        context: &PullContext,
+        output: &mut Vec<Pull>,
+    ) -> Option<Duration> {
+        let is_counted = |pull: &&OutstandingPull| context.now < pull.counted_until;
+        let counted_bytes: u64 = self
+            .pulls
+            .iter()
+            .filter(is_counted)
+            .map(|pull| pull.byte_count)
+            .sum();
+        let base_bytes = BASE_WINDOW_BLOCKS * context.granularity.block_bytes as f64;
+        let mut free_bytes = base_bytes + self.recent_bytes.add(context, 0) - counted_bytes as f64;
+        for index in 0..self.assignments.len() {
+            for leg_index in (0..self.assignments[index].legs.len()).rev() {
+                while !self.assignments[index].legs[leg_index].pending.is_empty() {
+                    if free_bytes <= 0.0 {
+                        return self
+                            .pulls
+                            .iter()
+                            .filter(is_counted)
+                            .map(|pull| pull.counted_until)
+                            .min();
+                    }
+                    let Some(pull) = self.issue_pull(context, index, leg_index) else {
+                        break;
+                    };
+                    free_bytes -= pull.needed.byte_count() as f64;
+                    output.push(pull);
+                }
+            }
+        }
+        None
+    }
+
+    fn issue_pull(
+        &mut self,
+        context: &PullContext,
+        index: usize,
+        leg_index: usize,
+    ) -> Option<Pull> {
+        let assignment = &mut self.assignments[index];
+        let (message, leg) = (&assignment.message, &mut assignment.legs[leg_index]);
+        let connection = self.connections.entry(leg.source).or_default();
+        let recent_bytes = connection.recent_bytes.add(context, 0);
+        let block_bytes = context.granularity.block_bytes as f64;
+        // Pulls of one assignment must not block another, whose rank may be lower.
+        let is_blocking = |pull: &OutstandingPull| {
+            pull.source == leg.source
+                && (pull.assignment == message.id || !pull.counted_until.is_zero())
+        };
+        if connection.outstanding_bytes as f64
+            >= BASE_SOURCE_WINDOW_BLOCKS * block_bytes + recent_bytes
+            && self.pulls.iter().any(is_blocking)
+        {
+            return None;
+        }
+        let max_bytes = block_bytes.max(recent_bytes / PULLS_PER_WINDOW) as u64;
+        let (cells, needed, is_remainder) =
+            self.coverage
+                .claim(context, &self.pulls, &mut leg.pending, max_bytes)?;
+        connection.outstanding_bytes += needed.byte_count();
+        self.pull_count += 1;
+        self.pulls.push(OutstandingPull {
+            id: self.pull_count,
+            assignment: message.id,
+            rank: message.rank,
+            cells: cells.clone(),
+            source: leg.source,
+            leg_index,
+            byte_count: needed.byte_count(),
+            counted_until: context.now + context.granularity.scale_timeout(OVERDUE_AGE),
+        });
+        Some(Pull {
+            id: self.pull_count,
+            receiver: context.peer,
+            source: leg.source,
+            rank: message.rank,
+            // Children wait for the cells that a fallback completes.
+            priority: if leg_index == 0 { message.priority } else { 0 },
+            cells,
+            needed,
+            is_remainder,
+            is_first_on_connection: !std::mem::replace(&mut connection.is_open, true),
+        })
+    }
+
+    /// The source has deferred pull `id`, which therefore does not occupy the link.
+    pub fn handle_deferral(&mut self, id: u64) {
+        if let Some(pull) = self.pulls.iter_mut().find(|pull| pull.id == id) {
+            pull.counted_until = Duration::ZERO;
+        }
+    }
+
+    /// Ends a pull. A response to a pull that has already ended is ignored.
+    pub fn handle_response(&mut self, context: &PullContext, response: Response) {
+        let Some(index) = self.pulls.iter().position(|pull| pull.id == response.id) else {
+            return;
+        };
+        let pull = self.pulls.swap_remove(index);
+        let connection = self.connections.entry(pull.source).or_default();
+        connection.outstanding_bytes -= pull.byte_count;
+        connection.recent_bytes.add(context, response.wire_bytes);
+        self.recent_bytes.add(context, response.wire_bytes);
+        self.reporter
+            .record_delivery(context.now, response.wire_bytes);
+        let assignment = self
+            .assignments
+            .iter_mut()
+            .find(|a| a.message.id == pull.assignment);
+        let assignment = assignment.expect("an assignment outlives its pulls");
+        let leg = &mut assignment.legs[pull.leg_index];
+        let (byte_count, remainder) = match response.outcome {
+            Outcome::Served {
+                byte_count,
+                remainder,
+            } => (byte_count, remainder),
+            Outcome::Unready => return leg.abandon(ShortfallCause::Unready, widen(&pull.cells)),
+            Outcome::Failed => return leg.abandon(ShortfallCause::Failed, widen(&pull.cells)),
+        };
+        leg.received_bytes += byte_count;
+        self.coverage.held_bytes += byte_count;
+        let mut incomplete = RangeSet::new();
+        if !remainder.is_empty() {
+            let cells = pull.cells.clone().map(|cell| cell..cell + 1);
+            let cells = cells.filter(|cell| remainder.overlaps(&context.dataset.get_offsets(cell)));
+            cells.for_each(|cell| incomplete.push(widen(&cell)));
+        }
+        let was_partial = self.coverage.remainders.overlaps(&pull.cells);
+        if was_partial {
+            self.coverage.remainders.remove(pull.cells.clone());
+        }
+        let is_partial = was_partial || byte_count > 0;
+        for cells in RangeSet::from(widen(&pull.cells)).subtract(&incomplete) {
+            self.coverage
+                .missing
+                .remove_range(cells.start as CellId..cells.end as CellId);
+            self.reporter.completed_cells.push(cells);
+        }
+        for cells in incomplete {
+            let range = cells.start as CellId..cells.end as CellId;
+            if is_partial {
+                self.coverage.remainders.insert(range, remainder.clone());
+            }
+            assignment.mark_exhausted(pull.leg_index, cells);
+        }
+    }
+
+    /// Fails the pulls from `source`, and returns whether there were any.
+    pub fn handle_source_failure(&mut self, context: &PullContext, source: PeerIndex) -> bool {
+        let pull_count = self.pulls.len();
+        while let Some(pull) = self.pulls.iter().find(|pull| pull.source == source) {
+            let (id, receiver) = (pull.id, context.peer);
+            self.handle_response(
+                context,
+                Response {
+                    id,
+                    receiver,
+                    outcome: Outcome::Failed,
+                    wire_bytes: 0,
+                },
+            );
+        }
+        self.pulls.len() < pull_count
+    }
+}
+
+impl Coverage {
+    /// Removes from `pending` the first consecutive cells that are missing and not in flight, with
+    /// about `max_bytes`. Returns them, their needed bytes, and whether those are a remainder.
+    fn claim(
+        &self,
+        context: &PullContext,
+        pulls: &[OutstandingPull],
+        pending: &mut RangeSet,
+        max_bytes: u64,
+    ) -> Option<(Range<CellId>, Extent, bool)> {
+        let mut cells = self.find_unclaimed(pulls, pending)?;
+        let region = context.dataset.find_region(cells.start);
+        cells.end = cells.end.min(region.end_cell);
+        let mut remainder = None;
+        match self.remainders.overlapping(&cells).next() {
+            Some((partial, _)) if partial.start > cells.start => cells.end = partial.start,
+            Some((partial, extent)) => {
+                (cells.end, remainder) = (cells.end.min(partial.end), Some(extent))
+            }
+            None => {}
+        }
+        let extent = remainder.unwrap_or(context.extent);
+        let first_rank = extent.count_bytes_before(context.dataset.get_offsets(&cells).start);
+        if let Some(last_byte) = extent.find_byte_by_rank(first_rank + max_bytes - 1) {
+            cells.end = cells
+                .end
+                .min(context.dataset.find_cell(&cells, last_byte) + 1);
+        }
+        let missing = self.missing.range(cells.clone()).zip(cells.clone());
+        cells.end = cells.start
+            + missing
+                .take_while(|(actual, expected)| actual == expected)
+                .count() as CellId;
+        pending.remove(widen(&cells));
+        let mut needed = extent.clip(context.dataset.get_offsets(&cells));
+        if let Some(sparse) = &region.sparse_extent {
+            needed = needed.intersect_approximately(sparse);
+        }
+        Some((cells, needed, remainder.is_some()))
+    }
+
+    /// Drops the held and in-flight cells at the start of `pending`. Returns the following cells,
+    /// up to the next that is in flight.
+    fn find_unclaimed(
+        &self,
+        pulls: &[OutstandingPull],
+        pending: &mut RangeSet,
+    ) -> Option<Range<CellId>> {
+        loop {
+            let run = pending.iter().next()?;
+            let end = run.end as CellId;
+            let first = self
+                .missing
+                .range(run.start as CellId..end)
+                .next()
+                .unwrap_or(end);
+            let later_pulls = pulls
+                .iter()
+                .map(|pull| &pull.cells)
+                .filter(|cells| cells.end > first);
+            match later_pulls.min_by_key(|cells| cells.start) {
+                _ if first == end => pending.remove(run),
+                Some(in_flight) if in_flight.start <= first => {
+                    pending.remove(0..in_flight.end.into())
+                }
+                in_flight => {
+                    pending.remove(0..first.into());
+                    return Some(first..in_flight.map_or(end, |cells| cells.start.min(end)));
+                }
+            }
+        }
+    }
+}

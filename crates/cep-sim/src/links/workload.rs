@@ -1,0 +1,81 @@
+//! The testbed's workload file. Extents are offsets in one flat dataset.
+
+use std::time::Duration;
+
+use cep_layout::{Extent, Pattern};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+
+/// Holders, workers and faults, as `bench/testbed/generate.py` writes them.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Workload {
+    pub name: String,
+    pub dataset_bytes: u64,
+    pub holders: Vec<Node>,
+    pub workers: Vec<Node>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+/// A holder and the bytes that it stores, or a worker and the bytes that it requests.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub id: String,
+    pub upload_bytes_per_s: std::num::NonZeroU64,
+    pub download_bytes_per_s: std::num::NonZeroU64,
+    #[serde(default, rename = "start_s", deserialize_with = "deserialize_seconds")]
+    pub start: Duration,
+    #[serde(
+        rename = "extents",
+        alias = "selection",
+        deserialize_with = "deserialize_extent"
+    )]
+    pub extent: Extent,
+}
+
+impl Node {
+    /// Returns the time that the node's download link needs for its extent.
+    pub fn get_download_s(&self) -> f64 {
+        self.extent.byte_count() as f64 / self.download_bytes_per_s.get() as f64
+    }
+}
+
+/// The failure of a node, or of the target `leader`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Fault {
+    #[serde(rename = "at_s", deserialize_with = "deserialize_seconds")]
+    pub at: Duration,
+    pub action: FaultAction,
+    pub target: String,
+    /// The time until the target returns. Without one, the fault is permanent.
+    pub duration_s: Option<f64>,
+}
+
+/// A killed node resets its connections. A paused or partitioned one is only silent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FaultAction {
+    Kill,
+    Pause,
+    Partition,
+}
+
+fn deserialize_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    Duration::try_from_secs_f64(f64::deserialize(deserializer)?).map_err(D::Error::custom)
+}
+
+fn deserialize_extent<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Extent, D::Error> {
+    let parse = |item: Vec<u64>| match item.as_chunks() {
+        ([[offset, length], dimensions @ ..], []) => {
+            let dimensions: Vec<_> = dimensions.iter().map(|&pair| pair.into()).collect();
+            Pattern::new(*offset, *length, dimensions).map_err(D::Error::custom)
+        }
+        _ => Err(D::Error::invalid_length(
+            item.len(),
+            &"offset, length, and stride-count pairs",
+        )),
+    };
+    let items = Vec::<Vec<u64>>::deserialize(deserializer)?;
+    let patterns: Vec<_> = items.into_iter().map(parse).collect::<Result<_, _>>()?;
+    Extent::from_patterns(patterns).map_err(D::Error::custom)
+}
