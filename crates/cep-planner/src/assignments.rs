@@ -1,6 +1,7 @@
 //! The assignments in progress, and the load that they put on receivers and sources.
 
 use cep_messages::dispatch::{Assignment, AssignmentId, Rank, WorkerCommand};
+use slotmap::Key;
 use smallvec::SmallVec;
 
 use crate::cells::{self, CellMask};
@@ -29,9 +30,10 @@ pub type Pieces = SmallVec<[Piece; 2]>;
 #[derive(Clone, Debug)]
 pub struct ActiveAssignment {
     pub id: AssignmentId,
-    /// The source and the owner of its link. Either may have been removed, and both are null keys
-    /// for an adopted assignment whose source has not joined in this term.
+    /// May have been removed. It is the null key if the assignment has been adopted from an earlier
+    /// term before its source has joined.
     pub source: PeerKey,
+    /// The peer whose backlog includes this assignment, or the null key.
     pub link_owner: PeerKey,
     pub is_direct: bool,
     pub pieces: Pieces,
@@ -226,12 +228,34 @@ impl Planner {
         let direct_bytes = if assignment.is_direct { bytes } else { 0 };
         self.requests[key].assigned_bytes -= bytes;
         self.requests[key].direct_bytes -= direct_bytes;
+        self.subtract_backlog(assignment, bytes);
+    }
+
+    fn subtract_backlog(&mut self, assignment: &ActiveAssignment, bytes: u64) {
         if let Some(owner) = self.peers.get_mut(assignment.link_owner) {
             owner.uplink.backlog_bytes -= bytes;
         }
-        if let Some(holder) = self.holders.get_mut(assignment.source) {
-            holder.direct_bytes -= bytes;
-            self.queue_holder(assignment.source);
+        if let Some(holder) = self.holders.get_mut(assignment.link_owner) {
+            holder.direct_bytes -= if assignment.is_direct { bytes } else { 0 };
+            self.queue_holder(assignment.link_owner);
+        }
+    }
+
+    /// Stops counting as load of their sources the assignments that were due before `deadline`, of
+    /// receivers that have not reported since. A paused receiver thus leaves no source idle.
+    pub(crate) fn release_stalled_assignments(&mut self, deadline: f64) {
+        let mut released = Vec::new();
+        let requests = self.requests.values_mut();
+        for request in requests.filter(|request| request.progress_at < deadline) {
+            for assignment in &mut request.assignments {
+                if assignment.due_at < deadline && !assignment.link_owner.is_null() {
+                    released.push(assignment.clone());
+                    assignment.link_owner = PeerKey::null();
+                }
+            }
+        }
+        for assignment in released {
+            self.subtract_backlog(&assignment, assignment.count_bytes());
         }
     }
 }

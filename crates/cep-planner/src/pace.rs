@@ -191,6 +191,7 @@ impl Planner {
     /// Suspends the sources that have work and do not report, until their next report.
     fn suspend_silent_sources(&mut self) {
         let silence_s = MIN_SILENCE_S.max(SILENCE_ROUNDS * self.pace.round_s);
+        self.release_stalled_assignments(self.now - silence_s);
         for uplink in self.peers.values_mut().map(|peer| &mut peer.uplink) {
             if uplink.backlog_bytes > 0 && self.now - uplink.report_expected_since > silence_s {
                 uplink.silent_until = self.now + 2.0 * silence_s;

@@ -1,0 +1,227 @@
+//! Checks what the planner assigns, and that every request with a source completes.
+
+mod cluster;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cep_layout::{Extent, Pattern, PeerId, RangeSet};
+use cep_messages::admin::Bottleneck;
+use cep_messages::dispatch::{Progress, Snapshot, WorkerReport};
+use cluster::{Cluster, SEGMENT_BYTES, VERSIONS};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const FIRST_SEGMENT: Range<u64> = 0..SEGMENT_BYTES;
+
+fn create_rows(offset: u64, length: u64, row_count: u64) -> Extent {
+    Extent::from_patterns([Pattern::new(offset, length, [(14_400, row_count)]).unwrap()]).unwrap()
+}
+
+fn add_worker(cluster: &mut Cluster, extent: impl Into<Extent>) -> PeerId {
+    cluster.add_worker(VERSIONS[0], extent.into(), true)
+}
+
+fn get_sent_bytes(cluster: &Cluster, source: u64) -> u64 {
+    cluster
+        .sent_bytes
+        .get(&PeerId(source))
+        .copied()
+        .unwrap_or(0)
+}
+
+fn add_random_worker(cluster: &mut Cluster, length: u64) {
+    let rng = &mut cluster.rng;
+    let offset = rng.random_range(0..length / 2) / 14_400 * 14_400 + rng.random_range(0..3) * 700;
+    let extent = match rng.random_range(0..3) {
+        0 => (length / 3..length / 3 + 1_000_000).into(),
+        1 => (offset..offset + rng.random_range(1..length / 3)).into(),
+        _ => create_rows(
+            offset,
+            rng.random_range(3000..6000),
+            rng.random_range(1..90),
+        ),
+    };
+    let (version, has_address) = (VERSIONS[rng.random_range(0..5) / 4], rng.random_bool(0.8));
+    cluster.add_worker(version, extent, has_address);
+}
+
+#[test]
+fn completes_despite_lost_messages_deaths_and_elections() {
+    let holder_sets = [vec![0, 1], vec![1], vec![2, 0], vec![1, 2, 3], vec![3]];
+    for seed in 0..25 {
+        let mut cluster = Cluster::new(seed, 5, &holder_sets);
+        cluster.fault_probability = 0.1;
+        for _ in 0..40 {
+            add_random_worker(&mut cluster, 5 * SEGMENT_BYTES);
+            let worker = *cluster.receivers.keys().choose(&mut cluster.rng).unwrap();
+            let source = *cluster.receivers.keys().choose(&mut cluster.rng).unwrap();
+            match cluster.rng.random_range(0..25) {
+                0 => cluster.start_term(),
+                1 => cluster.remove_peer(PeerId(0)),
+                2..5 => cluster.remove_peer(worker),
+                5..9 => drop(cluster.blocked_pairs.insert((worker, source))),
+                9..15 => cluster.run_tick(),
+                _ => {}
+            }
+        }
+        assert!(cluster.run_until_complete(TIMEOUT), "seed {seed}");
+    }
+}
+
+#[test]
+fn workers_relay_most_of_a_hot_region() {
+    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 4]);
+    for _ in 0..40 {
+        add_worker(&mut cluster, 0..4 * SEGMENT_BYTES);
+    }
+    assert!(cluster.run_until_complete(TIMEOUT));
+    assert!(get_sent_bytes(&cluster, 0) < 40 * 4 * SEGMENT_BYTES / 5);
+}
+
+#[test]
+fn a_sparse_relay_serves_the_overlap_and_the_holder_only_the_rest() {
+    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 4]);
+    add_worker(&mut cluster, create_rows(0, 5000, 150));
+    assert!(cluster.run_until_complete(TIMEOUT));
+    add_worker(&mut cluster, create_rows(200, 5000, 150));
+    assert!(cluster.run_until_complete(TIMEOUT));
+    assert!(get_sent_bytes(&cluster, 0) < 150 * 6000);
+}
+
+#[test]
+fn the_assignments_of_a_dead_holder_move_without_delay() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0, 1]; 4]);
+    let worker = add_worker(&mut cluster, 0..4 * SEGMENT_BYTES);
+    cluster.run_planner();
+    let orphan = cluster.get_assignments(worker)[0].clone();
+    cluster.remove_peer(orphan.source.peer);
+    cluster.run_planner();
+    let assignments = cluster.get_assignments(worker);
+    assert!((assignments.iter()).all(|assignment| assignment.source != orphan.source));
+    let cells: RangeSet = (assignments.iter())
+        .flat_map(|assignment| assignment.cells.iter())
+        .collect();
+    assert_eq!(orphan.cells.subtract(&cells), RangeSet::new());
+}
+
+#[test]
+fn a_new_leader_does_not_repeat_assignments_in_progress() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0, 1]; 4]);
+    let worker = add_worker(&mut cluster, 0..4 * SEGMENT_BYTES);
+    cluster.run_planner();
+    cluster.start_term();
+    cluster.run_planner();
+    let assignments = cluster.get_assignments(worker).iter();
+    let cells: Vec<_> = assignments
+        .flat_map(|assignment| assignment.cells.iter().flatten())
+        .collect();
+    let distinct: RangeSet = cells.iter().map(|&cell| cell..cell + 1).collect();
+    assert!(!cells.is_empty());
+    assert_eq!(distinct.count(), cells.len() as u64);
+}
+
+#[test]
+fn routes_through_another_holder_when_a_worker_cannot_reach_the_only_one() {
+    let mut cluster = Cluster::new(1, 2, &[vec![0]]);
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    cluster.blocked_pairs.insert((worker, PeerId(0)));
+    assert!(cluster.run_until_complete(Duration::from_secs(10)));
+    assert_eq!(get_sent_bytes(&cluster, 0), SEGMENT_BYTES);
+    for _ in 0..100 {
+        cluster.run_tick();
+    }
+    assert_eq!(cluster.receivers.len(), 1, "the stage has been stopped");
+}
+
+#[test]
+fn a_damaged_holder_serves_its_other_bytes() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    cluster.damage_bytes(PeerId(0), 20_000..21_000);
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    assert!(!cluster.run_until_complete(Duration::from_secs(10)));
+    assert_eq!(cluster.receivers[&worker].missing, (20_000..21_000).into());
+    let cells = cluster.planner.get_source_cells(worker);
+    assert_eq!(
+        (cells.lost_cells, cells.relayed_cells),
+        ((1..2).into(), RangeSet::new())
+    );
+}
+
+#[test]
+fn relays_of_any_coverage_replace_a_dead_holder() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    for column in 0..4 {
+        add_worker(&mut cluster, create_rows(column * 3600, 3600, 40));
+    }
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.remove_peer(PeerId(0));
+    let worker = add_worker(&mut cluster, 0..40 * 14_400);
+    cluster.run_planner();
+    let cells = cluster.planner.get_source_cells(worker);
+    assert_eq!(
+        cells.relayed_cells,
+        cluster.get_cells(&(0..40 * 14_400).into())
+    );
+    assert!(cluster.run_until_complete(Duration::from_secs(15)));
+}
+
+#[test]
+fn another_version_is_no_source() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    add_worker(&mut cluster, FIRST_SEGMENT);
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.remove_peer(PeerId(0));
+    let worker = cluster.add_worker(VERSIONS[1], FIRST_SEGMENT.into(), true);
+    let assignment_count = cluster.assignment_count;
+    assert!(!cluster.run_until_complete(Duration::from_secs(5)));
+    assert_eq!(cluster.assignment_count, assignment_count);
+    let status = cluster.planner.get_request_status(worker).unwrap();
+    assert_eq!(status.bottleneck, Bottleneck::NoSource);
+    let demand = cluster.planner.get_region_demand(VERSIONS[1], 2);
+    assert_eq!(
+        demand
+            .iter()
+            .map(|demand| demand.waiting_request_count)
+            .collect::<Vec<_>>(),
+        [1, 1]
+    );
+}
+
+#[test]
+fn reports_of_cells_that_do_not_exist_are_clipped() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    let snapshot = Snapshot {
+        missing_cells: (0..u64::MAX).into(),
+        held_cells: (5..u64::MAX).into(),
+        ..Snapshot::default()
+    };
+    let progress = Progress {
+        completed_cells: (9..u64::MAX).into(),
+        held_bytes: u64::MAX,
+        download_bytes_per_s: u64::MAX,
+        ..Progress::default()
+    };
+    for report in [
+        WorkerReport::Snapshot(snapshot),
+        WorkerReport::Progress(progress),
+    ] {
+        cluster.planner.handle_report(cluster.now, worker, &report);
+    }
+    assert!(cluster.run_until_complete(TIMEOUT));
+}
+
+#[test]
+fn an_idle_planner_has_no_timeout() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    add_worker(&mut cluster, FIRST_SEGMENT);
+    assert!(cluster.planner.poll_timeout().is_some());
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.planner.remove_version(VERSIONS[0]);
+    for _ in 0..10 {
+        cluster.run_tick();
+    }
+    assert_eq!(cluster.planner.poll_timeout(), None);
+}
