@@ -6,15 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{
-    FileId, FileRecord, NodeId, RangeSet, SegmentId, SegmentRecord, Selection, VersionId,
+    FileId, FileRecord, Hash, NodeId, RangeSet, RecordCursor, SegmentId, SegmentRecord, Selection, VersionId,
     VersionInfo, VersionName,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::publication::{PublicationId, Task, TaskId, TaskResult};
 
-/// The limit of the manifest bytes in one log entry.
-pub const MAX_MANIFEST_CHUNK_BYTES: usize = 256 << 10;
 /// The limit of the paths in one [`CatalogCall::Resolve`].
 pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
 
@@ -44,7 +42,7 @@ pub enum CatalogCall {
         start: FileId,
     },
     /// Makes `node` adopt a publication from its data directory: [`CatalogReply::Done`], or
-    /// [`CatalogReply::Sealed`] if the version is sealed and `replica` is not set.
+    /// [`CatalogReply::Sealed`] if the version is sealed and the publication became a replica.
     Publish(PublishRequest),
     /// Seals an open version: [`CatalogReply::Sealed`], also if it was sealed already.
     Seal {
@@ -67,16 +65,9 @@ pub enum CatalogCall {
         result: TaskResult,
     },
     /// Tells a node what has become of its versions: [`CatalogReply::NodeVersions`].
-    GetNodeVersions {
-        node: NodeId,
-        versions: Vec<VersionId>,
-    },
-    /// Lists the records of the segments that are placed on `node`: [`CatalogReply::Records`].
-    GetNodeRecords {
-        node: NodeId,
-        version: VersionId,
-        start: RecordCursor,
-    },
+    GetNodeVersions { versions: Vec<VersionId> },
+    /// Lists the segments that are placed on `node`, and their files: [`CatalogReply::Records`].
+    GetNodeRecords { node: NodeId, version: VersionId, start: SegmentId },
 }
 
 /// The result of a successful [`CatalogCall`] or [`CatalogCommand`].
@@ -122,13 +113,6 @@ pub struct PathEntry {
     pub length: Option<u64>,
 }
 
-/// A position in a listing of records. The default is its start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecordCursor {
-    pub file: FileId,
-    pub segment: SegmentId,
-}
-
 /// Consecutive records in ascending order of their IDs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordPage {
@@ -167,8 +151,6 @@ pub struct PublishRequest {
     pub publication: PublicationId,
     /// Describes the published path. A later publication of the same source supersedes this one.
     pub source: String,
-    /// Set if the publisher has compared the parts with the segments of this sealed version.
-    pub replica: Option<VersionId>,
 }
 
 /// The conditions of a seal.
@@ -186,12 +168,12 @@ pub struct SealOptions {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeVersion {
     Open,
-    Sealed,
-    /// The version was removed, or sealed without this node.
+    Sealed(VersionInfo),
+    /// The version was removed.
     Absent,
 }
 
-/// A change to the catalog in the replicated log. Every command is idempotent.
+/// A change to the catalog in the replicated log. A repeated command does no harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogCommand {
     /// Creates an open version, unless one has this name: [`CatalogReply::Opened`], or
@@ -200,27 +182,12 @@ pub enum CatalogCommand {
         name: VersionName,
     },
     /// Records that `node` has durably adopted `publication` into an open version.
-    AddPublication {
-        version: VersionId,
-        node: NodeId,
-        source: String,
-        publication: PublicationId,
-    },
-    /// Adds a piece of an encoded manifest. Chunk 0 discards the pieces of any other attempt.
-    AddManifestChunk {
-        version: VersionId,
-        attempt: u64,
-        index: u32,
-        bytes: Vec<u8>,
-    },
+    AddPublication { version: VersionId, node: NodeId, source: String, publication: PublicationId },
+    /// Adds a piece of an encoded manifest. It discards the pieces of earlier attempts.
+    AddManifestChunk { version: VersionId, attempt: TaskId, index: u32, bytes: Vec<u8> },
     /// Seals the version with the chunks of `attempt`, if the version still has `revision`:
     /// [`CatalogReply::Sealed`].
-    CommitSeal {
-        version: VersionId,
-        attempt: u64,
-        revision: u64,
-        digest: cep_layout::Hash,
-    },
+    CommitSeal { version: VersionId, attempt: TaskId, revision: u64, digest: Hash },
     /// Adds `node` to the holders of some segments of a sealed version.
     AddReplica {
         version: VersionId,

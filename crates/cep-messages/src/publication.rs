@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use cep_layout::{Extent, Hash, RangeSet, VersionId};
+use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::session::CallError;
@@ -20,8 +20,8 @@ impl fmt::Display for PublicationId {
     }
 }
 
-/// Identifies a task. Ordered by the time of issue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Identifies a task or an attempt to seal. Ordered by the time of issue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskId {
     /// The Raft term of the leader that issued the task.
     pub term: u64,
@@ -34,31 +34,29 @@ pub type PartIndex = u32;
 /// Work for a node. Each variant names its output.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
-    /// Durably moves a publication into `version`: [`TaskOutput::Adopted`].
-    Adopt {
-        version: VersionId,
-        publication: PublicationId,
-    },
+    /// Durably adds a publication to an open version: [`TaskOutput::Done`].
+    Adopt { version: VersionId, publication: PublicationId },
+    /// Compares a publication with a sealed version and, if it is identical, durably keeps it as a
+    /// replica: [`TaskOutput::Replicated`].
+    Replicate { version: VersionInfo, publication: PublicationId },
     /// Checks the files of the parts from `start` on, and lists them: [`TaskOutput::Parts`].
     ListParts {
         version: VersionId,
         start: PartIndex,
     },
     /// Computes the root of each segment from the part that covers it: [`TaskOutput::Roots`].
-    ComputeRoots {
-        version: VersionId,
-        segments: Vec<(PartIndex, Extent)>,
-    },
-    /// Fetches the node's records of a sealed version and starts to serve it: [`TaskOutput::Done`].
-    Bind { version: VersionId },
+    ComputeRoots { version: VersionId, segments: Vec<(PartIndex, Extent)> },
+    /// Binds the node's parts to the segments of a sealed version, and announces what it holds:
+    /// [`TaskOutput::Done`].
+    Bind { version: VersionInfo },
 }
 
 /// The result of a successful [`Task`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TaskOutput {
     Done,
-    /// The segments that the publication replicates; none if the version was open.
-    Adopted(RangeSet),
+    /// The segments that the publication replicates.
+    Replicated(RangeSet),
     Parts(PartPage),
     Roots(Vec<Hash>),
 }
@@ -75,7 +73,7 @@ pub struct PartPage {
     pub is_last: bool,
 }
 
-/// Some bytes of one file that a node has published.
+/// Published bytes of one file, within one aligned window of the largest segment size.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartSummary {
     /// The name of the file in the version.
@@ -83,6 +81,6 @@ pub struct PartSummary {
     /// The length of the whole file.
     pub file_length: u64,
     pub extent: Extent,
-    /// The root of a segment that equals `extent`; `None` if the part is empty.
-    pub root: Option<Hash>,
+    /// The root of a segment that equals `extent`; meaningless if the file is empty.
+    pub root: Hash,
 }

@@ -1,0 +1,155 @@
+//! Answers to the calls that only read the catalog. Every reply has a bounded size.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use cep_layout::{
+    FileId, NodeId, RecordCursor, SegmentId, Selection, SelectionItem, VersionName,
+};
+use cep_messages::catalog::{
+    DirectoryPage, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution, VersionSummary,
+};
+use cep_messages::session::CallError;
+
+use super::{Catalog, SealedVersion};
+
+/// A page ends with the record or entry that exceeds this size.
+const PAGE_BYTES: usize = 512 << 10;
+/// A resolution includes the records of its paths if they fit in this size.
+const INLINE_RECORD_BYTES: usize = 2 << 10;
+/// The encoded size of a record or entry without its name and extent, rounded up.
+const ENTRY_OVERHEAD_BYTES: usize = 64;
+const VERSIONS_PER_PAGE: usize = 512;
+
+impl Catalog {
+    /// Returns a page of the open and sealed versions whose names follow `after`.
+    pub fn list_versions(&self, after: Option<&VersionName>) -> Vec<VersionSummary> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let versions = self.ids.range::<VersionName, _>((start, Bound::Unbounded));
+        let summaries = versions.take(VERSIONS_PER_PAGE).map(|(name, &version)| {
+            let sealed = self.get_sealed(version);
+            let open_node_count = self.get_open(version).map_or(0, |open| open.publications.len());
+            VersionSummary {
+                name: name.clone(),
+                sealed: sealed.map(|sealed| sealed.info.clone()),
+                node_count: sealed.map_or(open_node_count, SealedVersion::count_holders),
+            }
+        });
+        summaries.collect()
+    }
+}
+
+impl SealedVersion {
+    /// Looks up `paths`. The records in the result have no addresses yet.
+    pub fn resolve_paths(&self, paths: &[String]) -> Result<Resolution, CallError> {
+        if paths.len() > MAX_RESOLVED_PATH_COUNT {
+            return Err(CallError::Invalid(format!(
+                "{} paths in one call exceed the limit of {MAX_RESOLVED_PATH_COUNT}",
+                paths.len()
+            )));
+        }
+        let entries: Vec<_> = paths.iter().map(|path| self.find_entry(path)).collect();
+        let items = entries.iter().flatten();
+        let items = items.map(|entry| SelectionItem::new(entry.files.clone(), None));
+        let records = Selection::new(items).ok().and_then(|selection| {
+            let page = self.get_page(&selection, RecordCursor::default(), INLINE_RECORD_BYTES);
+            page.next.is_none().then_some(page)
+        });
+        Ok(Resolution { version: self.info.clone(), entries, records })
+    }
+
+    /// Returns a page of the records that `selection` touches, without addresses.
+    pub fn list_records(&self, selection: &Selection, start: RecordCursor) -> RecordPage {
+        self.get_page(selection, start, PAGE_BYTES)
+    }
+
+    /// Returns a page of the segments that are placed on `node`, with the records of their files.
+    pub fn list_node_records(&self, node: NodeId, start: SegmentId) -> RecordPage {
+        let classes = self.placement.classes().iter();
+        let is_held: Vec<bool> = classes.map(|holders| holders.contains(&node)).collect();
+        let segment_classes = self.placement.segment_classes();
+        let mut page = self.wrap_page(cep_layout::RecordPage::default());
+        let mut page_bytes = 0;
+        for segment in start..self.manifest.segment_count() {
+            if !is_held[segment_classes[segment as usize] as usize] {
+                continue;
+            }
+            let record = self.manifest.get_segment_record(segment, &self.placement);
+            if page_bytes > PAGE_BYTES {
+                page.next = Some(RecordCursor { file: record.file, segment });
+                break;
+            }
+            if page.files.last().is_none_or(|file| file.id != record.file) {
+                page_bytes += self.manifest.get_file_name(record.file).len();
+                page.files.push(self.manifest.get_file_record(record.file));
+            }
+            page_bytes += 2 * ENTRY_OVERHEAD_BYTES + record.extent.encode().len();
+            page.segments.push(record);
+        }
+        page
+    }
+
+    /// Returns a page of the children of `path`, or with `is_recursive` of all files below it.
+    pub fn list_directory(
+        &self,
+        path: &str,
+        is_recursive: bool,
+        start: FileId,
+    ) -> Result<DirectoryPage, CallError> {
+        let entry = self.find_entry(path).ok_or_else(|| {
+            CallError::NotFound(format!("{path:?} does not exist in version {}", self.info.name))
+        })?;
+        if is_recursive || entry.length.is_some() {
+            let files = entry.files.start.max(start)..entry.files.end;
+            return Ok(collect_page(files.map(|file| self.describe_file(file))));
+        }
+        let children = self.manifest.list_directory(path, start);
+        Ok(collect_page(children.map(|(path, entry)| self.describe_entry(path, entry))))
+    }
+
+    fn count_holders(&self) -> usize {
+        self.placement.classes().iter().flatten().collect::<BTreeSet<_>>().len()
+    }
+
+    fn find_entry(&self, path: &str) -> Option<PathEntry> {
+        let entry = self.manifest.resolve_path(path)?;
+        Some(self.describe_entry(cep_layout::trim_path(path), entry))
+    }
+
+    fn describe_entry(&self, path: &str, entry: cep_layout::PathEntry) -> PathEntry {
+        match entry {
+            cep_layout::PathEntry::File(file) => self.describe_file(file),
+            cep_layout::PathEntry::Directory(files) => {
+                PathEntry { path: path.to_owned(), files, length: None }
+            }
+        }
+    }
+
+    fn describe_file(&self, file: FileId) -> PathEntry {
+        let record = self.manifest.get_file_record(file);
+        PathEntry { path: record.name, files: file..file + 1, length: Some(record.length) }
+    }
+
+    fn get_page(&self, selection: &Selection, start: RecordCursor, max_bytes: usize) -> RecordPage {
+        self.wrap_page(self.manifest.list_records(&self.placement, selection, start, max_bytes))
+    }
+
+    fn wrap_page(&self, page: cep_layout::RecordPage) -> RecordPage {
+        let cep_layout::RecordPage { files, segments, next } = page;
+        RecordPage { version: self.info.clone(), files, segments, addresses: BTreeMap::new(), next }
+    }
+}
+
+fn collect_page(entries: impl Iterator<Item = PathEntry>) -> DirectoryPage {
+    let mut page = DirectoryPage { entries: Vec::new(), next: None };
+    let mut page_bytes = 0;
+    for entry in entries {
+        if page_bytes > PAGE_BYTES {
+            page.next = Some(entry.files.start);
+            break;
+        }
+        page_bytes += ENTRY_OVERHEAD_BYTES + entry.path.len();
+        page.entries.push(entry);
+    }
+    page
+}

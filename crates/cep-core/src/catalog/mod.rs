@@ -1,0 +1,233 @@
+//! The replicated catalog: every version's name, state, manifest and placement.
+//!
+//! A version is *open* while nodes publish parts. The catalog then knows only which nodes have
+//! publications. A seal uploads the manifest in chunks, which stay invisible until one small
+//! command commits the digest. All large values are shared, so a clone for a snapshot is cheap.
+
+mod assembly;
+mod listing;
+mod open;
+mod seal_error;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cep_layout::{Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName};
+use cep_messages::catalog::{CatalogCommand, CatalogReply, NodeVersion};
+use cep_messages::publication::TaskId;
+use cep_messages::session::CallError;
+use serde::{Deserialize, Serialize};
+
+pub use assembly::{Assembly, Inventory};
+pub use seal_error::SealError;
+pub use open::{OpenVersion, SealedContent};
+
+/// The limit of the open and sealed versions of a cluster.
+pub const MAX_VERSION_COUNT: usize = 65_536;
+/// The number of removals whose repetition is recognized.
+const RECENT_REMOVAL_COUNT: usize = 256;
+
+/// An immutable version and its current holders.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SealedVersion {
+    pub info: VersionInfo,
+    pub manifest: Arc<Manifest>,
+    /// Replaced whenever a replica is added.
+    pub placement: Arc<Placement>,
+}
+
+/// The state machine. See the module documentation.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    ids: BTreeMap<VersionName, VersionId>,
+    open: BTreeMap<VersionId, Arc<OpenVersion>>,
+    sealed: BTreeMap<VersionId, SealedVersion>,
+    /// The digest of each removed version. Its name can be sealed again only with that digest.
+    removed_digests: BTreeMap<VersionName, Hash>,
+    recent_removals: VecDeque<u64>,
+    generation: u64,
+}
+
+impl Catalog {
+    /// Applies the command at `log_index`. A failed command changes no visible state.
+    pub fn apply(
+        &mut self,
+        log_index: u64,
+        command: CatalogCommand,
+    ) -> Result<CatalogReply, CallError> {
+        match command {
+            CatalogCommand::Open { name } => return self.open_version(log_index, name),
+            CatalogCommand::AddPublication { version, node, source, publication } => {
+                self.get_open_mut(version)?.add_publication(log_index, node, source, publication)?;
+            }
+            CatalogCommand::AddManifestChunk { version, attempt, index, bytes } => {
+                self.get_open_mut(version)?.add_chunk(attempt, index, bytes)?;
+            }
+            CatalogCommand::CommitSeal { version, attempt, revision, digest } => {
+                let info = self.commit_seal(version, attempt, revision, digest)?;
+                return Ok(CatalogReply::Sealed(info));
+            }
+            CatalogCommand::AddReplica { version, node, segments } => {
+                self.add_replica(version, node, &segments)?;
+            }
+            CatalogCommand::Remove { name, nonce } => self.remove_version(&name, nonce)?,
+        }
+        Ok(CatalogReply::Done)
+    }
+
+    /// Returns a number that changes whenever a version is sealed, removed or given a replica.
+    pub fn get_generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Returns the ID of the open or sealed version `name`.
+    pub fn find_version(&self, name: &VersionName) -> Result<VersionId, CallError> {
+        self.ids.get(name).copied().ok_or_else(|| {
+            let is_removed = self.removed_digests.contains_key(name);
+            let state = if is_removed { "was removed" } else { "does not exist" };
+            CallError::NotFound(format!("version {name} {state}"))
+        })
+    }
+
+    /// Returns the sealed version `name`, or an error that says why there is none.
+    pub fn find_sealed(&self, name: &VersionName) -> Result<&SealedVersion, CallError> {
+        self.get_sealed(self.find_version(name)?).ok_or_else(|| {
+            CallError::NotFound(format!("version {name} is not sealed; run `cep seal {name}`"))
+        })
+    }
+
+    /// Returns `version` if it is sealed.
+    pub fn get_sealed(&self, version: VersionId) -> Option<&SealedVersion> {
+        self.sealed.get(&version)
+    }
+
+    /// Returns `version` if it is sealed, and an error otherwise.
+    pub fn require_sealed(&self, version: VersionId) -> Result<&SealedVersion, CallError> {
+        self.get_sealed(version).ok_or_else(|| {
+            CallError::NotFound(format!("version with ID {version} is not sealed or was removed"))
+        })
+    }
+
+    /// Returns `version` if it is open.
+    pub fn get_open(&self, version: VersionId) -> Option<&Arc<OpenVersion>> {
+        self.open.get(&version)
+    }
+
+    /// Iterates over the sealed versions in ID order.
+    pub fn iter_sealed(&self) -> impl Iterator<Item = &SealedVersion> {
+        self.sealed.values()
+    }
+
+    /// Returns the number of sealed versions.
+    pub fn count_sealed(&self) -> usize {
+        self.sealed.len()
+    }
+
+    /// Returns what a node should do with its files of `version`.
+    pub fn get_node_version(&self, version: VersionId) -> NodeVersion {
+        if let Some(sealed) = self.sealed.get(&version) {
+            NodeVersion::Sealed(sealed.info.clone())
+        } else if self.open.contains_key(&version) {
+            NodeVersion::Open
+        } else {
+            NodeVersion::Absent
+        }
+    }
+
+    /// Checks that sealing `name` with `digest` does not reuse the name for other content.
+    pub fn check_name_reuse(&self, name: &VersionName, digest: &Hash) -> Result<(), CallError> {
+        match self.removed_digests.get(name) {
+            Some(previous) if previous != digest => Err(CallError::Invalid(format!(
+                "version {name} was sealed with another digest before it was removed, and a name \
+                 is never reused for other content; publish under a new version name"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    fn get_open_mut(&mut self, version: VersionId) -> Result<&mut OpenVersion, CallError> {
+        self.open.get_mut(&version).map(Arc::make_mut).ok_or_else(|| {
+            CallError::Retry(format!("version with ID {version} was sealed or removed meanwhile"))
+        })
+    }
+
+    fn open_version(
+        &mut self,
+        log_index: u64,
+        name: VersionName,
+    ) -> Result<CatalogReply, CallError> {
+        if let Some(&version) = self.ids.get(&name) {
+            if let Some(sealed) = self.get_sealed(version) {
+                return Ok(CatalogReply::Sealed(sealed.info.clone()));
+            }
+            self.get_open_mut(version)?.revision = log_index;
+            return Ok(CatalogReply::Opened(version));
+        }
+        if self.ids.len() >= MAX_VERSION_COUNT {
+            return Err(CallError::Invalid(format!(
+                "cannot create version {name}: the cluster has the maximum of \
+                 {MAX_VERSION_COUNT} versions"
+            )));
+        }
+        let version = VersionId(log_index);
+        self.open.insert(version, Arc::new(OpenVersion::new(name.clone(), log_index)));
+        self.ids.insert(name, version);
+        Ok(CatalogReply::Opened(version))
+    }
+
+    fn commit_seal(
+        &mut self,
+        version: VersionId,
+        attempt: TaskId,
+        revision: u64,
+        digest: Hash,
+    ) -> Result<VersionInfo, CallError> {
+        if let Some(sealed) = self.get_sealed(version) {
+            return Ok(sealed.info.clone());
+        }
+        let open = self.get_open_mut(version)?;
+        let name = open.name.clone();
+        let SealedContent { manifest, placement } = open.take_content(attempt, revision, digest)?;
+        self.check_name_reuse(&name, &digest)?;
+        self.removed_digests.remove(&name);
+        self.open.remove(&version);
+        let info = manifest.get_version_info(version, name);
+        let (manifest, placement) = (Arc::new(manifest), Arc::new(placement));
+        self.sealed.insert(version, SealedVersion { info: info.clone(), manifest, placement });
+        self.generation += 1;
+        Ok(info)
+    }
+
+    fn add_replica(
+        &mut self,
+        version: VersionId,
+        node: NodeId,
+        segments: &RangeSet,
+    ) -> Result<(), CallError> {
+        let mut sealed = self.require_sealed(version)?.clone();
+        sealed.placement = Arc::new(sealed.placement.map_holders(|segment, holders| {
+            holders.extend(segments.contains(segment.into()).then_some(node));
+        }));
+        self.sealed.insert(version, sealed);
+        self.generation += 1;
+        Ok(())
+    }
+
+    fn remove_version(&mut self, name: &VersionName, nonce: u64) -> Result<(), CallError> {
+        if self.recent_removals.contains(&nonce) {
+            return Ok(());
+        }
+        let version = self.find_version(name)?;
+        self.ids.remove(name);
+        self.open.remove(&version);
+        if let Some(sealed) = self.sealed.remove(&version) {
+            self.removed_digests.insert(name.clone(), sealed.info.digest);
+        }
+        if self.recent_removals.len() == RECENT_REMOVAL_COUNT {
+            self.recent_removals.pop_front();
+        }
+        self.recent_removals.push_back(nonce);
+        self.generation += 1;
+        Ok(())
+    }
+}

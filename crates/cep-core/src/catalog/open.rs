@@ -1,0 +1,114 @@
+//! A version that accepts publications, and the upload of its manifest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cep_layout::{Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, Placement, VersionName};
+use cep_messages::publication::{PublicationId, TaskId};
+use cep_messages::session::CallError;
+use serde::{Deserialize, Serialize};
+
+/// The limit of the distinct sources that one node publishes into one version.
+const MAX_SOURCE_COUNT: usize = 100_000;
+/// The limit of the description of a source.
+const MAX_SOURCE_BYTES: usize = 16 << 10;
+
+/// The value that a seal uploads in chunks.
+#[derive(Serialize, Deserialize)]
+pub struct SealedContent {
+    pub manifest: Manifest,
+    pub placement: Placement,
+}
+
+/// A version before its seal.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OpenVersion {
+    pub name: VersionName,
+    /// The index of the last log entry that may have changed the parts.
+    pub revision: u64,
+    /// The latest acknowledged publication of each source on each node. A seal looks for all of
+    /// them, so a node with an old disk cannot silently drop files from the version.
+    pub publications: BTreeMap<NodeId, Arc<BTreeMap<String, PublicationId>>>,
+    attempt: TaskId,
+    chunks: BTreeMap<u32, Arc<[u8]>>,
+}
+
+impl OpenVersion {
+    pub(super) fn new(name: VersionName, revision: u64) -> Self {
+        Self { name, revision, publications: BTreeMap::new(), attempt: TaskId::default(), chunks: BTreeMap::new() }
+    }
+
+    pub(super) fn add_publication(
+        &mut self,
+        log_index: u64,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
+    ) -> Result<(), CallError> {
+        if source.len() > MAX_SOURCE_BYTES {
+            return Err(CallError::Invalid(format!(
+                "source description of {} bytes exceeds the limit of {MAX_SOURCE_BYTES}",
+                source.len()
+            )));
+        }
+        let sources = Arc::make_mut(self.publications.entry(node).or_default());
+        if sources.len() >= MAX_SOURCE_COUNT && !sources.contains_key(&source) {
+            return Err(CallError::Invalid(format!(
+                "node {node} has the maximum of {MAX_SOURCE_COUNT} publications in version {}; \
+                 publish directories instead of single files",
+                self.name
+            )));
+        }
+        sources.insert(source, publication);
+        self.revision = log_index;
+        Ok(())
+    }
+
+    /// Stores a chunk. Chunks may arrive in any order, and a later attempt displaces an earlier one.
+    pub(super) fn add_chunk(
+        &mut self,
+        attempt: TaskId,
+        index: u32,
+        bytes: Vec<u8>,
+    ) -> Result<(), CallError> {
+        if bytes.len() > MAX_MANIFEST_PIECE_BYTES {
+            return Err(CallError::Invalid(format!(
+                "manifest chunk of {} bytes exceeds the limit of {MAX_MANIFEST_PIECE_BYTES}",
+                bytes.len()
+            )));
+        }
+        if attempt > self.attempt {
+            self.attempt = attempt;
+            self.chunks.clear();
+        }
+        self.check_attempt(attempt)?;
+        self.chunks.insert(index, bytes.into());
+        Ok(())
+    }
+
+    /// Removes the chunks of `attempt` and decodes them, if the parts are still at `revision`.
+    pub(super) fn take_content(
+        &mut self,
+        attempt: TaskId,
+        revision: u64,
+        digest: Hash,
+    ) -> Result<SealedContent, CallError> {
+        self.check_attempt(attempt)?;
+        let chunks: Vec<_> = std::mem::take(&mut self.chunks).into_values().collect();
+        let name = &self.name;
+        if revision != self.revision {
+            return Err(CallError::Retry(format!("the parts of {name} changed during the seal")));
+        }
+        match cep_messages::decode::<SealedContent>(&chunks.concat()) {
+            Ok(content) if content.manifest.digest() == digest => Ok(content),
+            _ => Err(CallError::Retry(format!("the manifest of {name} is incomplete"))),
+        }
+    }
+
+    fn check_attempt(&self, attempt: TaskId) -> Result<(), CallError> {
+        if attempt == self.attempt {
+            return Ok(());
+        }
+        Err(CallError::Retry(format!("another seal of {} has started", self.name)))
+    }
+}

@@ -1,0 +1,119 @@
+//! Typed catalog calls that hide paging.
+
+use std::sync::Arc;
+
+use cep_layout::{RecordCursor, Selection, VersionId, VersionInfo, VersionName};
+use cep_messages::catalog::{
+    CatalogCall, CatalogReply, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution,
+    SealOptions, VersionSummary,
+};
+
+use crate::{Error, SchedulerClient};
+
+/// Makes a catalog call and returns the content of the reply variant that answers it.
+macro_rules! call_catalog {
+    ($client:expr, $call:expr => $variant:ident) => {
+        match $client.call_catalog($call).await? {
+            CatalogReply::$variant(content) => content,
+            _ => return Err($crate::catalog::describe_unexpected_reply()),
+        }
+    };
+}
+pub(crate) use call_catalog;
+
+pub(crate) fn describe_unexpected_reply() -> Error {
+    Error::other("the scheduler's reply does not match the catalog call")
+}
+
+/// Looks up `paths` in the sealed version `name`. The empty path is the root directory.
+pub async fn resolve(
+    client: &SchedulerClient,
+    name: &VersionName,
+    paths: &[String],
+) -> Result<Resolution, Error> {
+    let create_call =
+        |paths: &[String]| CatalogCall::Resolve { name: name.clone(), paths: paths.to_vec() };
+    let mut batches = paths.chunks(MAX_RESOLVED_PATH_COUNT);
+    let first_call = create_call(batches.next().unwrap_or_default());
+    let mut resolution = call_catalog!(client, first_call => Resolved);
+    for batch in batches {
+        resolution.entries.extend(call_catalog!(client, create_call(batch) => Resolved).entries);
+        resolution.records = None;
+    }
+    Ok(resolution)
+}
+
+/// Returns all records that `selection` touches.
+pub async fn fetch_records(
+    client: &SchedulerClient,
+    version: VersionId,
+    selection: &Arc<Selection>,
+) -> Result<RecordPage, Error> {
+    let create_call =
+        |start| CatalogCall::GetRecords { version, selection: selection.clone(), start };
+    fetch_pages(client, create_call).await
+}
+
+/// Returns the concatenation of the pages that `create_call` requests.
+pub(crate) async fn fetch_pages(
+    client: &SchedulerClient,
+    create_call: impl Fn(RecordCursor) -> CatalogCall,
+) -> Result<RecordPage, Error> {
+    let mut records = call_catalog!(client, create_call(RecordCursor::default()) => Records);
+    while let Some(start) = records.next {
+        let page = call_catalog!(client, create_call(start) => Records);
+        records.files.extend(page.files);
+        records.segments.extend(page.segments);
+        records.addresses.extend(page.addresses);
+        records.next = page.next;
+    }
+    Ok(records)
+}
+
+/// Returns all open and sealed versions in the order of their names.
+pub async fn list_versions(client: &SchedulerClient) -> Result<Vec<VersionSummary>, Error> {
+    let mut versions: Vec<VersionSummary> = Vec::new();
+    loop {
+        let after = versions.last().map(|version| version.name.clone());
+        let page = call_catalog!(client, CatalogCall::ListVersions { after } => Versions);
+        if page.is_empty() {
+            return Ok(versions);
+        }
+        versions.extend(page);
+    }
+}
+
+/// Returns the children of the directory `path`, or with `is_recursive` all files below it. A file
+/// lists itself.
+pub async fn list_directory(
+    client: &SchedulerClient,
+    version: VersionId,
+    path: &str,
+    is_recursive: bool,
+) -> Result<Vec<PathEntry>, Error> {
+    let mut entries = Vec::new();
+    let mut next = Some(0);
+    while let Some(start) = next {
+        let path = path.to_owned();
+        let call = CatalogCall::ListDirectory { version, path, is_recursive, start };
+        let page = call_catalog!(client, call => Directory);
+        entries.extend(page.entries);
+        next = page.next;
+    }
+    Ok(entries)
+}
+
+/// Seals the version `name`. After an error it stays open. Sealing it again changes nothing.
+pub async fn seal(
+    client: &SchedulerClient,
+    name: &VersionName,
+    options: SealOptions,
+) -> Result<VersionInfo, Error> {
+    Ok(call_catalog!(client, CatalogCall::Seal { name: name.clone(), options } => Sealed))
+}
+
+/// Removes the open or sealed version `name`. The published files stay on their nodes.
+pub async fn remove_version(client: &SchedulerClient, name: &VersionName) -> Result<(), Error> {
+    let call = CatalogCall::Remove { name: name.clone(), nonce: rand::random() };
+    client.call_catalog(call).await.map(drop)
+}

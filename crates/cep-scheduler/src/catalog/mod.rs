@@ -1,0 +1,175 @@
+//! Answers the catalog calls: reads on any replica; publication, seal and removal on the leader.
+
+mod publication;
+mod reads;
+mod seal;
+mod tasks;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use cep_layout::{NodeId, VersionName};
+use cep_messages::catalog::{CatalogCall, CatalogCommand, CatalogReply};
+use cep_messages::log::{Applied, Command};
+use cep_messages::publication::{Task, TaskId, TaskOutput};
+use cep_messages::session::CallError;
+use cep_transport::{Identity, Role};
+use parking_lot::Mutex;
+use tokio::sync::RwLock;
+
+use crate::raft::RaftHandle;
+use tasks::{NODE_TIMEOUT, TaskBoard};
+
+/// The catalog service of one replica.
+#[derive(Clone)]
+pub struct CatalogService {
+    raft: RaftHandle,
+    tasks: Arc<TaskBoard>,
+    /// Publications share a version's lock. A seal holds it exclusively.
+    version_locks: Arc<Mutex<BTreeMap<VersionName, Weak<RwLock<()>>>>>,
+    next_sequence: Arc<AtomicU64>,
+}
+
+/// Why a task has no output.
+enum TaskError {
+    Unreachable,
+    Failed(CallError),
+}
+
+impl CatalogService {
+    pub fn new(raft: RaftHandle) -> Self {
+        Self {
+            raft,
+            tasks: Arc::default(),
+            version_locks: Arc::default(),
+            next_sequence: Arc::default(),
+        }
+    }
+
+    /// Answers `call`, which may take as long as the nodes need for a seal.
+    pub async fn handle_call(
+        &self,
+        identity: &Identity,
+        call: CatalogCall,
+    ) -> Result<CatalogReply, CallError> {
+        check_role(identity, &call)?;
+        match call {
+            CatalogCall::Resolve { name, paths } => self.resolve_paths(&name, &paths).await,
+            CatalogCall::GetRecords { version, selection, start } => {
+                self.list_records(version, |sealed| sealed.list_records(&selection, start)).await
+            }
+            CatalogCall::GetNodeRecords { node, version, start } => {
+                self.list_records(version, |sealed| sealed.list_node_records(node, start)).await
+            }
+            CatalogCall::ListVersions { after } => self.list_versions(after.as_ref()).await,
+            CatalogCall::ListDirectory { version, path, is_recursive, start } => {
+                let sealed = self.get_sealed(version).await?;
+                sealed.list_directory(&path, is_recursive, start).map(CatalogReply::Directory)
+            }
+            CatalogCall::GetNodeVersions { versions } => self.get_node_versions(&versions).await,
+            CatalogCall::Publish(request) => self.run_as_leader(self.publish(request)).await,
+            CatalogCall::Seal { name, options } => {
+                self.run_as_leader(self.seal(&name, options)).await.map(CatalogReply::Sealed)
+            }
+            CatalogCall::Remove { name, nonce } => {
+                self.propose(CatalogCommand::Remove { name, nonce }).await
+            }
+            CatalogCall::PollTasks { node, running, generation } => {
+                self.run_as_leader(self.poll_tasks(node, &running, generation)).await
+            }
+            CatalogCall::CompleteTask { node, task, result } => {
+                self.tasks.complete_task(node, task, result);
+                Ok(CatalogReply::Done)
+            }
+        }
+    }
+
+    /// Runs `operation` only while this replica leads in its current term.
+    async fn run_as_leader<T>(
+        &self,
+        operation: impl Future<Output = Result<T, CallError>>,
+    ) -> Result<T, CallError> {
+        let mut leadership = self.raft.watch_leadership();
+        let term = leadership.borrow().term;
+        let end_of_term = leadership.wait_for(|state| !state.is_serving || state.term != term);
+        tokio::select! {
+            biased;
+            () = async { drop(end_of_term.await) } => {
+                Err(CallError::Retry("this scheduler is not the leader".to_owned()))
+            }
+            result = operation => result,
+        }
+    }
+
+    async fn propose(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
+        match self.raft.propose(Command::Catalog(command)).await? {
+            Applied::Catalog(reply) => Ok(reply),
+            other => unreachable!("a catalog command was applied as {other:?}"),
+        }
+    }
+
+    fn get_version_lock(&self, name: &VersionName) -> Arc<RwLock<()>> {
+        let mut locks = self.version_locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(name.clone(), Arc::downgrade(&lock));
+        lock
+    }
+
+    /// Returns an ID that exceeds all earlier ones of every leader.
+    fn create_task_id(&self) -> TaskId {
+        let term = self.raft.get_leadership().term;
+        TaskId { term, sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed) }
+    }
+
+    async fn run_task(&self, node: NodeId, task: Task) -> Result<TaskOutput, TaskError> {
+        let result = self.tasks.run_task(node, self.create_task_id(), task).await;
+        result.map_err(|_| TaskError::Unreachable)?.map_err(TaskError::Failed)
+    }
+
+    /// Returns the text that identifies `node` in an error message.
+    fn get_node_label(&self, node: NodeId) -> String {
+        self.raft.read(|state| match state.nodes.get(node) {
+            Some(record) => format!("node {:?} ({})", record.name, record.address),
+            None => format!("node {node}"),
+        })
+    }
+
+    fn describe_task_error(&self, node: NodeId, error: &TaskError) -> String {
+        let label = self.get_node_label(node);
+        match error {
+            TaskError::Unreachable => format!("{label} has been unreachable for {NODE_TIMEOUT:?}"),
+            TaskError::Failed(cause) => format!("{label}: {cause}"),
+        }
+    }
+}
+
+impl TaskError {
+    fn unexpected_output() -> Self {
+        Self::Failed(CallError::Failed("the output does not match the task".to_owned()))
+    }
+}
+
+fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> {
+    let (operation, required_role) = match call {
+        CatalogCall::Resolve { .. }
+        | CatalogCall::GetRecords { .. }
+        | CatalogCall::ListVersions { .. }
+        | CatalogCall::ListDirectory { .. } => return Ok(()),
+        CatalogCall::Publish(_) => ("publishing", Role::Publisher),
+        CatalogCall::Seal { .. } => ("sealing", Role::Publisher),
+        CatalogCall::Remove { .. } => ("removing a version", Role::Publisher),
+        CatalogCall::PollTasks { .. }
+        | CatalogCall::CompleteTask { .. }
+        | CatalogCall::GetNodeVersions { .. }
+        | CatalogCall::GetNodeRecords { .. } => ("acting as a holder", Role::Node),
+    };
+    if identity.role == required_role {
+        return Ok(());
+    }
+    Err(CallError::Denied(format!(
+        "{operation} requires the {required_role} role, but credential {:?} has the {} role",
+        identity.name, identity.role
+    )))
+}

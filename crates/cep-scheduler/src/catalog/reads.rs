@@ -1,0 +1,88 @@
+//! Reads of the catalog.
+//!
+//! A sealed version is immutable, so any replica that has applied it answers from its own state.
+//! Every other answer, such as "unknown version", follows a linearizable read.
+
+use cep_core::catalog::{Catalog, SealedVersion};
+use cep_layout::{VersionId, VersionName};
+use cep_messages::catalog::{CatalogReply, RecordPage};
+use cep_messages::session::CallError;
+
+use super::CatalogService;
+
+impl CatalogService {
+    pub(super) async fn resolve_paths(
+        &self,
+        name: &VersionName,
+        paths: &[String],
+    ) -> Result<CatalogReply, CallError> {
+        let sealed = self.find_sealed(|catalog| catalog.find_sealed(name).cloned()).await?;
+        let mut resolution = sealed.resolve_paths(paths)?;
+        if let Some(page) = &mut resolution.records {
+            self.add_addresses(page);
+        }
+        Ok(CatalogReply::Resolved(resolution))
+    }
+
+    pub(super) async fn list_records(
+        &self,
+        version: VersionId,
+        get_page: impl FnOnce(&SealedVersion) -> RecordPage,
+    ) -> Result<CatalogReply, CallError> {
+        let mut page = get_page(&self.get_sealed(version).await?);
+        self.add_addresses(&mut page);
+        Ok(CatalogReply::Records(page))
+    }
+
+    pub(super) async fn list_versions(
+        &self,
+        after: Option<&VersionName>,
+    ) -> Result<CatalogReply, CallError> {
+        let versions = self.read_linearizably(|catalog| catalog.list_versions(after));
+        versions.await.map(CatalogReply::Versions)
+    }
+
+    pub(super) async fn get_node_versions(
+        &self,
+        versions: &[VersionId],
+    ) -> Result<CatalogReply, CallError> {
+        let states = self.read_linearizably(|catalog| {
+            versions.iter().map(|&version| catalog.get_node_version(version)).collect()
+        });
+        states.await.map(CatalogReply::NodeVersions)
+    }
+
+    pub(super) async fn get_sealed(&self, version: VersionId) -> Result<SealedVersion, CallError> {
+        self.find_sealed(|catalog| catalog.require_sealed(version).cloned()).await
+    }
+
+    pub(super) async fn read_linearizably<T>(
+        &self,
+        read: impl FnOnce(&Catalog) -> T,
+    ) -> Result<T, CallError> {
+        self.raft.wait_for_read_barrier().await?;
+        Ok(self.raft.read(|state| read(&state.catalog)))
+    }
+
+    async fn find_sealed(
+        &self,
+        find: impl Fn(&Catalog) -> Result<SealedVersion, CallError>,
+    ) -> Result<SealedVersion, CallError> {
+        if self.raft.is_current()
+            && let Ok(sealed) = self.raft.read(|state| find(&state.catalog))
+        {
+            return Ok(sealed);
+        }
+        self.read_linearizably(&find).await?
+    }
+
+    fn add_addresses(&self, page: &mut RecordPage) {
+        self.raft.read(|state| {
+            for &node in page.segments.iter().flat_map(|segment| &segment.holders) {
+                if let Some(record) = state.nodes.get(node) {
+                    page.addresses.insert(node, record.address);
+                }
+            }
+        });
+    }
+}

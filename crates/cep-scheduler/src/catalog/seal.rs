@@ -1,0 +1,185 @@
+//! The seal coordinator.
+//!
+//! It collects the parts of all nodes, has them compute the roots at the cuts, uploads the manifest
+//! to the log and commits its digest. Nothing is visible before that commit, so after a leader
+//! change the caller simply repeats the call.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+
+use cep_core::catalog::{Assembly, Inventory, OpenVersion, SealError, SealedContent};
+use cep_layout::{
+    Extent, Hash, MAX_MANIFEST_PIECE_BYTES, NodeId, VersionId, VersionInfo, VersionName,
+};
+use cep_messages::catalog::{CatalogCommand, CatalogReply, SealOptions};
+use cep_messages::publication::{PartIndex, PartPage, PublicationId, Task, TaskOutput};
+use cep_messages::session::CallError;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::{CatalogService, TaskError};
+
+/// A task for roots ends with the extent that exceeds this size.
+const ROOT_QUERY_BYTES: usize = 1 << 20;
+/// The manifest chunks in flight. Few, so that the registrations of workers pass between them.
+const CONCURRENT_CHUNK_COUNT: usize = 4;
+
+impl CatalogService {
+    pub(super) async fn seal(
+        &self,
+        name: &VersionName,
+        options: SealOptions,
+    ) -> Result<VersionInfo, CallError> {
+        let lock = self.get_version_lock(name);
+        let _no_publication = lock.write().await;
+        let lookup = self.read_linearizably(|catalog| {
+            let version = catalog.find_version(name)?;
+            Ok((version, catalog.get_open(version).cloned()))
+        });
+        let (version, open) = lookup.await??;
+        let Some(open) = open else {
+            let info = self.get_sealed(version).await?.info;
+            let totals = SealError::check_totals(info.file_count.into(), info.byte_count, options);
+            totals.map_err(|error| {
+                CallError::Invalid(format!("version {name} is already sealed, and {error}"))
+            })?;
+            return Ok(info);
+        };
+        let content = self.assemble_content(version, &open, options).await;
+        let content = content.map_err(|error| describe_failure(name, error))?;
+        let holders: BTreeSet<_> = content.placement.classes().iter().flatten().copied().collect();
+        let info = self.commit_content(version, &open, content).await?;
+        tracing::info!(version = %name, info.file_count, info.byte_count, "sealed");
+        join_all(holders.into_iter().map(|node| self.wait_until_bound(node, &info))).await;
+        Ok(info)
+    }
+
+    async fn assemble_content(
+        &self,
+        version: VersionId,
+        open: &OpenVersion,
+        options: SealOptions,
+    ) -> Result<SealedContent, SealError> {
+        let inventories = self.collect_inventories(version, open, options).await?;
+        let assembly = run_blocking(move || Assembly::new(inventories, options)).await?;
+        let answers = assembly.iter_queries().map(|(node, queries)| async move {
+            let roots = self.compute_roots(version, node, queries).await;
+            roots.map_err(|error| self.describe_task_error(node, &error))
+        });
+        let answers = SealError::collect_results(join_all(answers).await)?;
+        run_blocking(move || assembly.finish(&answers)).await
+    }
+
+    async fn collect_inventories(
+        &self,
+        version: VersionId,
+        open: &OpenVersion,
+        options: SealOptions,
+    ) -> Result<Vec<Inventory>, SealError> {
+        let inventories = open.publications.iter().map(|(&node, expected)| async move {
+            let label = self.get_node_label(node);
+            let page = match self.list_parts(version, node).await {
+                Ok(page) => page,
+                Err(TaskError::Unreachable) if options.ignore_lost_parts => PartPage::default(),
+                Err(error) => return Err(self.describe_task_error(node, &error)),
+            };
+            match find_lost_source(expected, &page.publications) {
+                Some(source) if !options.ignore_lost_parts => {
+                    Err(format!("{label} has lost the publication of {source}; publish it again"))
+                }
+                _ => Ok(Inventory { node, label, parts: page.parts }),
+            }
+        });
+        SealError::collect_results(join_all(inventories).await)
+    }
+
+    /// Returns all pages of the parts of `node` as one.
+    async fn list_parts(&self, version: VersionId, node: NodeId) -> Result<PartPage, TaskError> {
+        let mut all = PartPage::default();
+        while !all.is_last {
+            let task = Task::ListParts { version, start: all.parts.len() as PartIndex };
+            let TaskOutput::Parts(page) = self.run_task(node, task).await? else {
+                return Err(TaskError::unexpected_output());
+            };
+            all.is_last = page.is_last;
+            all.publications.extend(page.publications);
+            all.parts.extend(page.parts);
+        }
+        Ok(all)
+    }
+
+    async fn compute_roots(
+        &self,
+        version: VersionId,
+        node: NodeId,
+        mut queries: &[(PartIndex, Extent)],
+    ) -> Result<Vec<Hash>, TaskError> {
+        let mut roots = Vec::with_capacity(queries.len());
+        while !queries.is_empty() {
+            let batch;
+            (batch, queries) = queries.split_at(count_batched_queries(queries));
+            let task = Task::ComputeRoots { version, segments: batch.to_vec() };
+            let TaskOutput::Roots(batch_roots) = self.run_task(node, task).await? else {
+                return Err(TaskError::unexpected_output());
+            };
+            roots.extend(batch_roots);
+        }
+        Ok(roots)
+    }
+
+    async fn commit_content(
+        &self,
+        version: VersionId,
+        open: &OpenVersion,
+        content: SealedContent,
+    ) -> Result<VersionInfo, CallError> {
+        let digest = content.manifest.digest();
+        self.raft.read(|state| state.catalog.check_name_reuse(&open.name, &digest))?;
+        let encoding = run_blocking(move || cep_messages::encode(&content)).await;
+        let attempt = self.create_task_id();
+        let chunk_count = encoding.len().div_ceil(MAX_MANIFEST_PIECE_BYTES);
+        let proposals = stream::iter(0..chunk_count).map(|index| {
+            let start = index * MAX_MANIFEST_PIECE_BYTES;
+            let bytes = encoding[start..encoding.len().min(start + MAX_MANIFEST_PIECE_BYTES)].to_vec();
+            let index = index as u32;
+            self.propose(CatalogCommand::AddManifestChunk { version, attempt, index, bytes })
+        });
+        proposals.buffer_unordered(CONCURRENT_CHUNK_COUNT).try_collect::<Vec<_>>().await?;
+        let revision = open.revision;
+        match self.propose(CatalogCommand::CommitSeal { version, attempt, revision, digest }).await? {
+            CatalogReply::Sealed(info) => Ok(info),
+            other => unreachable!("committing a seal returned {other:?}"),
+        }
+    }
+}
+
+fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {
+    CallError::Invalid(format!("cannot seal {name}, which stays open: {cause}"))
+}
+
+/// Returns a source whose acknowledged publication is not among the `actual` ones of its node.
+fn find_lost_source<'a>(
+    expected: &'a BTreeMap<String, PublicationId>,
+    actual: &[PublicationId],
+) -> Option<&'a String> {
+    let actual: BTreeSet<_> = actual.iter().collect();
+    let lost = expected.iter().find(|(_, publication)| !actual.contains(publication));
+    lost.map(|(source, _)| source)
+}
+
+/// Returns how many of `queries` go into one task.
+fn count_batched_queries(queries: &[(PartIndex, Extent)]) -> usize {
+    let mut batch_bytes = 0;
+    let batch = queries.iter().take_while(|(_, extent)| {
+        let has_room = batch_bytes < ROOT_QUERY_BYTES;
+        batch_bytes += size_of::<Hash>() + extent.encode().len();
+        has_room
+    });
+    batch.count()
+}
+
+/// Runs a long computation outside the threads that serve Raft and the sessions.
+async fn run_blocking<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
+    let result = tokio::task::spawn_blocking(compute).await;
+    result.expect("a seal computation neither panics nor is aborted")
+}
