@@ -5,3 +5,4 @@ pub mod recovery;
 pub mod requests;
 pub mod state;
 pub mod worker;
+pub mod catalog;

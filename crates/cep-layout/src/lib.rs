@@ -9,6 +9,7 @@ mod cut;
 mod encoding;
 mod error;
 mod extent;
+mod format;
 mod ids;
 mod limits;
 mod manifest;
@@ -24,9 +25,10 @@ mod selection;
 pub use cut::{CutError, SegmentCut, cut_parts};
 pub use error::LayoutError;
 pub use extent::Extent;
+pub use format::format_ranges;
 pub use ids::*;
 pub use limits::*;
-pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry};
+pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry, trim_path};
 pub use names::{VersionName, validate_file_name};
 pub use parse::{
     MAX_SELECTION_FILE_BYTES, ParseError, parse_duration, parse_selection_file, parse_size,

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{
-    FileId, FileRecord, Hash, NodeId, RangeSet, RecordCursor, SegmentId, SegmentRecord, Selection, VersionId,
-    VersionInfo, VersionName,
+    FileId, FileRecord, Hash, NodeId, RangeSet, RecordCursor, SegmentId, SegmentRecord, Selection,
+    VersionId, VersionInfo, VersionName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,11 @@ pub enum CatalogCall {
     /// Tells a node what has become of its versions: [`CatalogReply::NodeVersions`].
     GetNodeVersions { versions: Vec<VersionId> },
     /// Lists the segments that are placed on `node`, and their files: [`CatalogReply::Records`].
-    GetNodeRecords { node: NodeId, version: VersionId, start: SegmentId },
+    GetNodeRecords {
+        node: NodeId,
+        version: VersionId,
+        start: SegmentId,
+    },
 }
 
 /// The result of a successful [`CatalogCall`] or [`CatalogCommand`].
@@ -182,12 +186,27 @@ pub enum CatalogCommand {
         name: VersionName,
     },
     /// Records that `node` has durably adopted `publication` into an open version.
-    AddPublication { version: VersionId, node: NodeId, source: String, publication: PublicationId },
+    AddPublication {
+        version: VersionId,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
+    },
     /// Adds a piece of an encoded manifest. It discards the pieces of earlier attempts.
-    AddManifestChunk { version: VersionId, attempt: TaskId, index: u32, bytes: Vec<u8> },
+    AddManifestChunk {
+        version: VersionId,
+        attempt: TaskId,
+        index: u32,
+        bytes: Vec<u8>,
+    },
     /// Seals the version with the chunks of `attempt`, if the version still has `revision`:
     /// [`CatalogReply::Sealed`].
-    CommitSeal { version: VersionId, attempt: TaskId, revision: u64, digest: Hash },
+    CommitSeal {
+        version: VersionId,
+        attempt: TaskId,
+        revision: u64,
+        digest: Hash,
+    },
     /// Adds `node` to the holders of some segments of a sealed version.
     AddReplica {
         version: VersionId,

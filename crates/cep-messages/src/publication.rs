@@ -35,17 +35,26 @@ pub type PartIndex = u32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Durably adds a publication to an open version: [`TaskOutput::Done`].
-    Adopt { version: VersionId, publication: PublicationId },
+    Adopt {
+        version: VersionId,
+        publication: PublicationId,
+    },
     /// Compares a publication with a sealed version and, if it is identical, durably keeps it as a
     /// replica: [`TaskOutput::Replicated`].
-    Replicate { version: VersionInfo, publication: PublicationId },
+    Replicate {
+        version: VersionInfo,
+        publication: PublicationId,
+    },
     /// Checks the files of the parts from `start` on, and lists them: [`TaskOutput::Parts`].
     ListParts {
         version: VersionId,
         start: PartIndex,
     },
     /// Computes the root of each segment from the part that covers it: [`TaskOutput::Roots`].
-    ComputeRoots { version: VersionId, segments: Vec<(PartIndex, Extent)> },
+    ComputeRoots {
+        version: VersionId,
+        segments: Vec<(PartIndex, Extent)>,
+    },
     /// Binds the node's parts to the segments of a sealed version, and announces what it holds:
     /// [`TaskOutput::Done`].
     Bind { version: VersionInfo },

@@ -117,6 +117,9 @@ pub enum CallError {
     /// A temporary condition, such as an election or a limit. The call may have taken effect.
     #[error("{0}")]
     Retry(String),
+    /// A node could not do its part of the call, for example because its disk is full.
+    #[error("{0}")]
+    Failed(String),
 }
 
 /// A random number per session of a process. Registering twice with it yields one incarnation.

@@ -31,13 +31,17 @@ pub async fn resolve(
     name: &VersionName,
     paths: &[String],
 ) -> Result<Resolution, Error> {
-    let create_call =
-        |paths: &[String]| CatalogCall::Resolve { name: name.clone(), paths: paths.to_vec() };
+    let create_call = |paths: &[String]| CatalogCall::Resolve {
+        name: name.clone(),
+        paths: paths.to_vec(),
+    };
     let mut batches = paths.chunks(MAX_RESOLVED_PATH_COUNT);
     let first_call = create_call(batches.next().unwrap_or_default());
     let mut resolution = call_catalog!(client, first_call => Resolved);
     for batch in batches {
-        resolution.entries.extend(call_catalog!(client, create_call(batch) => Resolved).entries);
+        resolution
+            .entries
+            .extend(call_catalog!(client, create_call(batch) => Resolved).entries);
         resolution.records = None;
     }
     Ok(resolution)
@@ -49,8 +53,11 @@ pub async fn fetch_records(
     version: VersionId,
     selection: &Arc<Selection>,
 ) -> Result<RecordPage, Error> {
-    let create_call =
-        |start| CatalogCall::GetRecords { version, selection: selection.clone(), start };
+    let create_call = |start| CatalogCall::GetRecords {
+        version,
+        selection: selection.clone(),
+        start,
+    };
     fetch_pages(client, create_call).await
 }
 
@@ -95,7 +102,12 @@ pub async fn list_directory(
     let mut next = Some(0);
     while let Some(start) = next {
         let path = path.to_owned();
-        let call = CatalogCall::ListDirectory { version, path, is_recursive, start };
+        let call = CatalogCall::ListDirectory {
+            version,
+            path,
+            is_recursive,
+            start,
+        };
         let page = call_catalog!(client, call => Directory);
         entries.extend(page.entries);
         next = page.next;
@@ -114,6 +126,9 @@ pub async fn seal(
 
 /// Removes the open or sealed version `name`. The published files stay on their nodes.
 pub async fn remove_version(client: &SchedulerClient, name: &VersionName) -> Result<(), Error> {
-    let call = CatalogCall::Remove { name: name.clone(), nonce: rand::random() };
+    let call = CatalogCall::Remove {
+        name: name.clone(),
+        nonce: rand::random(),
+    };
     client.call_catalog(call).await.map(drop)
 }

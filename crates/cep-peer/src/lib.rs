@@ -1,5 +1,6 @@
 //! Holder and worker drivers, and the Rust client API.
 
+pub mod catalog;
 mod error;
 mod options;
 mod scheduler_client;

@@ -65,11 +65,17 @@ impl Assembly {
         for parts in references.chunk_by(|left, right| get_name(left) == get_name(right)) {
             match plan_file(&inventories, parts, &mut queries) {
                 Ok(file) => files.push(file),
-                Err(cause) => error.add_problem(format_args!("file {:?}: {cause}", get_name(&parts[0]))),
+                Err(cause) => {
+                    error.add_problem(format_args!("file {:?}: {cause}", get_name(&parts[0])))
+                }
             }
         }
         error.into_result()?;
-        let assembly = Self { inventories, files, queries };
+        let assembly = Self {
+            inventories,
+            files,
+            queries,
+        };
         assembly.check_totals(options)?;
         Ok(assembly)
     }
@@ -82,8 +88,14 @@ impl Assembly {
 
     /// Builds the manifest. `answers` has the roots in the order of [`Self::iter_queries`].
     pub fn finish(self, answers: &[Vec<Hash>]) -> Result<SealedContent, SealError> {
-        if !answers.iter().map(Vec::len).eq(self.queries.iter().map(Vec::len)) {
-            return Err(SealError::from_problem("a node returned the wrong number of roots"));
+        if !answers
+            .iter()
+            .map(Vec::len)
+            .eq(self.queries.iter().map(Vec::len))
+        {
+            return Err(SealError::from_problem(
+                "a node returned the wrong number of roots",
+            ));
         }
         let get_root = |source: &RootSource| match *source {
             RootSource::Part(part) => get_part(&self.inventories, part).root,
@@ -92,7 +104,9 @@ impl Assembly {
         let mut builder = ManifestBuilder::new();
         let mut error = SealError::default();
         for file in &self.files {
-            let PartSummary { name, file_length, .. } = get_part(&self.inventories, file.first_part);
+            let PartSummary {
+                name, file_length, ..
+            } = get_part(&self.inventories, file.first_part);
             let segments = file.segments.iter().map(|segment| {
                 let (first, root) = (&segment.roots[0], get_root(&segment.roots[0]));
                 if let Some(other) = segment.roots.iter().find(|other| get_root(other) != root) {
@@ -105,13 +119,22 @@ impl Assembly {
                 }
                 (segment.extent.clone(), root)
             });
-            builder.add_file(name, *file_length, segments).map_err(SealError::from_problem)?;
+            builder
+                .add_file(name, *file_length, segments)
+                .map_err(SealError::from_problem)?;
         }
         error.into_result()?;
         let segments = self.files.iter().flat_map(|file| &file.segments);
-        let holders = segments
-            .map(|segment| segment.roots.iter().map(|source| self.get_inventory(source).node));
-        Ok(SealedContent { manifest: builder.finish(), placement: holders.collect() })
+        let holders = segments.map(|segment| {
+            segment
+                .roots
+                .iter()
+                .map(|source| self.get_inventory(source).node)
+        });
+        Ok(SealedContent {
+            manifest: builder.finish(),
+            placement: holders.collect(),
+        })
     }
 
     fn get_inventory(&self, source: &RootSource) -> &Inventory {
@@ -152,8 +175,10 @@ fn plan_file(
             inventories[other.inventory].label,
         ));
     }
-    let extents: Vec<_> =
-        parts.iter().map(|part| get_part(inventories, *part).extent.clone()).collect();
+    let extents: Vec<_> = parts
+        .iter()
+        .map(|part| get_part(inventories, *part).extent.clone())
+        .collect();
     let cuts = cut_parts(length, &extents).map_err(|error| describe_cut_error(error, length))?;
     let segments = cuts.into_iter().map(|cut| {
         let roots = cut.parts.iter().map(|&index| {
@@ -162,11 +187,20 @@ fn plan_file(
             }
             let PartReference { inventory, part } = parts[index];
             queries[inventory].push((part, cut.extent.clone()));
-            RootSource::Query { inventory, index: queries[inventory].len() - 1 }
+            RootSource::Query {
+                inventory,
+                index: queries[inventory].len() - 1,
+            }
         });
-        PlannedSegment { roots: roots.collect(), extent: cut.extent }
+        PlannedSegment {
+            roots: roots.collect(),
+            extent: cut.extent,
+        }
     });
-    Ok(PlannedFile { first_part, segments: segments.collect() })
+    Ok(PlannedFile {
+        first_part,
+        segments: segments.collect(),
+    })
 }
 
 fn describe_cut_error(error: CutError, length: u64) -> String {

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use cep_layout::{
-    FileId, NodeId, RecordCursor, SegmentId, Selection, SelectionItem, VersionName,
-};
+use cep_layout::{FileId, NodeId, RecordCursor, SegmentId, Selection, SelectionItem, VersionName};
 use cep_messages::catalog::{
     DirectoryPage, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution, VersionSummary,
 };
@@ -28,7 +26,9 @@ impl Catalog {
         let versions = self.ids.range::<VersionName, _>((start, Bound::Unbounded));
         let summaries = versions.take(VERSIONS_PER_PAGE).map(|(name, &version)| {
             let sealed = self.get_sealed(version);
-            let open_node_count = self.get_open(version).map_or(0, |open| open.publications.len());
+            let open_node_count = self
+                .get_open(version)
+                .map_or(0, |open| open.publications.len());
             VersionSummary {
                 name: name.clone(),
                 sealed: sealed.map(|sealed| sealed.info.clone()),
@@ -55,7 +55,11 @@ impl SealedVersion {
             let page = self.get_page(&selection, RecordCursor::default(), INLINE_RECORD_BYTES);
             page.next.is_none().then_some(page)
         });
-        Ok(Resolution { version: self.info.clone(), entries, records })
+        Ok(Resolution {
+            version: self.info.clone(),
+            entries,
+            records,
+        })
     }
 
     /// Returns a page of the records that `selection` touches, without addresses.
@@ -76,14 +80,17 @@ impl SealedVersion {
             }
             let record = self.manifest.get_segment_record(segment, &self.placement);
             if page_bytes > PAGE_BYTES {
-                page.next = Some(RecordCursor { file: record.file, segment });
+                page.next = Some(RecordCursor {
+                    file: record.file,
+                    segment,
+                });
                 break;
             }
             if page.files.last().is_none_or(|file| file.id != record.file) {
                 page_bytes += self.manifest.get_file_name(record.file).len();
                 page.files.push(self.manifest.get_file_record(record.file));
             }
-            page_bytes += 2 * ENTRY_OVERHEAD_BYTES + record.extent.encode().len();
+            page_bytes += 2 * ENTRY_OVERHEAD_BYTES + cep_messages::encode(&record.extent).len();
             page.segments.push(record);
         }
         page
@@ -97,18 +104,28 @@ impl SealedVersion {
         start: FileId,
     ) -> Result<DirectoryPage, CallError> {
         let entry = self.find_entry(path).ok_or_else(|| {
-            CallError::NotFound(format!("{path:?} does not exist in version {}", self.info.name))
+            CallError::NotFound(format!(
+                "{path:?} does not exist in version {}",
+                self.info.name
+            ))
         })?;
         if is_recursive || entry.length.is_some() {
             let files = entry.files.start.max(start)..entry.files.end;
             return Ok(collect_page(files.map(|file| self.describe_file(file))));
         }
         let children = self.manifest.list_directory(path, start);
-        Ok(collect_page(children.map(|(path, entry)| self.describe_entry(path, entry))))
+        Ok(collect_page(
+            children.map(|(path, entry)| self.describe_entry(path, entry)),
+        ))
     }
 
     fn count_holders(&self) -> usize {
-        self.placement.classes().iter().flatten().collect::<BTreeSet<_>>().len()
+        self.placement
+            .classes()
+            .iter()
+            .flatten()
+            .collect::<BTreeSet<_>>()
+            .len()
     }
 
     fn find_entry(&self, path: &str) -> Option<PathEntry> {
@@ -119,29 +136,51 @@ impl SealedVersion {
     fn describe_entry(&self, path: &str, entry: cep_layout::PathEntry) -> PathEntry {
         match entry {
             cep_layout::PathEntry::File(file) => self.describe_file(file),
-            cep_layout::PathEntry::Directory(files) => {
-                PathEntry { path: path.to_owned(), files, length: None }
-            }
+            cep_layout::PathEntry::Directory(files) => PathEntry {
+                path: path.to_owned(),
+                files,
+                length: None,
+            },
         }
     }
 
     fn describe_file(&self, file: FileId) -> PathEntry {
         let record = self.manifest.get_file_record(file);
-        PathEntry { path: record.name, files: file..file + 1, length: Some(record.length) }
+        PathEntry {
+            path: record.name,
+            files: file..file + 1,
+            length: Some(record.length),
+        }
     }
 
     fn get_page(&self, selection: &Selection, start: RecordCursor, max_bytes: usize) -> RecordPage {
-        self.wrap_page(self.manifest.list_records(&self.placement, selection, start, max_bytes))
+        self.wrap_page(
+            self.manifest
+                .list_records(&self.placement, selection, start, max_bytes),
+        )
     }
 
     fn wrap_page(&self, page: cep_layout::RecordPage) -> RecordPage {
-        let cep_layout::RecordPage { files, segments, next } = page;
-        RecordPage { version: self.info.clone(), files, segments, addresses: BTreeMap::new(), next }
+        let cep_layout::RecordPage {
+            files,
+            segments,
+            next,
+        } = page;
+        RecordPage {
+            version: self.info.clone(),
+            files,
+            segments,
+            addresses: BTreeMap::new(),
+            next,
+        }
     }
 }
 
 fn collect_page(entries: impl Iterator<Item = PathEntry>) -> DirectoryPage {
-    let mut page = DirectoryPage { entries: Vec::new(), next: None };
+    let mut page = DirectoryPage {
+        entries: Vec::new(),
+        next: None,
+    };
     let mut page_bytes = 0;
     for entry in entries {
         if page_bytes > PAGE_BYTES {

@@ -12,15 +12,17 @@ mod seal_error;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use cep_layout::{Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName};
+use cep_layout::{
+    Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName,
+};
 use cep_messages::catalog::{CatalogCommand, CatalogReply, NodeVersion};
 use cep_messages::publication::TaskId;
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 pub use assembly::{Assembly, Inventory};
-pub use seal_error::SealError;
 pub use open::{OpenVersion, SealedContent};
+pub use seal_error::SealError;
 
 /// The limit of the open and sealed versions of a cluster.
 pub const MAX_VERSION_COUNT: usize = 65_536;
@@ -57,17 +59,42 @@ impl Catalog {
     ) -> Result<CatalogReply, CallError> {
         match command {
             CatalogCommand::Open { name } => return self.open_version(log_index, name),
-            CatalogCommand::AddPublication { version, node, source, publication } => {
-                self.get_open_mut(version)?.add_publication(log_index, node, source, publication)?;
+            CatalogCommand::AddPublication {
+                version,
+                node,
+                source,
+                publication,
+            } => {
+                self.get_open_mut(version)?.add_publication(
+                    log_index,
+                    node,
+                    source,
+                    publication,
+                )?;
             }
-            CatalogCommand::AddManifestChunk { version, attempt, index, bytes } => {
-                self.get_open_mut(version)?.add_chunk(attempt, index, bytes)?;
+            CatalogCommand::AddManifestChunk {
+                version,
+                attempt,
+                index,
+                bytes,
+            } => {
+                self.get_open_mut(version)?
+                    .add_chunk(attempt, index, bytes)?;
             }
-            CatalogCommand::CommitSeal { version, attempt, revision, digest } => {
+            CatalogCommand::CommitSeal {
+                version,
+                attempt,
+                revision,
+                digest,
+            } => {
                 let info = self.commit_seal(version, attempt, revision, digest)?;
                 return Ok(CatalogReply::Sealed(info));
             }
-            CatalogCommand::AddReplica { version, node, segments } => {
+            CatalogCommand::AddReplica {
+                version,
+                node,
+                segments,
+            } => {
                 self.add_replica(version, node, &segments)?;
             }
             CatalogCommand::Remove { name, nonce } => self.remove_version(&name, nonce)?,
@@ -84,7 +111,11 @@ impl Catalog {
     pub fn find_version(&self, name: &VersionName) -> Result<VersionId, CallError> {
         self.ids.get(name).copied().ok_or_else(|| {
             let is_removed = self.removed_digests.contains_key(name);
-            let state = if is_removed { "was removed" } else { "does not exist" };
+            let state = if is_removed {
+                "was removed"
+            } else {
+                "does not exist"
+            };
             CallError::NotFound(format!("version {name} {state}"))
         })
     }
@@ -92,7 +123,9 @@ impl Catalog {
     /// Returns the sealed version `name`, or an error that says why there is none.
     pub fn find_sealed(&self, name: &VersionName) -> Result<&SealedVersion, CallError> {
         self.get_sealed(self.find_version(name)?).ok_or_else(|| {
-            CallError::NotFound(format!("version {name} is not sealed; run `cep seal {name}`"))
+            CallError::NotFound(format!(
+                "version {name} is not sealed; run `cep seal {name}`"
+            ))
         })
     }
 
@@ -104,7 +137,9 @@ impl Catalog {
     /// Returns `version` if it is sealed, and an error otherwise.
     pub fn require_sealed(&self, version: VersionId) -> Result<&SealedVersion, CallError> {
         self.get_sealed(version).ok_or_else(|| {
-            CallError::NotFound(format!("version with ID {version} is not sealed or was removed"))
+            CallError::NotFound(format!(
+                "version with ID {version} is not sealed or was removed"
+            ))
         })
     }
 
@@ -146,9 +181,14 @@ impl Catalog {
     }
 
     fn get_open_mut(&mut self, version: VersionId) -> Result<&mut OpenVersion, CallError> {
-        self.open.get_mut(&version).map(Arc::make_mut).ok_or_else(|| {
-            CallError::Retry(format!("version with ID {version} was sealed or removed meanwhile"))
-        })
+        self.open
+            .get_mut(&version)
+            .map(Arc::make_mut)
+            .ok_or_else(|| {
+                CallError::Retry(format!(
+                    "version with ID {version} was sealed or removed meanwhile"
+                ))
+            })
     }
 
     fn open_version(
@@ -170,7 +210,8 @@ impl Catalog {
             )));
         }
         let version = VersionId(log_index);
-        self.open.insert(version, Arc::new(OpenVersion::new(name.clone(), log_index)));
+        self.open
+            .insert(version, Arc::new(OpenVersion::new(name.clone(), log_index)));
         self.ids.insert(name, version);
         Ok(CatalogReply::Opened(version))
     }
@@ -187,13 +228,23 @@ impl Catalog {
         }
         let open = self.get_open_mut(version)?;
         let name = open.name.clone();
-        let SealedContent { manifest, placement } = open.take_content(attempt, revision, digest)?;
+        let SealedContent {
+            manifest,
+            placement,
+        } = open.take_content(attempt, revision, digest)?;
         self.check_name_reuse(&name, &digest)?;
         self.removed_digests.remove(&name);
         self.open.remove(&version);
         let info = manifest.get_version_info(version, name);
         let (manifest, placement) = (Arc::new(manifest), Arc::new(placement));
-        self.sealed.insert(version, SealedVersion { info: info.clone(), manifest, placement });
+        self.sealed.insert(
+            version,
+            SealedVersion {
+                info: info.clone(),
+                manifest,
+                placement,
+            },
+        );
         self.generation += 1;
         Ok(info)
     }
@@ -221,7 +272,8 @@ impl Catalog {
         self.ids.remove(name);
         self.open.remove(&version);
         if let Some(sealed) = self.sealed.remove(&version) {
-            self.removed_digests.insert(name.clone(), sealed.info.digest);
+            self.removed_digests
+                .insert(name.clone(), sealed.info.digest);
         }
         if self.recent_removals.len() == RECENT_REMOVAL_COUNT {
             self.recent_removals.pop_front();

@@ -35,7 +35,13 @@ pub struct OpenVersion {
 
 impl OpenVersion {
     pub(super) fn new(name: VersionName, revision: u64) -> Self {
-        Self { name, revision, publications: BTreeMap::new(), attempt: TaskId::default(), chunks: BTreeMap::new() }
+        Self {
+            name,
+            revision,
+            publications: BTreeMap::new(),
+            attempt: TaskId::default(),
+            chunks: BTreeMap::new(),
+        }
     }
 
     pub(super) fn add_publication(
@@ -97,11 +103,15 @@ impl OpenVersion {
         let chunks: Vec<_> = std::mem::take(&mut self.chunks).into_values().collect();
         let name = &self.name;
         if revision != self.revision {
-            return Err(CallError::Retry(format!("the parts of {name} changed during the seal")));
+            return Err(CallError::Retry(format!(
+                "the parts of {name} changed during the seal"
+            )));
         }
         match cep_messages::decode::<SealedContent>(&chunks.concat()) {
             Ok(content) if content.manifest.digest() == digest => Ok(content),
-            _ => Err(CallError::Retry(format!("the manifest of {name} is incomplete"))),
+            _ => Err(CallError::Retry(format!(
+                "the manifest of {name} is incomplete"
+            ))),
         }
     }
 
@@ -109,6 +119,9 @@ impl OpenVersion {
         if attempt == self.attempt {
             return Ok(());
         }
-        Err(CallError::Retry(format!("another seal of {} has started", self.name)))
+        Err(CallError::Retry(format!(
+            "another seal of {} has started",
+            self.name
+        )))
     }
 }

@@ -19,13 +19,18 @@ impl SealError {
     pub fn collect_results<T>(results: Vec<Result<T, String>>) -> Result<Vec<T>, Self> {
         let mut error = Self::default();
         let values = results.into_iter();
-        let values = values.filter_map(|result| result.map_err(|text| error.add_problem(text)).ok());
+        let values =
+            values.filter_map(|result| result.map_err(|text| error.add_problem(text)).ok());
         let values = values.collect();
         error.into_result().map(|()| values)
     }
 
     /// Compares the totals of a version with those that `options` expects.
-    pub fn check_totals(file_count: u64, byte_count: u64, options: SealOptions) -> Result<(), Self> {
+    pub fn check_totals(
+        file_count: u64,
+        byte_count: u64,
+        options: SealOptions,
+    ) -> Result<(), Self> {
         let mut error = Self::default();
         for (unit, actual, expected) in [
             ("files", file_count, options.expected_file_count),
@@ -39,7 +44,10 @@ impl SealError {
     }
 
     pub(super) fn from_problem(problem: impl fmt::Display) -> Self {
-        Self { problems: vec![problem.to_string()], omitted_count: 0 }
+        Self {
+            problems: vec![problem.to_string()],
+            omitted_count: 0,
+        }
     }
 
     pub(super) fn add_problem(&mut self, problem: impl fmt::Display) {
@@ -51,7 +59,11 @@ impl SealError {
     }
 
     pub(super) fn into_result(self) -> Result<(), Self> {
-        if self.problems.is_empty() { Ok(()) } else { Err(self) }
+        if self.problems.is_empty() {
+            Ok(())
+        } else {
+            Err(self)
+        }
     }
 }
 

@@ -87,7 +87,8 @@ impl Manifest {
     }
 }
 
-fn trim_path(path: &str) -> &str {
+/// Removes a leading `/` or `./` and a trailing `/`. The root becomes the empty path.
+pub fn trim_path(path: &str) -> &str {
     match path.trim_start_matches("./").trim_matches('/') {
         "." => "",
         trimmed => trimmed,

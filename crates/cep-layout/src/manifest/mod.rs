@@ -13,7 +13,7 @@ use std::ops::Range;
 
 pub use builder::ManifestBuilder;
 pub use demand::Cell;
-pub use directory::PathEntry;
+pub use directory::{PathEntry, trim_path};
 
 use crate::{
     CellGrid, CellId, Extent, FileId, FileRecord, Hash, Placement, SegmentId, SegmentRecord,

@@ -157,7 +157,7 @@ impl From<CallError> for Error {
     fn from(error: CallError) -> Self {
         let kind = match error {
             CallError::Invalid(_) => ErrorKind::Invalid,
-            CallError::Denied(_) => ErrorKind::Other,
+            CallError::Denied(_) | CallError::Failed(_) => ErrorKind::Other,
             CallError::NotFound(_) => ErrorKind::NotFound,
             CallError::Retry(_) => ErrorKind::Retry,
         };

@@ -56,27 +56,50 @@ impl CatalogService {
         check_role(identity, &call)?;
         match call {
             CatalogCall::Resolve { name, paths } => self.resolve_paths(&name, &paths).await,
-            CatalogCall::GetRecords { version, selection, start } => {
-                self.list_records(version, |sealed| sealed.list_records(&selection, start)).await
+            CatalogCall::GetRecords {
+                version,
+                selection,
+                start,
+            } => {
+                self.list_records(version, |sealed| sealed.list_records(&selection, start))
+                    .await
             }
-            CatalogCall::GetNodeRecords { node, version, start } => {
-                self.list_records(version, |sealed| sealed.list_node_records(node, start)).await
+            CatalogCall::GetNodeRecords {
+                node,
+                version,
+                start,
+            } => {
+                self.list_records(version, |sealed| sealed.list_node_records(node, start))
+                    .await
             }
             CatalogCall::ListVersions { after } => self.list_versions(after.as_ref()).await,
-            CatalogCall::ListDirectory { version, path, is_recursive, start } => {
+            CatalogCall::ListDirectory {
+                version,
+                path,
+                is_recursive,
+                start,
+            } => {
                 let sealed = self.get_sealed(version).await?;
-                sealed.list_directory(&path, is_recursive, start).map(CatalogReply::Directory)
+                sealed
+                    .list_directory(&path, is_recursive, start)
+                    .map(CatalogReply::Directory)
             }
             CatalogCall::GetNodeVersions { versions } => self.get_node_versions(&versions).await,
             CatalogCall::Publish(request) => self.run_as_leader(self.publish(request)).await,
-            CatalogCall::Seal { name, options } => {
-                self.run_as_leader(self.seal(&name, options)).await.map(CatalogReply::Sealed)
-            }
+            CatalogCall::Seal { name, options } => self
+                .run_as_leader(self.seal(&name, options))
+                .await
+                .map(CatalogReply::Sealed),
             CatalogCall::Remove { name, nonce } => {
                 self.propose(CatalogCommand::Remove { name, nonce }).await
             }
-            CatalogCall::PollTasks { node, running, generation } => {
-                self.run_as_leader(self.poll_tasks(node, &running, generation)).await
+            CatalogCall::PollTasks {
+                node,
+                running,
+                generation,
+            } => {
+                self.run_as_leader(self.poll_tasks(node, &running, generation))
+                    .await
             }
             CatalogCall::CompleteTask { node, task, result } => {
                 self.tasks.complete_task(node, task, result);
@@ -120,12 +143,17 @@ impl CatalogService {
     /// Returns an ID that exceeds all earlier ones of every leader.
     fn create_task_id(&self) -> TaskId {
         let term = self.raft.get_leadership().term;
-        TaskId { term, sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed) }
+        TaskId {
+            term,
+            sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed),
+        }
     }
 
     async fn run_task(&self, node: NodeId, task: Task) -> Result<TaskOutput, TaskError> {
         let result = self.tasks.run_task(node, self.create_task_id(), task).await;
-        result.map_err(|_| TaskError::Unreachable)?.map_err(TaskError::Failed)
+        result
+            .map_err(|_| TaskError::Unreachable)?
+            .map_err(TaskError::Failed)
     }
 
     /// Returns the text that identifies `node` in an error message.
@@ -147,7 +175,9 @@ impl CatalogService {
 
 impl TaskError {
     fn unexpected_output() -> Self {
-        Self::Failed(CallError::Failed("the output does not match the task".to_owned()))
+        Self::Failed(CallError::Failed(
+            "the output does not match the task".to_owned(),
+        ))
     }
 }
 

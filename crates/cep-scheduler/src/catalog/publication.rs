@@ -37,15 +37,27 @@ impl CatalogService {
     ) -> Result<CatalogReply, CallError> {
         let get_generation = || self.raft.read(|state| state.catalog.get_generation());
         let is_current = known_generation == Some(get_generation());
-        let timeout = if is_current { POLL_TIMEOUT } else { Duration::ZERO };
+        let timeout = if is_current {
+            POLL_TIMEOUT
+        } else {
+            Duration::ZERO
+        };
         let tasks = tokio::time::timeout(timeout, self.tasks.wait_for_tasks(node, running));
         let tasks = tasks.await.unwrap_or_default();
-        Ok(CatalogReply::Tasks { tasks, generation: get_generation() })
+        Ok(CatalogReply::Tasks {
+            tasks,
+            generation: get_generation(),
+        })
     }
 
     /// Waits until `node` serves its segments of `version`, so that a request can follow at once.
     pub(super) async fn wait_until_bound(&self, node: NodeId, version: &VersionInfo) {
-        let task = self.run_task(node, Task::Bind { version: version.clone() });
+        let task = self.run_task(
+            node,
+            Task::Bind {
+                version: version.clone(),
+            },
+        );
         if let Ok(Err(error)) = tokio::time::timeout(BIND_TIMEOUT, task).await {
             let cause = self.describe_task_error(node, &error);
             tracing::warn!(version = %version.name, cause, "a holder does not serve yet");
@@ -57,10 +69,29 @@ impl CatalogService {
         version: VersionId,
         request: PublishRequest,
     ) -> Result<CatalogReply, CallError> {
-        let PublishRequest { node, publication, source, .. } = request;
-        let adoption = self.run_task(node, Task::Adopt { version, publication }).await;
+        let PublishRequest {
+            node,
+            publication,
+            source,
+            ..
+        } = request;
+        let adoption = self
+            .run_task(
+                node,
+                Task::Adopt {
+                    version,
+                    publication,
+                },
+            )
+            .await;
         adoption.map_err(|error| self.convert_task_error(node, error))?;
-        self.propose(CatalogCommand::AddPublication { version, node, source, publication }).await
+        self.propose(CatalogCommand::AddPublication {
+            version,
+            node,
+            source,
+            publication,
+        })
+        .await
     }
 
     async fn add_replica(
@@ -68,15 +99,25 @@ impl CatalogService {
         version: VersionInfo,
         request: PublishRequest,
     ) -> Result<CatalogReply, CallError> {
-        let PublishRequest { node, publication, .. } = request;
-        let task = Task::Replicate { version: version.clone(), publication };
+        let PublishRequest {
+            node, publication, ..
+        } = request;
+        let task = Task::Replicate {
+            version: version.clone(),
+            publication,
+        };
         let segments = match self.run_task(node, task).await {
             Ok(TaskOutput::Replicated(segments)) => Ok(segments),
             Ok(_) => Err(TaskError::unexpected_output()),
             Err(error) => Err(error),
         };
         let segments = segments.map_err(|error| self.convert_task_error(node, error))?;
-        self.propose(CatalogCommand::AddReplica { version: version.id, node, segments }).await?;
+        self.propose(CatalogCommand::AddReplica {
+            version: version.id,
+            node,
+            segments,
+        })
+        .await?;
         self.wait_until_bound(node, &version).await;
         Ok(CatalogReply::Sealed(version))
     }

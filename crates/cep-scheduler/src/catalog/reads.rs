@@ -16,7 +16,9 @@ impl CatalogService {
         name: &VersionName,
         paths: &[String],
     ) -> Result<CatalogReply, CallError> {
-        let sealed = self.find_sealed(|catalog| catalog.find_sealed(name).cloned()).await?;
+        let sealed = self
+            .find_sealed(|catalog| catalog.find_sealed(name).cloned())
+            .await?;
         let mut resolution = sealed.resolve_paths(paths)?;
         if let Some(page) = &mut resolution.records {
             self.add_addresses(page);
@@ -47,13 +49,17 @@ impl CatalogService {
         versions: &[VersionId],
     ) -> Result<CatalogReply, CallError> {
         let states = self.read_linearizably(|catalog| {
-            versions.iter().map(|&version| catalog.get_node_version(version)).collect()
+            versions
+                .iter()
+                .map(|&version| catalog.get_node_version(version))
+                .collect()
         });
         states.await.map(CatalogReply::NodeVersions)
     }
 
     pub(super) async fn get_sealed(&self, version: VersionId) -> Result<SealedVersion, CallError> {
-        self.find_sealed(|catalog| catalog.require_sealed(version).cloned()).await
+        self.find_sealed(|catalog| catalog.require_sealed(version).cloned())
+            .await
     }
 
     pub(super) async fn read_linearizably<T>(

@@ -47,10 +47,21 @@ impl CatalogService {
         };
         let content = self.assemble_content(version, &open, options).await;
         let content = content.map_err(|error| describe_failure(name, error))?;
-        let holders: BTreeSet<_> = content.placement.classes().iter().flatten().copied().collect();
+        let holders: BTreeSet<_> = content
+            .placement
+            .classes()
+            .iter()
+            .flatten()
+            .copied()
+            .collect();
         let info = self.commit_content(version, &open, content).await?;
         tracing::info!(version = %name, info.file_count, info.byte_count, "sealed");
-        join_all(holders.into_iter().map(|node| self.wait_until_bound(node, &info))).await;
+        join_all(
+            holders
+                .into_iter()
+                .map(|node| self.wait_until_bound(node, &info)),
+        )
+        .await;
         Ok(info)
     }
 
@@ -76,20 +87,27 @@ impl CatalogService {
         open: &OpenVersion,
         options: SealOptions,
     ) -> Result<Vec<Inventory>, SealError> {
-        let inventories = open.publications.iter().map(|(&node, expected)| async move {
-            let label = self.get_node_label(node);
-            let page = match self.list_parts(version, node).await {
-                Ok(page) => page,
-                Err(TaskError::Unreachable) if options.ignore_lost_parts => PartPage::default(),
-                Err(error) => return Err(self.describe_task_error(node, &error)),
-            };
-            match find_lost_source(expected, &page.publications) {
-                Some(source) if !options.ignore_lost_parts => {
-                    Err(format!("{label} has lost the publication of {source}; publish it again"))
+        let inventories = open
+            .publications
+            .iter()
+            .map(|(&node, expected)| async move {
+                let label = self.get_node_label(node);
+                let page = match self.list_parts(version, node).await {
+                    Ok(page) => page,
+                    Err(TaskError::Unreachable) if options.ignore_lost_parts => PartPage::default(),
+                    Err(error) => return Err(self.describe_task_error(node, &error)),
+                };
+                match find_lost_source(expected, &page.publications) {
+                    Some(source) if !options.ignore_lost_parts => Err(format!(
+                        "{label} has lost the publication of {source}; publish it again"
+                    )),
+                    _ => Ok(Inventory {
+                        node,
+                        label,
+                        parts: page.parts,
+                    }),
                 }
-                _ => Ok(Inventory { node, label, parts: page.parts }),
-            }
-        });
+            });
         SealError::collect_results(join_all(inventories).await)
     }
 
@@ -97,7 +115,10 @@ impl CatalogService {
     async fn list_parts(&self, version: VersionId, node: NodeId) -> Result<PartPage, TaskError> {
         let mut all = PartPage::default();
         while !all.is_last {
-            let task = Task::ListParts { version, start: all.parts.len() as PartIndex };
+            let task = Task::ListParts {
+                version,
+                start: all.parts.len() as PartIndex,
+            };
             let TaskOutput::Parts(page) = self.run_task(node, task).await? else {
                 return Err(TaskError::unexpected_output());
             };
@@ -118,7 +139,10 @@ impl CatalogService {
         while !queries.is_empty() {
             let batch;
             (batch, queries) = queries.split_at(count_batched_queries(queries));
-            let task = Task::ComputeRoots { version, segments: batch.to_vec() };
+            let task = Task::ComputeRoots {
+                version,
+                segments: batch.to_vec(),
+            };
             let TaskOutput::Roots(batch_roots) = self.run_task(node, task).await? else {
                 return Err(TaskError::unexpected_output());
             };
@@ -134,19 +158,37 @@ impl CatalogService {
         content: SealedContent,
     ) -> Result<VersionInfo, CallError> {
         let digest = content.manifest.digest();
-        self.raft.read(|state| state.catalog.check_name_reuse(&open.name, &digest))?;
+        self.raft
+            .read(|state| state.catalog.check_name_reuse(&open.name, &digest))?;
         let encoding = run_blocking(move || cep_messages::encode(&content)).await;
         let attempt = self.create_task_id();
         let chunk_count = encoding.len().div_ceil(MAX_MANIFEST_PIECE_BYTES);
         let proposals = stream::iter(0..chunk_count).map(|index| {
             let start = index * MAX_MANIFEST_PIECE_BYTES;
-            let bytes = encoding[start..encoding.len().min(start + MAX_MANIFEST_PIECE_BYTES)].to_vec();
+            let bytes =
+                encoding[start..encoding.len().min(start + MAX_MANIFEST_PIECE_BYTES)].to_vec();
             let index = index as u32;
-            self.propose(CatalogCommand::AddManifestChunk { version, attempt, index, bytes })
+            self.propose(CatalogCommand::AddManifestChunk {
+                version,
+                attempt,
+                index,
+                bytes,
+            })
         });
-        proposals.buffer_unordered(CONCURRENT_CHUNK_COUNT).try_collect::<Vec<_>>().await?;
+        proposals
+            .buffer_unordered(CONCURRENT_CHUNK_COUNT)
+            .try_collect::<Vec<_>>()
+            .await?;
         let revision = open.revision;
-        match self.propose(CatalogCommand::CommitSeal { version, attempt, revision, digest }).await? {
+        match self
+            .propose(CatalogCommand::CommitSeal {
+                version,
+                attempt,
+                revision,
+                digest,
+            })
+            .await?
+        {
             CatalogReply::Sealed(info) => Ok(info),
             other => unreachable!("committing a seal returned {other:?}"),
         }
@@ -163,7 +205,9 @@ fn find_lost_source<'a>(
     actual: &[PublicationId],
 ) -> Option<&'a String> {
     let actual: BTreeSet<_> = actual.iter().collect();
-    let lost = expected.iter().find(|(_, publication)| !actual.contains(publication));
+    let lost = expected
+        .iter()
+        .find(|(_, publication)| !actual.contains(publication));
     lost.map(|(source, _)| source)
 }
 
@@ -172,7 +216,7 @@ fn count_batched_queries(queries: &[(PartIndex, Extent)]) -> usize {
     let mut batch_bytes = 0;
     let batch = queries.iter().take_while(|(_, extent)| {
         let has_room = batch_bytes < ROOT_QUERY_BYTES;
-        batch_bytes += size_of::<Hash>() + extent.encode().len();
+        batch_bytes += size_of::<Hash>() + cep_messages::encode(extent).len();
         has_room
     });
     batch.count()

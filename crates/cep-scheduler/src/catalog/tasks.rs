@@ -60,7 +60,9 @@ impl TaskBoard {
                 return result.map_err(|_| Unreachable);
             }
             let last_poll = queue.state.lock().last_poll;
-            last_contact = last_poll.filter(|time| *time > last_contact).ok_or(Unreachable)?;
+            last_contact = last_poll
+                .filter(|time| *time > last_contact)
+                .ok_or(Unreachable)?;
         }
     }
 
@@ -99,7 +101,9 @@ impl TaskQueue {
         state.last_poll = Some(Instant::now());
         state.pending.retain(|_, (_, sender)| !sender.is_closed());
         let new_tasks = state.pending.iter().filter(|(id, _)| !running.contains(id));
-        new_tasks.map(|(id, (task, _))| (*id, task.clone())).collect()
+        new_tasks
+            .map(|(id, (task, _))| (*id, task.clone()))
+            .collect()
     }
 }
 
@@ -111,13 +115,22 @@ mod tests {
     use super::*;
 
     const NODE: NodeId = NodeId(1);
-    const ID: TaskId = TaskId { term: 1, sequence: 1 };
-    const TASK: Task = Task::ListParts { version: VersionId(1), start: 0 };
+    const ID: TaskId = TaskId {
+        term: 1,
+        sequence: 1,
+    };
+    const TASK: Task = Task::ListParts {
+        version: VersionId(1),
+        start: 0,
+    };
 
     #[tokio::test(start_paused = true)]
     async fn task_of_a_silent_node_fails_and_is_withdrawn() {
         let board = TaskBoard::default();
-        assert_eq!(board.run_task(NODE, ID, TASK).await.unwrap_err(), Unreachable);
+        assert_eq!(
+            board.run_task(NODE, ID, TASK).await.unwrap_err(),
+            Unreachable
+        );
         assert!(board.get_queue(NODE).record_poll(&[]).is_empty());
     }
 
@@ -129,7 +142,8 @@ mod tests {
                 assert_eq!(board.wait_for_tasks(NODE, &[]).await[0].0, ID);
             }
             for _ in 0..6 {
-                let poll = tokio::time::timeout(NODE_TIMEOUT / 2, board.wait_for_tasks(NODE, &[ID]));
+                let poll =
+                    tokio::time::timeout(NODE_TIMEOUT / 2, board.wait_for_tasks(NODE, &[ID]));
                 assert!(poll.await.is_err());
             }
             board.complete_task(NODE, ID, Ok(TaskOutput::Done));
