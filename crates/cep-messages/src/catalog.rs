@@ -129,6 +129,19 @@ pub struct RecordPage {
     pub next: Option<RecordCursor>,
 }
 
+impl RecordPage {
+    /// Returns the last page of a listing without records.
+    pub fn new(version: VersionInfo) -> Self {
+        Self {
+            version,
+            files: Vec::new(),
+            segments: Vec::new(),
+            addresses: BTreeMap::new(),
+            next: None,
+        }
+    }
+}
+
 /// Consecutive entries of a directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DirectoryPage {

@@ -3,10 +3,12 @@
 pub mod catalog;
 mod error;
 mod options;
+mod publish;
 mod scheduler_client;
 
 pub use error::{Error, ErrorKind};
 pub use options::PeerOptions;
+pub use publish::{PublishOptions, PublishSummary, publish};
 pub use scheduler_client::{
     ClusterStatus, LEADER_TIMEOUT, ReplicaEntry, SchedulerClient, Session, SessionEnd,
     SessionEvent, get_cluster_status,

@@ -1,6 +1,7 @@
 //! Files of holders and workers.
 
 pub mod files;
+pub mod holder;
 mod source;
 pub mod worker;
 

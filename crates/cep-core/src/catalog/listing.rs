@@ -1,6 +1,6 @@
 //! Answers to the calls that only read the catalog. Every reply has a bounded size.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use cep_layout::{FileId, NodeId, RecordCursor, SegmentId, Selection, SelectionItem, VersionName};
@@ -72,7 +72,7 @@ impl SealedVersion {
         let classes = self.placement.classes().iter();
         let is_held: Vec<bool> = classes.map(|holders| holders.contains(&node)).collect();
         let segment_classes = self.placement.segment_classes();
-        let mut page = self.wrap_page(cep_layout::RecordPage::default());
+        let mut page = RecordPage::new(self.info.clone());
         let mut page_bytes = 0;
         for segment in start..self.manifest.segment_count() {
             if !is_held[segment_classes[segment as usize] as usize] {
@@ -154,24 +154,18 @@ impl SealedVersion {
     }
 
     fn get_page(&self, selection: &Selection, start: RecordCursor, max_bytes: usize) -> RecordPage {
-        self.wrap_page(
-            self.manifest
-                .list_records(&self.placement, selection, start, max_bytes),
-        )
-    }
-
-    fn wrap_page(&self, page: cep_layout::RecordPage) -> RecordPage {
         let cep_layout::RecordPage {
             files,
             segments,
             next,
-        } = page;
+        } = self
+            .manifest
+            .list_records(&self.placement, selection, start, max_bytes);
         RecordPage {
-            version: self.info.clone(),
             files,
             segments,
-            addresses: BTreeMap::new(),
             next,
+            ..RecordPage::new(self.info.clone())
         }
     }
 }

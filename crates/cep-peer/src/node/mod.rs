@@ -1,0 +1,151 @@
+//! The holder process: a store, its range server, its session with the leader, and its tasks.
+
+mod session;
+mod tasks;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use cep_layout::NodeId;
+use cep_messages::session::HolderRegistration;
+use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
+use cep_transport::{Config, Endpoint, Role};
+use rustix::process::{Resource, getrlimit};
+
+use crate::server::{RangeServer, bind_listener};
+use crate::stage::Stages;
+use crate::{Error, ErrorKind, PeerOptions, SchedulerClient};
+use tasks::TaskRunner;
+
+/// The limit of the open published files. They get at most a quarter of the descriptors.
+const MAX_OPEN_FILE_COUNT: u64 = 4096;
+/// The least pause between two steps of the search for changed files.
+const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The settings of a node.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// Holds the node's identity and the hashes of its files. It is created if necessary.
+    pub data_directory: PathBuf,
+    /// The label in status output and errors. The default is the host name and the directory.
+    pub name: Option<String>,
+    pub peer: PeerOptions,
+}
+
+/// Runs a holder until the future is dropped, or until the schedulers reject it.
+pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
+    config.require_role(Role::Node).map_err(Error::other)?;
+    let endpoint = Endpoint::new(config).map_err(Error::other)?;
+    let directory = NodeDirectory::new(&options.data_directory);
+    let store = open_store(directory.clone()).await?;
+    let (node, listener) = establish_identity(&directory, options.peer.listen)?;
+    let server = RangeServer::start(endpoint.clone(), listener, &options.peer)?;
+    server.set_holder(store.clone());
+    let _monitor = start_monitor(store.clone())?;
+
+    let client = SchedulerClient::with_endpoint(config, endpoint.clone());
+    let address = wait_for_address(&client, &server).await?;
+    let name = options
+        .name
+        .unwrap_or_else(|| get_default_name(&options.data_directory));
+    tracing::info!(%node, name, %address, "serving");
+    let stages = Stages::new(
+        config,
+        endpoint,
+        server.clone(),
+        options.peer.download_limit,
+    );
+    let tasks = TaskRunner::new(client.clone(), node, store.clone());
+    let holder = session::Holder {
+        store,
+        server,
+        stages,
+        address,
+    };
+    let registration = HolderRegistration {
+        node,
+        name,
+        address,
+    };
+    tokio::select! {
+        never = tasks.run() => match never {},
+        error = holder.run_session(&client, registration, &tasks.holdings_changed) => Err(error),
+    }
+}
+
+async fn open_store(directory: NodeDirectory) -> Result<Arc<HolderStore>, Error> {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let file_limit = (descriptor_limit / 4).min(MAX_OPEN_FILE_COUNT) as usize;
+    let file_limit = NonZeroUsize::new(file_limit).unwrap_or(NonZeroUsize::MIN);
+    let store = tokio::task::spawn_blocking(move || HolderStore::open(directory, file_limit));
+    Ok(Arc::new(store.await.map_err(Error::other)??))
+}
+
+/// Returns the node's stored or new ID, and listens on its previous port if `listen` names none.
+///
+/// Workers keep the addresses of holders, and use them when there is no leader.
+fn establish_identity(
+    directory: &NodeDirectory,
+    listen: Option<SocketAddr>,
+) -> Result<(NodeId, TcpListener), Error> {
+    let stored = directory.read_identity()?;
+    let address = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
+    let previous = stored.filter(|_| address.port() == 0);
+    let previous =
+        previous.and_then(|stored| bind_listener((address.ip(), stored.port).into()).ok());
+    let listener = previous.map_or_else(|| bind_listener(address), Ok)?;
+    let identity = NodeIdentity {
+        node: stored.map_or_else(|| NodeId(rand::random()), |stored| stored.node),
+        port: listener.local_addr().map_err(Error::other)?.port(),
+    };
+    if stored != Some(identity) {
+        directory.write_identity(identity)?;
+    }
+    Ok((identity.node, listener))
+}
+
+/// Starts the thread that looks for changed files. It ends when the result is dropped.
+fn start_monitor(store: Arc<HolderStore>) -> Result<mpsc::Sender<()>, Error> {
+    let (sender, receiver) = mpsc::channel();
+    let mut monitor = Monitor::new(store);
+    let run_steps = move || loop {
+        let start = Instant::now();
+        monitor.run_step();
+        // A file that never stops changing takes at most half of the disk's time.
+        let pause = MONITOR_INTERVAL.max(start.elapsed());
+        if receiver.recv_timeout(pause) != Err(mpsc::RecvTimeoutError::Timeout) {
+            return;
+        }
+    };
+    let thread = std::thread::Builder::new()
+        .name("monitor".to_owned())
+        .spawn(run_steps);
+    thread.map_err(|error| Error::failed("start the monitor thread", error))?;
+    Ok(sender)
+}
+
+/// Returns the address to advertise, however long the schedulers take to elect a leader.
+async fn wait_for_address(
+    client: &SchedulerClient,
+    server: &RangeServer,
+) -> Result<SocketAddr, Error> {
+    loop {
+        match client.get_local_ip().await {
+            Err(error) if error.kind() == ErrorKind::Retry => tracing::warn!("{error}"),
+            result => return Ok(server.get_advertised_address(result?)),
+        }
+    }
+}
+
+fn get_default_name(data_directory: &Path) -> String {
+    let system = rustix::system::uname();
+    let directory = data_directory.file_name().unwrap_or_default();
+    format!(
+        "{}:{}",
+        system.nodename().to_string_lossy(),
+        directory.display()
+    )
+}

@@ -1,0 +1,90 @@
+//! A holder's session: its announcements to each leader, and the leader's commands to stage.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_messages::dispatch::UploadLoad;
+use cep_messages::session::{HolderRegistration, HolderReport, Registration, Report};
+use cep_store::holder::HolderStore;
+use tokio::sync::Notify;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::server::RangeServer;
+use crate::stage::Stages;
+use crate::{Error, SchedulerClient, Session, SessionEnd, SessionEvent};
+
+/// The interval at which changes of the load and of the holdings are reported.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The parts of a node that its session reports on and commands.
+pub(super) struct Holder {
+    pub store: Arc<HolderStore>,
+    pub server: RangeServer,
+    pub stages: Stages,
+    pub address: SocketAddr,
+}
+
+/// What the current leader has been told.
+#[derive(Default)]
+struct Reported {
+    load: UploadLoad,
+    is_blocked: bool,
+}
+
+impl Holder {
+    /// Keeps the session with whichever replica leads, and returns the reason for its end.
+    pub(super) async fn run_session(
+        mut self,
+        client: &SchedulerClient,
+        registration: HolderRegistration,
+        holdings_changed: &Notify,
+    ) -> Error {
+        let mut session = client.open_session(Registration::Holder(registration));
+        let mut ticks = interval(REPORT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut attachment = None;
+        loop {
+            let event = tokio::select! {
+                event = session.next_event() => Some(event),
+                _ = ticks.tick() => None,
+                () = holdings_changed.notified() => None,
+            };
+            match event {
+                Some(SessionEvent::Attached { peer }) => {
+                    self.store.request_announcement(None);
+                    attachment = Some((peer, Reported::default()));
+                }
+                Some(SessionEvent::Detached) => attachment = None,
+                Some(SessionEvent::Holder(command)) => {
+                    if let Some((peer, _)) = attachment {
+                        self.stages.handle_command(peer, self.address, command);
+                    }
+                }
+                Some(SessionEvent::Ended(SessionEnd::Rejected(error))) => return error,
+                Some(SessionEvent::Ended(end)) => {
+                    return Error::other(format_args!("the node's session has ended: {end:?}"));
+                }
+                Some(SessionEvent::Worker(_)) | None => {}
+            }
+            if let Some((_, reported)) = &mut attachment {
+                self.report_changes(&session, reported);
+            }
+        }
+    }
+
+    fn report_changes(&self, session: &Session, reported: &mut Reported) {
+        let send = |report| session.send(Report::Holder(report));
+        for holdings in self.store.take_announcements() {
+            send(HolderReport::Holdings(holdings));
+        }
+        let load = self.server.get_upload_load();
+        if std::mem::replace(&mut reported.load, load) != load {
+            send(HolderReport::UploadLoad(load));
+        }
+        let is_blocked = !self.server.is_readable();
+        if std::mem::replace(&mut reported.is_blocked, is_blocked) != is_blocked {
+            send(HolderReport::Readable(!is_blocked));
+        }
+    }
+}

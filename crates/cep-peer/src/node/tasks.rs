@@ -1,0 +1,247 @@
+//! Runs the leader's tasks, and keeps the node's versions in step with the catalog.
+//!
+//! One loop polls the leader without pause, which shows that the node is alive. Another runs the
+//! jobs strictly in order, so a seal never overtakes an earlier publication.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionInfo};
+use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, RecordPage};
+use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
+use cep_messages::session::CallError;
+use cep_store::holder::{HolderError, HolderStore, HolderWriter, SealedRecords};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::sleep;
+
+use crate::catalog::{self, call_catalog};
+use crate::{Error, ErrorKind, SchedulerClient};
+
+/// The delay after a failed poll or reconciliation.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The state that the two loops share.
+pub(super) struct TaskRunner {
+    client: SchedulerClient,
+    node: NodeId,
+    store: Arc<HolderStore>,
+    writer: Arc<Mutex<HolderWriter>>,
+    /// The tasks that are queued or running. The leader has one per waiting publication or seal.
+    running: Mutex<BTreeSet<TaskId>>,
+    catalog_changed: Notify,
+    /// Signalled when the store has holdings to announce.
+    pub holdings_changed: Notify,
+}
+
+impl TaskRunner {
+    pub(super) fn new(client: SchedulerClient, node: NodeId, store: Arc<HolderStore>) -> Self {
+        Self {
+            client,
+            node,
+            writer: Arc::new(Mutex::new(HolderWriter::new(store.clone()))),
+            store,
+            running: Mutex::default(),
+            catalog_changed: Notify::new(),
+            holdings_changed: Notify::new(),
+        }
+    }
+
+    pub(super) async fn run(&self) -> Infallible {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::select! {
+            never = self.poll_forever(sender) => never,
+            never = self.work_forever(receiver) => never,
+        }
+    }
+
+    async fn poll_forever(&self, queue: mpsc::UnboundedSender<(TaskId, Task)>) -> Infallible {
+        let mut known_generation = None;
+        loop {
+            let running = self.running.lock().iter().copied().collect();
+            let call = CatalogCall::PollTasks {
+                node: self.node,
+                running,
+                generation: known_generation,
+            };
+            let Ok(CatalogReply::Tasks { tasks, generation }) =
+                self.client.call_catalog(call).await
+            else {
+                sleep(RETRY_DELAY).await;
+                continue;
+            };
+            for (id, task) in tasks {
+                self.running.lock().insert(id);
+                // The receiver lives as long as this loop.
+                let _ = queue.send((id, task));
+            }
+            if known_generation.replace(generation) != Some(generation) {
+                self.catalog_changed.notify_one();
+            }
+        }
+    }
+
+    async fn work_forever(&self, mut queue: mpsc::UnboundedReceiver<(TaskId, Task)>) -> Infallible {
+        loop {
+            tokio::select! {
+                biased;
+                Some((id, task)) = queue.recv() => self.complete_task(id, task).await,
+                () = self.catalog_changed.notified() => {
+                    if let Err(error) = self.reconcile_versions().await {
+                        tracing::warn!("cannot follow the catalog: {error}");
+                        sleep(RETRY_DELAY).await;
+                        self.catalog_changed.notify_one();
+                    }
+                }
+            }
+        }
+    }
+
+    async fn complete_task(&self, id: TaskId, task: Task) {
+        let result = self.run_task(task).await.map_err(convert_error);
+        let call = CatalogCall::CompleteTask {
+            node: self.node,
+            task: id,
+            result,
+        };
+        if let Err(error) = self.client.call_catalog(call).await {
+            tracing::warn!("cannot deliver the result of a task: {error}");
+        }
+        self.running.lock().remove(&id);
+    }
+
+    async fn run_task(&self, task: Task) -> Result<TaskOutput, Error> {
+        match task {
+            Task::Adopt {
+                version,
+                publication,
+            } => {
+                self.write(move |writer| writer.adopt_publication(version, publication))
+                    .await?;
+                Ok(TaskOutput::Done)
+            }
+            Task::Replicate {
+                version,
+                publication,
+            } => self
+                .add_replica(version, publication)
+                .await
+                .map(TaskOutput::Replicated),
+            Task::ListParts { version, start } => self
+                .write(move |writer| writer.list_parts(version, start))
+                .await
+                .map(TaskOutput::Parts),
+            Task::ComputeRoots { version, segments } => {
+                let roots = self.write(move |writer| writer.compute_roots(version, &segments));
+                roots.await.map(TaskOutput::Roots)
+            }
+            Task::Bind { version } => {
+                self.bind_parts(&version).await?;
+                self.store.request_announcement(Some(version.id));
+                self.holdings_changed.notify_one();
+                Ok(TaskOutput::Done)
+            }
+        }
+    }
+
+    /// Binds the versions that were sealed, and removes those that were removed, in the node's
+    /// absence. The leader's answer is linearizable, so "absent" is never premature.
+    async fn reconcile_versions(&self) -> Result<(), Error> {
+        let local = self.write(|writer| writer.list_versions()).await?;
+        if local.is_empty() {
+            return Ok(());
+        }
+        let versions = local.iter().map(|(id, _)| *id).collect();
+        let states =
+            call_catalog!(self.client, CatalogCall::GetNodeVersions { versions } => NodeVersions);
+        let mut result = Ok(());
+        for ((id, bound), state) in local.into_iter().zip(states) {
+            result = result.and(match (state, bound) {
+                (NodeVersion::Open, None) => Ok(()),
+                (NodeVersion::Sealed(info), bound)
+                    if bound.as_ref().is_none_or(|own| *own == info) =>
+                {
+                    self.bind_parts(&info).await
+                }
+                _ => {
+                    tracing::info!(version = %id, "removing the hashes of a removed version");
+                    self.write(move |writer| writer.remove_version(id)).await
+                }
+            });
+        }
+        result
+    }
+
+    async fn bind_parts(&self, version: &VersionInfo) -> Result<(), Error> {
+        let (node, version) = (self.node, version.id);
+        if !self
+            .write(move |writer| writer.has_unbound_parts(version))
+            .await?
+        {
+            return Ok(());
+        }
+        let create_call = |start: RecordCursor| CatalogCall::GetNodeRecords {
+            node,
+            version,
+            start: start.segment,
+        };
+        let page = catalog::fetch_pages(&self.client, create_call).await?;
+        self.write(move |writer| writer.bind_parts(&borrow_records(&page)))
+            .await
+    }
+
+    async fn add_replica(
+        &self,
+        version: VersionInfo,
+        publication: PublicationId,
+    ) -> Result<RangeSet, Error> {
+        self.bind_parts(&version).await?;
+        let names = self
+            .write(move |writer| writer.list_staged_files(publication))
+            .await?;
+        let entries = catalog::resolve(&self.client, &version.name, &names)
+            .await?
+            .entries;
+        let files = entries
+            .into_iter()
+            .flatten()
+            .filter(|entry| entry.length.is_some());
+        let page = match Selection::new(files.map(|file| SelectionItem::new(file.files, None))) {
+            Ok(selection) => {
+                catalog::fetch_records(&self.client, version.id, &selection.into()).await?
+            }
+            Err(_) => RecordPage::new(version),
+        };
+        self.write(move |writer| writer.add_replica(publication, &borrow_records(&page)))
+            .await
+    }
+
+    /// Runs a blocking operation of the writer.
+    async fn write<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut HolderWriter) -> Result<T, HolderError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let writer = self.writer.clone();
+        let result = tokio::task::spawn_blocking(move || operation(&mut writer.lock())).await;
+        Ok(result.map_err(Error::other)??)
+    }
+}
+
+fn borrow_records(page: &RecordPage) -> SealedRecords<'_> {
+    SealedRecords {
+        version: &page.version,
+        files: &page.files,
+        segments: &page.segments,
+    }
+}
+
+fn convert_error(error: Error) -> CallError {
+    let message = error.to_string();
+    match error.kind() {
+        ErrorKind::Invalid | ErrorKind::NotFound => CallError::Invalid(message),
+        ErrorKind::Retry => CallError::Retry(message),
+        _ => CallError::Failed(message),
+    }
+}

@@ -1,0 +1,149 @@
+//! Binds published parts to the segments of a sealed version.
+//!
+//! A binding has the segments' records and trees, and replaces the publications that it was made
+//! from. The trees are synced before the index is written.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::Path;
+
+use cep_layout::{
+    CellId, Extent, FileRecord, Hash, SegmentId, SegmentRecord, VersionInfo, format_ranges,
+};
+use cep_proof::Row;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::error::{HolderError, IoContext};
+use super::groups::{hash_readable_groups, list_groups};
+use super::part_tree::PartTree;
+use super::parts::{PartEntry, PartTable, covers};
+use super::source_file::SourceFile;
+use super::stored_tree::StoredTree;
+
+pub(super) const SEGMENTS_EXTENSION: &str = "segments";
+pub(super) const TREES_EXTENSION: &str = "trees";
+
+/// The catalog's records of some files of a sealed version, each list in ID order.
+pub struct SealedRecords<'a> {
+    pub version: &'a VersionInfo,
+    pub files: &'a [FileRecord],
+    pub segments: &'a [SegmentRecord],
+}
+
+/// A segment, and where its bytes and hashes are.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BoundSegment {
+    pub id: SegmentId,
+    pub extent: Extent,
+    pub root: Hash,
+    pub first_cell: CellId,
+    pub source: SourceFile,
+    pub tree_offset: u64,
+    /// Whether the part yielded `root`. If not, a check finds the intact groups.
+    pub is_verified: bool,
+}
+
+/// The content of an index file.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Binding {
+    pub version: VersionInfo,
+    pub segments: Vec<BoundSegment>,
+}
+
+impl SealedRecords<'_> {
+    /// Returns the name of the file of `segment`.
+    pub(super) fn get_file_name(&self, segment: &SegmentRecord) -> &str {
+        let index = self
+            .files
+            .binary_search_by_key(&segment.file, |file| file.id);
+        index.map_or("", |index| &self.files[index].name)
+    }
+
+    /// Returns the segments that each part covers. The newest covering part gets a segment.
+    pub(super) fn assign_segments(
+        &self,
+        table: &PartTable,
+    ) -> BTreeMap<usize, Vec<&SegmentRecord>> {
+        let mut assignments = BTreeMap::<_, Vec<_>>::new();
+        for segment in self.segments {
+            let mut parts = table.find_file(self.get_file_name(segment));
+            let get_extent = |index: usize| &table.entries[index].part.summary.extent;
+            if let Some(index) = parts.find(|&index| covers(get_extent(index), &segment.extent)) {
+                assignments.entry(index).or_default().push(segment);
+            }
+        }
+        assignments
+    }
+
+    /// Writes and syncs the trees of the segments that `table` covers, and returns their binding.
+    pub(super) fn write_trees(
+        &self,
+        table: &PartTable,
+        path: &Path,
+    ) -> Result<Binding, HolderError> {
+        let mut end_offset = 0;
+        let mut jobs = Vec::new();
+        for (index, records) in self.assign_segments(table) {
+            let entry = &table.entries[index];
+            let segments = records.into_iter().map(|record| {
+                let segment = BoundSegment::new(record, entry, end_offset);
+                end_offset = segment.get_tree().get_end_offset();
+                segment
+            });
+            jobs.push((entry, segments.collect::<Vec<_>>()));
+        }
+        let file = File::create(path).context("create", path)?;
+        let result = jobs.par_iter_mut().try_for_each(|(entry, segments)| {
+            let part_tree = PartTree::load(entry).inspect_err(|error| tracing::warn!("{error}"));
+            segments.par_iter_mut().try_for_each(|segment| {
+                let tree = segment.get_tree();
+                let (rows, root) = tree.fold_rows(segment.get_groups(part_tree.as_ref().ok()));
+                segment.is_verified = root == segment.root;
+                tree.write_rows(&file, &rows)
+            })
+        });
+        result
+            .and_then(|()| file.sync_all())
+            .context("write", path)?;
+        let segments = jobs
+            .into_iter()
+            .flat_map(|(_, segments)| segments)
+            .collect();
+        Ok(Binding {
+            version: self.version.clone(),
+            segments,
+        })
+    }
+}
+
+impl BoundSegment {
+    fn new(record: &SegmentRecord, entry: &PartEntry, tree_offset: u64) -> Self {
+        Self {
+            id: record.id,
+            extent: record.extent.clone(),
+            root: record.root,
+            first_cell: record.first_cell,
+            source: entry.part.source.clone(),
+            tree_offset,
+            is_verified: false,
+        }
+    }
+
+    pub(super) fn get_tree(&self) -> StoredTree {
+        StoredTree::new(&self.extent, self.tree_offset)
+    }
+
+    /// Formats the segment's bytes for a message.
+    pub(super) fn format_extent(&self) -> String {
+        format_ranges(self.extent.iter_runs(self.extent.bounds()))
+    }
+
+    /// Takes the group hashes from the part, or from the file if the part's are damaged.
+    fn get_groups(&self, part_tree: Option<&PartTree>) -> Row {
+        match part_tree {
+            Some(part_tree) => part_tree.derive_groups(&self.extent).groups,
+            None => hash_readable_groups(&self.source, &self.extent, list_groups(&self.extent)),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! A holder's check of its own copy. Only this check retires data, and only in whole groups.
+//!
+//! The sealed root is the one trusted value. If the stored hashes agree with it, they decide about
+//! each group. Otherwise the tree is rebuilt from the root down, from the stored hashes and the
+//! hashes of the bytes, whichever yield the trusted parent.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+
+use cep_layout::{Hash, RangeSet};
+use cep_proof::{GROUP_LEVEL, Node, Row};
+
+use super::file_cache::FileCache;
+use super::groups::{find_differences, format_groups, hash_readable_groups, list_groups};
+use super::segment::{Health, HeldSegment};
+use super::stored_tree::StoredTree;
+
+/// What a check reads.
+pub(super) enum CheckScope {
+    /// These groups. Any other damage stays on record.
+    Groups(RangeSet),
+    /// Every group, if the file's fingerprint differs from that of the last such check.
+    ChangedFile,
+}
+
+impl HeldSegment {
+    /// Verifies the groups in `scope` and repairs the stored hashes. Returns whether the health has
+    /// changed.
+    pub(super) fn check(&self, files: &FileCache, scope: CheckScope) -> bool {
+        let _exclusive = self.check_lock.lock();
+        let previous = self.health.lock().clone();
+        let bound = &self.bound;
+        let (checked, fingerprint) = match scope {
+            CheckScope::Groups(groups) => (
+                groups.intersect(&list_groups(&bound.extent)),
+                previous.fingerprint,
+            ),
+            CheckScope::ChangedFile => match bound.source.read_fingerprint() {
+                current if current == previous.fingerprint => return false,
+                current => (list_groups(&bound.extent), current),
+            },
+        };
+        // The check opens both files by path, so reads must stop using any that were replaced.
+        files.close(&bound.source.path);
+        files.close(&self.trees_path);
+        let damaged_groups = self.find_damaged_groups(checked, &previous.damaged_groups);
+        if damaged_groups != previous.damaged_groups {
+            self.log_damage(&damaged_groups);
+        }
+        let health = Health {
+            fingerprint,
+            damaged_groups,
+        };
+        let is_changed = health != previous;
+        *self.health.lock() = health;
+        is_changed
+    }
+
+    fn find_damaged_groups(&self, checked: RangeSet, known_damage: &RangeSet) -> RangeSet {
+        let bound = &self.bound;
+        let tree = bound.get_tree();
+        let stored = self.read_stored_rows(&tree);
+        let expected = match stored.first() {
+            Some(groups) => groups.clone(),
+            None => Row::new(GROUP_LEVEL, list_groups(&bound.extent), vec![bound.root]),
+        };
+        let (rows, root) = tree.fold_rows(expected.clone());
+        if root != bound.root || rows != stored {
+            return self.rebuild_tree(&tree, &stored);
+        }
+        let expected = expected
+            .iter()
+            .filter(|(node, _)| checked.contains(node.index));
+        let expected = expected.map(|(_, hash)| hash).collect();
+        let expected = Row::new(GROUP_LEVEL, checked.clone(), expected);
+        let unchecked_damage = known_damage.subtract(&checked);
+        let actual = hash_readable_groups(&bound.source, &bound.extent, checked);
+        find_differences(&expected, &actual).union(&unchecked_damage)
+    }
+
+    fn read_stored_rows(&self, tree: &StoredTree) -> Vec<Row> {
+        let file = File::open(&self.trees_path).ok();
+        let mut indexes = list_groups(&self.bound.extent);
+        let rows = tree.get_levels().map(|level| {
+            let parents = indexes
+                .iter()
+                .map(|run| run.start / 2..run.end.div_ceil(2))
+                .collect();
+            tree.read_row(
+                file.as_ref(),
+                level,
+                std::mem::replace(&mut indexes, parents),
+            )
+        });
+        rows.collect()
+    }
+
+    /// Hashes the whole segment, stores every hash that the root confirms, and returns the groups
+    /// that it does not confirm.
+    fn rebuild_tree(&self, tree: &StoredTree, stored: &[Row]) -> RangeSet {
+        let bound = &self.bound;
+        let groups = list_groups(&bound.extent);
+        let actual_groups = hash_readable_groups(&bound.source, &bound.extent, groups.clone());
+        let (actual, _) = tree.fold_rows(actual_groups);
+        let (refolded, _) = tree.fold_rows(stored[0].clone());
+        let top_index = groups.bounds().unwrap_or_default().start >> stored.len();
+        let mut trusted = HashMap::from([(top_index, bound.root)]);
+        let mut rows = Vec::new();
+        for level in (0..stored.len()).rev() {
+            let candidates = [&actual[level], &stored[level], &refolded[level]];
+            let row;
+            (row, trusted) = select_trusted_hashes(candidates, &trusted);
+            rows.push(row);
+        }
+        if let Err(error) = self.write_rows(tree, &rows) {
+            tracing::warn!(path = ?self.trees_path, "cannot repair hashes: {error}");
+            return groups;
+        }
+        tracing::info!(path = ?bound.source.path, "rebuilt the hashes of {}", bound.format_extent());
+        let damaged = actual[0]
+            .iter()
+            .filter(|(node, hash)| trusted.get(&node.index) != Some(hash));
+        damaged
+            .map(|(node, _)| node.index..node.index + 1)
+            .collect()
+    }
+
+    fn write_rows(&self, tree: &StoredTree, rows: &[Row]) -> io::Result<()> {
+        let mut options = File::options();
+        let file = options
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&self.trees_path)?;
+        tree.write_rows(&file, rows)?;
+        file.sync_data()
+    }
+
+    fn log_damage(&self, damaged_groups: &RangeSet) {
+        let path = &self.bound.source.path;
+        if damaged_groups.is_empty() {
+            tracing::info!(?path, "{} are intact again", self.bound.format_extent());
+        } else {
+            let ranges = format_groups(&self.bound.extent, damaged_groups);
+            tracing::warn!(
+                ?path,
+                "{ranges} are changed or unreadable, and are not served"
+            );
+        }
+    }
+}
+
+/// Chooses, for the children of each trusted parent, the candidates that yield its hash.
+///
+/// The candidates are rows of the same nodes. Returns the row to store, in which an unconfirmed
+/// node keeps its stored hash (the second candidate), and the confirmed hashes by index.
+fn select_trusted_hashes(
+    candidates: [&Row; 3],
+    trusted_parents: &HashMap<u64, Hash>,
+) -> (Row, HashMap<u64, Hash>) {
+    let stored = candidates[1];
+    let nodes: Vec<Node> = stored.iter().map(|(node, _)| node).collect();
+    let mut hashes = Vec::with_capacity(nodes.len());
+    let mut trusted = HashMap::new();
+    for children in nodes.chunk_by(|left, right| left.get_parent() == right.get_parent()) {
+        let positions = hashes.len()..hashes.len() + children.len();
+        let indexes = children[0].index..children[0].index + children.len() as u64;
+        let mut choices = (0..candidates.len().pow(children.len() as u32)).map(|choice| {
+            let rows = [
+                candidates[choice % candidates.len()],
+                candidates[choice / candidates.len()],
+            ];
+            let pairs = rows.into_iter().zip(positions.clone());
+            pairs
+                .map(|(row, position)| row.hashes()[position])
+                .collect::<Vec<_>>()
+        });
+        let confirmed = trusted_parents
+            .get(&children[0].get_parent().index)
+            .and_then(|parent| {
+                choices.find(|choice| {
+                    let row = Row::new(stored.level(), indexes.clone().into(), choice.clone());
+                    row.fold_to(stored.level() + 1).hashes() == [*parent]
+                })
+            });
+        trusted.extend(indexes.zip(confirmed.iter().flatten().copied()));
+        hashes.extend_from_slice(confirmed.as_deref().unwrap_or(&stored.hashes()[positions]));
+    }
+    (
+        Row::new(stored.level(), stored.indexes().clone(), hashes),
+        trusted,
+    )
+}

@@ -1,0 +1,129 @@
+//! A node's data directory: its lock, its identity, and the names of its files.
+//!
+//! | Path | Writer | Content |
+//! |---|---|---|
+//! | `lock` | node | locked while a node runs |
+//! | `identity` | node | the node ID and the last port |
+//! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
+//! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
+//! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
+//! | `versions/VERSION/health` | node | the results of checks of changed files |
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use cep_layout::{NodeId, VersionId};
+use cep_messages::publication::PublicationId;
+use serde::{Deserialize, Serialize};
+
+use super::error::{HolderError, IoContext};
+use super::index_file::{list_numbered, read_optional_index, write_index};
+use crate::files::{get_parent_directory, sync_directory};
+
+/// A publisher's probe, or a killed node's exit, holds the lock briefly, so a node retries.
+const LOCK_ATTEMPT_COUNT: u32 = 50;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// What a node keeps across restarts, so that the catalog and cached addresses stay valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeIdentity {
+    pub node: NodeId,
+    pub port: u16,
+}
+
+/// The paths in a node's data directory.
+#[derive(Clone, Debug)]
+pub struct NodeDirectory {
+    root: PathBuf,
+}
+
+impl NodeDirectory {
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into() }
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Returns the stored identity, unless the directory is new or the file is damaged.
+    pub fn read_identity(&self) -> Result<Option<NodeIdentity>, HolderError> {
+        read_optional_index(&self.root.join("identity"))
+    }
+
+    /// Durably stores `identity`.
+    pub fn write_identity(&self, identity: NodeIdentity) -> Result<(), HolderError> {
+        write_index(&self.root.join("identity"), &identity)
+    }
+
+    /// Returns whether a node process has locked the directory.
+    pub fn is_node_running(&self) -> bool {
+        File::open(self.root.join("lock"))
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// Creates the directory if necessary, and locks it for as long as the result is open.
+    pub(super) fn lock(&self) -> Result<File, HolderError> {
+        create_directory(&self.root)?;
+        create_directory(&self.get_incoming_directory())?;
+        create_directory(&self.root.join("versions"))?;
+        let path = self.root.join("lock");
+        let file = File::create(&path).context("create", &path)?;
+        for _ in 0..LOCK_ATTEMPT_COUNT {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
+                Err(TryLockError::Error(cause)) => return Err(cause).context("lock", &path),
+            }
+        }
+        Err(HolderError::Locked(self.root.clone()))
+    }
+
+    /// Protects the files in `incoming` for as long as the result is open.
+    pub(super) fn lock_incoming(&self) -> Result<File, HolderError> {
+        let path = self.get_incoming_directory();
+        let directory = File::open(&path).context("open", &path)?;
+        directory.lock_shared().context("lock", &path)?;
+        Ok(directory)
+    }
+
+    /// Removes the files that killed publishers have left, unless a publisher is running.
+    pub(super) fn clean_incoming(&self) -> std::io::Result<()> {
+        let path = self.get_incoming_directory();
+        let directory = File::open(&path)?;
+        if directory.try_lock().is_ok() {
+            fs::read_dir(path)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_incoming_path(&self, publication: PublicationId) -> PathBuf {
+        self.get_incoming_directory()
+            .join(format!("{publication}.parts"))
+    }
+
+    pub(super) fn get_version_directory(&self, version: VersionId) -> PathBuf {
+        self.root.join("versions").join(version.to_string())
+    }
+
+    pub(super) fn list_versions(&self) -> Result<Vec<VersionId>, HolderError> {
+        let entries = list_numbered(&self.root.join("versions"), "")?;
+        Ok(entries.into_iter().map(|(id, _)| VersionId(id)).collect())
+    }
+
+    fn get_incoming_directory(&self) -> PathBuf {
+        self.root.join("incoming")
+    }
+}
+
+/// Durably creates the directory `path` unless it exists.
+pub(super) fn create_directory(path: &Path) -> Result<(), HolderError> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    let result = fs::create_dir_all(path);
+    result
+        .and_then(|()| sync_directory(get_parent_directory(path)))
+        .context("create", path)
+}

@@ -1,0 +1,94 @@
+//! Files that hold one value: a checksummed record with a format version, replaced atomically.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::error::{HolderError, IoContext};
+use crate::files::{append_record, parse_record, write_atomically};
+
+/// The version of every file in a node's data directory.
+const FORMAT_VERSION: u8 = 1;
+/// The limit of an encoded value, which follows from the length field of a record.
+const MAX_INDEX_BYTES: usize = u32::MAX as usize - 1;
+
+/// Durably replaces the file at `path` with `value`.
+pub(super) fn write_index<T: Serialize>(path: &Path, value: &T) -> Result<(), HolderError> {
+    let encoding = cep_messages::encode(value);
+    if encoding.len() > MAX_INDEX_BYTES {
+        return Err(HolderError::Invalid(format!(
+            "index {path:?} needs {} bytes, above the limit of {MAX_INDEX_BYTES}",
+            encoding.len()
+        )));
+    }
+    let mut content = Vec::new();
+    append_record(&mut content, &[&[FORMAT_VERSION], &encoding]);
+    write_atomically(path, &content).context("write", path)
+}
+
+/// Reads the value that [`write_index`] stored at `path`.
+pub(super) fn read_index<T: DeserializeOwned>(path: &Path) -> Result<T, HolderError> {
+    let content = fs::read(path).context("read", path)?;
+    let describe_damage = || HolderError::DamagedIndex(path.to_owned());
+    let body = parse_record(&content).and_then(<[u8]>::split_first);
+    match body.ok_or_else(describe_damage)? {
+        (&FORMAT_VERSION, encoding) => {
+            cep_messages::decode(encoding).map_err(|_| describe_damage())
+        }
+        (&actual, _) => Err(HolderError::UnsupportedFormat {
+            path: path.to_owned(),
+            actual,
+            expected: FORMAT_VERSION,
+        }),
+    }
+}
+
+/// Like [`read_index`], but a missing or damaged file yields `None`. The caller can do without it.
+pub(super) fn read_optional_index<T: DeserializeOwned>(
+    path: &Path,
+) -> Result<Option<T>, HolderError> {
+    match read_index(path) {
+        Err(HolderError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => {
+            Ok(None)
+        }
+        Err(error @ HolderError::DamagedIndex(_)) => {
+            tracing::warn!("ignoring a file: {error}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// Returns the entries `NUMBER.EXTENSION` of `directory` in numeric order. The empty `extension`
+/// selects the entries without one, and a missing directory has no entry.
+pub(super) fn list_numbered(
+    directory: &Path,
+    extension: &str,
+) -> Result<Vec<(u64, PathBuf)>, HolderError> {
+    if !fs::exists(directory).context("access", directory)? {
+        return Ok(Vec::new());
+    }
+    let mut entries = Vec::new();
+    for entry in fs::read_dir(directory).context("list", directory)? {
+        let path = entry.context("list", directory)?.path();
+        let number = path
+            .file_stem()
+            .and_then(|stem| stem.to_str()?.parse().ok());
+        if path.extension().unwrap_or_default() == extension {
+            entries.extend(number.map(|number| (number, path)));
+        }
+    }
+    entries.sort_unstable();
+    Ok(entries)
+}
+
+/// Removes an index file and then its companion with `data_extension`.
+pub(super) fn remove_index(path: &Path, data_extension: &str) {
+    for path in [path, &path.with_extension(data_extension)] {
+        if let Err(error) = fs::remove_file(path).context("remove", path) {
+            tracing::warn!("{error}");
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The files of a holder. Published data stays where it is; the node stores only hashes and indexes.
+//!
+//! | Step | Process | Type | Result |
+//! |---|---|---|---|
+//! | Hash | publisher | [`StagedPublication`] | parts and their group hashes, in `incoming` |
+//! | Adopt | node | [`HolderWriter`] | a durable copy in the open version |
+//! | Seal | node | [`HolderWriter`] | the parts' list, and the roots at the cuts |
+//! | Bind | node | [`HolderWriter`] | one stored tree per segment, replacing the parts |
+//! | Serve | node | [`HolderStore`] | blocks with proofs |
+//! | Check | node | [`Monitor`] | retired or restored groups |
+
+mod binding;
+mod check;
+mod directory;
+mod error;
+mod file_cache;
+mod groups;
+mod index_file;
+mod monitor;
+mod part_tree;
+mod parts;
+mod replica;
+mod scan;
+mod segment;
+mod source_file;
+mod stage;
+mod store;
+mod stored_tree;
+mod version;
+mod writer;
+
+pub use binding::SealedRecords;
+pub use directory::{NodeDirectory, NodeIdentity};
+pub use error::HolderError;
+pub use monitor::Monitor;
+pub use scan::PublicationSource;
+pub use stage::StagedPublication;
+pub use store::HolderStore;
+pub use writer::HolderWriter;
+
+/// Runs `work` with a thread pool that ends with it, so that an idle node has no hashing threads.
+fn run_on_all_cores<T: Send>(
+    work: impl FnOnce() -> Result<T, HolderError> + Send,
+) -> Result<T, HolderError> {
+    let pool = rayon::ThreadPoolBuilder::new().build();
+    pool.map_err(HolderError::ThreadPool)?.install(work)
+}

@@ -1,0 +1,264 @@
+//! Turns the arguments of a publication into a list of files and their published bytes.
+
+use std::collections::BTreeMap;
+use std::fs::Metadata;
+use std::path::{Path, PathBuf};
+
+use cep_layout::{
+    Extent, LayoutError, MAX_FILE_BYTES, MAX_FILE_COUNT, NamedPattern, Pattern, trim_path,
+    validate_file_name,
+};
+use walkdir::WalkDir;
+
+use super::error::{HolderError, IoContext};
+use super::source_file::{Fingerprint, SourceFile};
+
+/// What to publish.
+#[derive(Clone, Debug, Default)]
+pub struct PublicationSource {
+    /// A file, or a directory whose content is published.
+    pub path: PathBuf,
+    /// The name of the file or directory in the version. The default is the file's own name, or
+    /// the version's root for a directory.
+    pub file_name: Option<String>,
+    /// The offset in the version's file of the first byte of `path`. It requires `file_size`.
+    pub offset: Option<u64>,
+    /// The length of the version's file. The default is the length of `path`.
+    pub file_size: Option<u64>,
+    /// The valid ranges, by their offsets in `path`. For a directory, each names its file.
+    pub selection: Option<Vec<NamedPattern>>,
+}
+
+/// The published bytes of one file.
+pub(super) struct ScannedFile {
+    pub name: String,
+    pub file_length: u64,
+    pub extent: Extent,
+    pub source: SourceFile,
+}
+
+/// The files of a publication, in the order of their names.
+pub(super) struct Scan {
+    /// Equal for two publications of the same path to the same place.
+    pub description: String,
+    pub files: Vec<ScannedFile>,
+}
+
+impl PublicationSource {
+    /// Lists the files. A node's data directory `excluded` is never published.
+    pub(super) fn scan(&self, excluded: &Path) -> Result<Scan, HolderError> {
+        let path = std::path::absolute(&self.path).context("resolve", &self.path)?;
+        let describe_failure =
+            |cause| HolderError::Invalid(format!("cannot publish {:?}: {cause}", self.path));
+        let metadata = path.metadata().map_err(describe_failure)?;
+        let canonical_path = path.canonicalize().map_err(describe_failure)?;
+        let mut files = if metadata.is_dir() {
+            self.scan_directory(&canonical_path, excluded)?
+        } else {
+            vec![self.scan_file(&path, canonical_path.clone(), &metadata)?]
+        };
+        files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        let description = self.describe(&canonical_path, metadata.is_dir(), &files);
+        Ok(Scan { description, files })
+    }
+
+    fn scan_file(
+        &self,
+        given_path: &Path,
+        path: PathBuf,
+        metadata: &Metadata,
+    ) -> Result<ScannedFile, HolderError> {
+        let own_name = convert_to_text(Path::new(given_path.file_name().unwrap_or_default()))?;
+        let name = self.file_name.as_deref().unwrap_or(own_name);
+        let mut file = describe_whole_file(name.to_owned(), path, metadata)?;
+        let (offset, length) = (self.offset.unwrap_or(0), metadata.len());
+        if self.offset.is_some() && self.file_size.is_none() {
+            return Err(invalid(
+                "--offset requires --file-size, the size of the whole file",
+            ));
+        }
+        file.file_length = self.file_size.unwrap_or(length);
+        if file.file_length > MAX_FILE_BYTES {
+            let (quantity, limit) = ("file size", MAX_FILE_BYTES);
+            return Err(LayoutError::LimitExceeded { quantity, limit }.into());
+        }
+        if offset.saturating_add(length) > file.file_length {
+            return Err(invalid(format!(
+                "offset {offset} plus length {length} of {:?} exceeds file size {}",
+                self.path, file.file_length
+            )));
+        }
+        file.source.offset = offset;
+        file.extent = (offset..offset + length).into();
+        if let Some(selection) = &self.selection {
+            let mut named_files = selection.iter().filter_map(|item| item.file.as_deref());
+            if let Some(other) = named_files.find(|other| ![name, own_name].contains(other)) {
+                return Err(invalid(format!(
+                    "the selection names {other:?}, not {name:?}"
+                )));
+            }
+            file.select(selection.iter().map(|item| &item.pattern))?;
+        }
+        Ok(file)
+    }
+
+    fn scan_directory(
+        &self,
+        root: &Path,
+        excluded: &Path,
+    ) -> Result<Vec<ScannedFile>, HolderError> {
+        if self.offset.is_some() || self.file_size.is_some() {
+            return Err(invalid(format!(
+                "--offset and --file-size apply to a file, but {root:?} is a directory"
+            )));
+        }
+        let mut selected = self.selection.as_deref().map(group_by_file).transpose()?;
+        let prefix = trim_path(self.file_name.as_deref().unwrap_or_default());
+        let excluded = excluded.canonicalize().context("resolve", excluded)?;
+        let entries = WalkDir::new(root).follow_links(true).into_iter();
+        let mut files = Vec::new();
+        for entry in entries.filter_entry(|entry| entry.path() != excluded) {
+            let entry = entry.map_err(invalid)?;
+            if entry.file_type().is_dir() {
+                continue;
+            }
+            let relative = convert_to_text(entry.path().strip_prefix(root).map_err(invalid)?)?;
+            let patterns = match selected.as_mut().map(|selected| selected.remove(relative)) {
+                Some(None) => continue,
+                patterns => patterns.flatten(),
+            };
+            let name = format!("{prefix}/{relative}")
+                .trim_start_matches('/')
+                .to_owned();
+            let metadata = entry.metadata().map_err(invalid)?;
+            let mut file = describe_whole_file(name, entry.into_path(), &metadata)?;
+            if let Some(patterns) = patterns {
+                file.select(patterns)?;
+            }
+            files.push(file);
+            if files.len() > MAX_FILE_COUNT {
+                let (quantity, limit) = ("file count", MAX_FILE_COUNT as u64);
+                return Err(LayoutError::LimitExceeded { quantity, limit }.into());
+            }
+        }
+        if let Some(name) = selected.iter().flat_map(BTreeMap::keys).next() {
+            return Err(invalid(format!(
+                "the selection names {name:?}, which is not in {root:?}"
+            )));
+        }
+        if files.is_empty() {
+            return Err(invalid(format!(
+                "directory {root:?} contains no file to publish"
+            )));
+        }
+        Ok(files)
+    }
+
+    fn describe(&self, path: &Path, is_directory: bool, files: &[ScannedFile]) -> String {
+        let mut description = format!("{path:?}");
+        let name = if is_directory {
+            self.file_name.as_ref()
+        } else {
+            Some(&files[0].name)
+        };
+        if let Some(name) = name {
+            description += &format!(" as {name:?}");
+        }
+        if let Some(offset) = self.offset.filter(|&offset| offset > 0) {
+            description += &format!(" at offset {offset}");
+        }
+        if self.selection.is_some() {
+            let extents: Vec<_> = files
+                .iter()
+                .map(|file| (&file.name, &file.extent))
+                .collect();
+            let digest = blake3::hash(&cep_messages::encode(&extents)).to_hex();
+            description += &format!(" with selection {}", &digest[..16]);
+        }
+        description
+    }
+}
+
+impl ScannedFile {
+    /// Restricts the extent to `patterns`, whose offsets are those of the source file.
+    fn select<'a>(
+        &mut self,
+        patterns: impl IntoIterator<Item = &'a Pattern>,
+    ) -> Result<(), LayoutError> {
+        let SourceFile {
+            path,
+            offset,
+            fingerprint,
+        } = &self.source;
+        let shift = |pattern: &Pattern| {
+            let (end, length) = (pattern.end(), fingerprint.length);
+            if end > length {
+                return Err(LayoutError::PastEnd {
+                    file: path.display().to_string(),
+                    end,
+                    length,
+                });
+            }
+            Pattern::new(
+                pattern.offset() + offset,
+                pattern.length(),
+                pattern.dimensions().to_vec(),
+            )
+        };
+        let patterns: Vec<_> = patterns.into_iter().map(shift).collect::<Result<_, _>>()?;
+        self.extent = Extent::from_patterns(patterns)?;
+        if self.extent.is_empty() {
+            Err(LayoutError::EmptySelection)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn describe_whole_file(
+    name: String,
+    path: PathBuf,
+    metadata: &Metadata,
+) -> Result<ScannedFile, HolderError> {
+    validate_file_name(&name)?;
+    convert_to_text(&path)?;
+    if !metadata.is_file() {
+        return Err(invalid(format!(
+            "{path:?} is neither a regular file nor a directory"
+        )));
+    }
+    let source = SourceFile {
+        path,
+        offset: 0,
+        fingerprint: Fingerprint::from(metadata),
+    };
+    let file_length = metadata.len();
+    Ok(ScannedFile {
+        name,
+        file_length,
+        extent: (0..file_length).into(),
+        source,
+    })
+}
+
+fn group_by_file(selection: &[NamedPattern]) -> Result<BTreeMap<&str, Vec<&Pattern>>, HolderError> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for NamedPattern { file, pattern } in selection {
+        let file = file.as_deref().ok_or_else(|| {
+            invalid(format!(
+                "range {pattern} must name its file when a directory is published"
+            ))
+        })?;
+        groups.entry(trim_path(file)).or_default().push(pattern);
+    }
+    Ok(groups)
+}
+
+fn convert_to_text(path: &Path) -> Result<&str, HolderError> {
+    path.to_str()
+        .ok_or_else(|| invalid(format!("path {path:?} is not valid UTF-8")))
+}
+
+fn invalid(message: impl ToString) -> HolderError {
+    HolderError::Invalid(message.to_string())
+}

@@ -1,0 +1,155 @@
+//! The serving side of a holder: blocks, checks, and what it announces.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use cep_layout::{RangeSet, SegmentId, VersionId};
+use cep_messages::dispatch::Holdings;
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
+use cep_proof::GROUP_LEVEL;
+use parking_lot::{Mutex, RwLock};
+
+use super::check::CheckScope;
+use super::directory::NodeDirectory;
+use super::error::HolderError;
+use super::file_cache::FileCache;
+use super::segment::HeldSegment;
+use super::version::HeldVersion;
+use crate::BlockSource;
+
+/// The sealed data of one node.
+pub struct HolderStore {
+    pub(super) directory: NodeDirectory,
+    pub(super) files: FileCache,
+    versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
+    /// The versions whose holdings have changed since they were last taken, or saved.
+    unannounced: Mutex<BTreeSet<VersionId>>,
+    pub(super) unsaved: Mutex<BTreeSet<VersionId>>,
+    /// Includes every segment with damaged groups that has been checked in this process.
+    pub(super) damaged: Mutex<BTreeSet<(VersionId, SegmentId)>>,
+    _lock: File,
+}
+
+impl HolderStore {
+    /// Locks or creates `directory` and reads its indexes, without reading a published byte. At
+    /// most `open_file_limit` files are kept open.
+    pub fn open(
+        directory: NodeDirectory,
+        open_file_limit: NonZeroUsize,
+    ) -> Result<Self, HolderError> {
+        let lock = directory.lock()?;
+        let mut versions = BTreeMap::new();
+        for id in directory.list_versions()? {
+            let version = HeldVersion::load(&directory.get_version_directory(id))?;
+            versions.extend(version.map(|version| (id, Arc::new(version))));
+        }
+        Ok(Self {
+            directory,
+            files: FileCache::new(open_file_limit),
+            versions: RwLock::new(versions),
+            unannounced: Mutex::default(),
+            unsaved: Mutex::default(),
+            damaged: Mutex::default(),
+            _lock: lock,
+        })
+    }
+
+    /// Makes the next [`Self::take_announcements`] include `version`, or every version.
+    pub fn request_announcement(&self, version: Option<VersionId>) {
+        let versions = version.map_or_else(|| self.list_held_versions(), |version| vec![version]);
+        self.unannounced.lock().extend(versions);
+    }
+
+    /// Returns the holdings that have changed since the previous call.
+    pub fn take_announcements(&self) -> Vec<Holdings> {
+        let versions = std::mem::take(&mut *self.unannounced.lock());
+        let versions = versions
+            .into_iter()
+            .filter_map(|version| self.get_version(version));
+        versions.map(|version| version.get_holdings()).collect()
+    }
+
+    pub(super) fn list_held_versions(&self) -> Vec<VersionId> {
+        self.versions.read().keys().copied().collect()
+    }
+
+    pub(super) fn get_version(&self, version: VersionId) -> Option<Arc<HeldVersion>> {
+        self.versions.read().get(&version).cloned()
+    }
+
+    /// Replaces or removes a version. Its files are opened anew, since they may have been replaced.
+    pub(super) fn set_version(&self, id: VersionId, version: Option<HeldVersion>) {
+        let previous = match version {
+            Some(version) => self.versions.write().insert(id, Arc::new(version)),
+            None => self.versions.write().remove(&id),
+        };
+        drop(previous);
+        self.files.close_all();
+        self.request_announcement(Some(id));
+    }
+
+    pub(super) fn check_segment(
+        &self,
+        version: VersionId,
+        segment: &HeldSegment,
+        scope: CheckScope,
+    ) {
+        if segment.check(&self.files, scope) {
+            self.request_announcement(Some(version));
+            self.unsaved.lock().insert(version);
+        }
+        if !segment.health.lock().damaged_groups.is_empty() {
+            self.damaged.lock().insert((version, segment.bound.id));
+        }
+    }
+
+    pub(super) fn get_segment(
+        &self,
+        version: VersionId,
+        segment: SegmentId,
+    ) -> Option<Arc<HeldSegment>> {
+        self.versions
+            .read()
+            .get(&version)?
+            .segments
+            .get(&segment)
+            .cloned()
+    }
+}
+
+impl BlockSource for HolderStore {
+    fn read_block(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+        payload: &mut Vec<u8>,
+    ) -> BlockOutcome {
+        let Some(segment) = self.get_segment(version, block.segment) else {
+            return BlockOutcome::absent(Absence::NotHeld);
+        };
+        let result = segment
+            .read_block(&self.files, block, payload)
+            .or_else(|_| {
+                // The check retires the unreadable groups, so that the others can be served.
+                self.check_block(version, block);
+                segment.read_block(&self.files, block, payload)
+            });
+        result.unwrap_or_else(|error| {
+            tracing::warn!(path = ?segment.bound.source.path, "cannot read a block: {error}");
+            BlockOutcome::absent(Absence::Damaged)
+        })
+    }
+
+    fn check_block(&self, version: VersionId, block: &BlockRequest) {
+        let Some(segment) = self.get_segment(version, block.segment) else {
+            return;
+        };
+        let runs = block.leaves.iter();
+        let groups: RangeSet = runs
+            .map(|run| run.start >> GROUP_LEVEL..run.end.div_ceil(1 << GROUP_LEVEL))
+            .collect();
+        self.check_segment(version, &segment, CheckScope::Groups(groups));
+    }
+}

@@ -1,0 +1,138 @@
+//! The segments that a node holds of one sealed version, from all of its bindings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cep_layout::{CellGrid, RangeSet, SegmentId, VersionInfo};
+use cep_messages::dispatch::Holdings;
+
+use super::binding::{Binding, SEGMENTS_EXTENSION, TREES_EXTENSION};
+use super::error::HolderError;
+use super::groups::get_group_bytes;
+use super::index_file::{list_numbered, read_optional_index, remove_index, write_index};
+use super::segment::{Health, HeldSegment};
+
+/// The stored health of the segments whose files have changed, by binding number and segment.
+type HealthRecords = Vec<(u64, SegmentId, Health)>;
+
+/// An immutable set of held segments. A new binding replaces the whole value.
+#[derive(Clone)]
+pub(super) struct HeldVersion {
+    pub info: VersionInfo,
+    pub segments: BTreeMap<SegmentId, Arc<HeldSegment>>,
+    directory: PathBuf,
+}
+
+impl HeldVersion {
+    pub(super) fn new(info: VersionInfo, directory: PathBuf) -> Self {
+        Self {
+            info,
+            segments: BTreeMap::new(),
+            directory,
+        }
+    }
+
+    /// Reads the bindings in `directory`, if it has any. No published byte is read.
+    pub(super) fn load(directory: &Path) -> Result<Option<Self>, HolderError> {
+        let mut version = None;
+        for (number, path) in list_numbered(directory, SEGMENTS_EXTENSION)? {
+            if let Some(binding) = read_optional_index::<Binding>(&path)? {
+                let create = || Self::new(binding.version.clone(), directory.to_owned());
+                version
+                    .get_or_insert_with(create)
+                    .add_binding(number, binding);
+            }
+        }
+        let Some(version) = version else {
+            return Ok(None);
+        };
+        let records = read_optional_index::<HealthRecords>(&version.get_health_path())?;
+        for (number, id, health) in records.into_iter().flatten() {
+            let segment = version.segments.get(&id);
+            if let Some(segment) = segment.filter(|segment| segment.binding_number == number) {
+                *segment.health.lock() = health;
+            }
+        }
+        Ok(Some(version))
+    }
+
+    /// Returns an unused binding number, and the path of its tree file.
+    pub(super) fn allocate_binding(&self) -> Result<(u64, PathBuf), HolderError> {
+        let last = list_numbered(&self.directory, SEGMENTS_EXTENSION)?.pop();
+        let number = last.map_or(0, |last| last.0) + 1;
+        Ok((number, self.get_binding_path(number, TREES_EXTENSION)))
+    }
+
+    /// Durably adds `binding`, whose trees are synced, and removes the bindings that it supersedes.
+    pub(super) fn commit_binding(
+        &mut self,
+        number: u64,
+        binding: Binding,
+    ) -> Result<(), HolderError> {
+        write_index(&self.get_binding_path(number, SEGMENTS_EXTENSION), &binding)?;
+        self.add_binding(number, binding);
+        let used: BTreeSet<_> = self
+            .segments
+            .values()
+            .map(|held| held.binding_number)
+            .collect();
+        for (other, path) in list_numbered(&self.directory, SEGMENTS_EXTENSION)? {
+            if other != number && !used.contains(&other) {
+                remove_index(&path, TREES_EXTENSION);
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably records the results of checks, so that a restart does not repeat them.
+    pub(super) fn save_health(&self) -> Result<(), HolderError> {
+        let records = self.segments.iter().filter_map(|(&id, segment)| {
+            Some((segment.binding_number, id, segment.get_changed_health()?))
+        });
+        write_index::<HealthRecords>(&self.get_health_path(), &records.collect())
+    }
+
+    /// Returns the announcement of this version to the leader.
+    pub(super) fn get_holdings(&self) -> Holdings {
+        let mut segments = RangeSet::new();
+        let mut damaged_cells = Vec::new();
+        for (&id, held) in &self.segments {
+            segments.push(id.into()..u64::from(id) + 1);
+            let (bound, cell_shift) = (&held.bound, self.info.cell_shift);
+            let grid = CellGrid {
+                bounds: bound.extent.bounds(),
+                first_cell: bound.first_cell,
+                cell_shift,
+            };
+            for groups in held.health.lock().damaged_groups.iter() {
+                damaged_cells.extend(grid.find_cells(&get_group_bytes(groups).into()));
+            }
+        }
+        let damaged_cells = damaged_cells.into_iter().collect();
+        Holdings {
+            version: self.info.id,
+            segments,
+            damaged_cells,
+        }
+    }
+
+    /// A segment that failed its verification never displaces an earlier copy.
+    fn add_binding(&mut self, number: u64, binding: Binding) {
+        let trees_path: Arc<Path> = self.get_binding_path(number, TREES_EXTENSION).into();
+        for bound in binding.segments {
+            if bound.is_verified || !self.segments.contains_key(&bound.id) {
+                let segment = HeldSegment::new(bound, number, trees_path.clone());
+                self.segments.insert(segment.bound.id, Arc::new(segment));
+            }
+        }
+    }
+
+    fn get_binding_path(&self, number: u64, extension: &str) -> PathBuf {
+        self.directory.join(format!("{number}.{extension}"))
+    }
+
+    fn get_health_path(&self) -> PathBuf {
+        self.directory.join("health")
+    }
+}

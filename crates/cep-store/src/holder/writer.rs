@@ -1,0 +1,227 @@
+//! The changes that publication, seal and removal make to a holder's files, one at a time.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
+use cep_messages::publication::{PartIndex, PartPage, PublicationId};
+use rayon::prelude::*;
+
+use super::binding::{Binding, SealedRecords};
+use super::directory::create_directory;
+use super::error::{HolderError, IoContext};
+use super::part_tree::PartTree;
+use super::parts::{
+    PartEntry, PartTable, adopt_publication, covers, has_publications, remove_publications,
+};
+use super::store::HolderStore;
+use super::version::HeldVersion;
+use super::{replica, run_on_all_cores};
+
+/// A page of parts ends with the part that exceeds this size.
+const PART_PAGE_BYTES: usize = 2 << 20;
+
+/// The only writer of a store's publications and bindings.
+pub struct HolderWriter {
+    store: Arc<HolderStore>,
+    /// The parts of the versions that are being sealed. A [`PartIndex`] refers to this table.
+    tables: BTreeMap<VersionId, PartTable>,
+}
+
+impl HolderWriter {
+    pub fn new(store: Arc<HolderStore>) -> Self {
+        Self {
+            store,
+            tables: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the versions of which the node has files, each with its sealed identity if known.
+    pub fn list_versions(&self) -> Result<Vec<(VersionId, Option<VersionInfo>)>, HolderError> {
+        let get_info = |id| {
+            (
+                id,
+                self.store
+                    .get_version(id)
+                    .map(|version| version.info.clone()),
+            )
+        };
+        Ok(self
+            .store
+            .directory
+            .list_versions()?
+            .into_iter()
+            .map(get_info)
+            .collect())
+    }
+
+    /// Durably adds a staged publication to the open `version`.
+    pub fn adopt_publication(
+        &mut self,
+        version: VersionId,
+        publication: PublicationId,
+    ) -> Result<(), HolderError> {
+        self.tables.remove(&version);
+        let directory = &self.store.directory;
+        let incoming_path = directory.get_incoming_path(publication);
+        adopt_publication(&incoming_path, &directory.get_version_directory(version))
+    }
+
+    /// Lists the current parts from `start` on. Fails if the bytes of one have changed.
+    pub fn list_parts(
+        &mut self,
+        version: VersionId,
+        start: PartIndex,
+    ) -> Result<PartPage, HolderError> {
+        let table = self.get_table(version)?;
+        let remaining = table.entries.get(start as usize..).unwrap_or_default();
+        let mut page_bytes = 0;
+        let entries = remaining.iter().take_while(|entry| {
+            let has_room = page_bytes < PART_PAGE_BYTES;
+            page_bytes += cep_messages::encode(&entry.part.summary).len();
+            has_room
+        });
+        let entries = &remaining[..entries.count()];
+        run_on_all_cores(|| entries.par_iter().try_for_each(check_part))?;
+        Ok(PartPage {
+            publications: if start == 0 {
+                table.publications.clone()
+            } else {
+                Vec::new()
+            },
+            parts: entries
+                .iter()
+                .map(|entry| entry.part.summary.clone())
+                .collect(),
+            is_last: entries.len() == remaining.len(),
+        })
+    }
+
+    /// Returns the root of each segment, computed from the part that covers it.
+    pub fn compute_roots(
+        &mut self,
+        version: VersionId,
+        segments: &[(PartIndex, Extent)],
+    ) -> Result<Vec<Hash>, HolderError> {
+        let table = self.get_table(version)?;
+        let compute = |queries: &[(PartIndex, Extent)]| {
+            let index = queries[0].0;
+            let is_covered = |entry: &&PartEntry| {
+                let extent = &entry.part.summary.extent;
+                queries
+                    .iter()
+                    .all(|(_, segment)| !segment.is_empty() && covers(extent, segment))
+            };
+            let entry = table
+                .entries
+                .get(index as usize)
+                .filter(is_covered)
+                .ok_or_else(|| {
+                    HolderError::Invalid(format!("part {index} has changed during the seal"))
+                })?;
+            let tree = PartTree::load(entry)?;
+            queries
+                .par_iter()
+                .map(|(_, segment)| tree.compute_root(segment))
+                .collect()
+        };
+        let batches = segments.par_chunk_by(|left, right| left.0 == right.0);
+        let roots: Result<Vec<Vec<Hash>>, _> = run_on_all_cores(|| batches.map(compute).collect());
+        Ok(roots?.concat())
+    }
+
+    /// Returns whether `version` has publications that [`Self::bind_parts`] has yet to convert.
+    pub fn has_unbound_parts(&self, version: VersionId) -> Result<bool, HolderError> {
+        has_publications(&self.store.directory.get_version_directory(version))
+    }
+
+    /// Starts to serve the segments in `records`, which the seal has placed on this node.
+    pub fn bind_parts(&mut self, records: &SealedRecords) -> Result<(), HolderError> {
+        let version = records.version.id;
+        self.get_table(version)?;
+        let table = self.tables.remove(&version).unwrap_or_default();
+        self.add_binding(&table, records, |_| Ok(()))?;
+        remove_publications(&self.store.directory.get_version_directory(version))
+    }
+
+    /// Returns the names of the files of a staged publication.
+    pub fn list_staged_files(
+        &self,
+        publication: PublicationId,
+    ) -> Result<Vec<String>, HolderError> {
+        let entries = self.load_staged(publication)?.entries.into_iter();
+        let mut names: Vec<_> = entries.map(|entry| entry.part.summary.name).collect();
+        names.dedup();
+        Ok(names)
+    }
+
+    /// Keeps a staged publication as a replica if it equals the sealed content, and returns its
+    /// segments. `records` describes those of its files that the version has.
+    pub fn add_replica(
+        &mut self,
+        publication: PublicationId,
+        records: &SealedRecords,
+    ) -> Result<RangeSet, HolderError> {
+        let table = self.load_staged(publication)?;
+        replica::check_layout(&table, records)?;
+        self.add_binding(&table, records, |binding| {
+            replica::check_content(binding, records)
+        })
+    }
+
+    /// Stops serving `version` and removes the node's own files of it. The published files stay.
+    pub fn remove_version(&mut self, version: VersionId) -> Result<(), HolderError> {
+        self.tables.remove(&version);
+        self.store.set_version(version, None);
+        let directory = self.store.directory.get_version_directory(version);
+        fs::remove_dir_all(&directory).context("remove", &directory)
+    }
+
+    fn load_staged(&self, publication: PublicationId) -> Result<PartTable, HolderError> {
+        PartTable::load_publication(&self.store.directory.get_incoming_path(publication))
+    }
+
+    fn get_table(&mut self, version: VersionId) -> Result<&PartTable, HolderError> {
+        if !self.tables.contains_key(&version) {
+            let directory = self.store.directory.get_version_directory(version);
+            self.tables
+                .insert(version, PartTable::load_version(&directory)?);
+        }
+        Ok(&self.tables[&version])
+    }
+
+    /// Binds the segments that `table` covers, if `check` accepts them, and returns their IDs.
+    fn add_binding(
+        &self,
+        table: &PartTable,
+        records: &SealedRecords,
+        check: impl FnOnce(&Binding) -> Result<(), HolderError>,
+    ) -> Result<RangeSet, HolderError> {
+        let id = records.version.id;
+        let directory = self.store.directory.get_version_directory(id);
+        create_directory(&directory)?;
+        let mut version = match self.store.get_version(id) {
+            Some(version) => HeldVersion::clone(&version),
+            None => HeldVersion::new(records.version.clone(), directory),
+        };
+        let (number, trees_path) = version.allocate_binding()?;
+        let binding = run_on_all_cores(|| records.write_trees(table, &trees_path))
+            .and_then(|binding| check(&binding).map(|()| binding))
+            .inspect_err(|_| drop(fs::remove_file(&trees_path)))?;
+        let ids = binding.segments.iter().map(|segment| u64::from(segment.id));
+        let segments = ids.map(|id| id..id + 1).collect();
+        version.commit_binding(number, binding)?;
+        self.store.set_version(id, Some(version));
+        Ok(segments)
+    }
+}
+
+/// Fails if the bytes of a part differ from its publication. Only a changed file is read.
+fn check_part(entry: &PartEntry) -> Result<(), HolderError> {
+    let source = &entry.part.source;
+    if source.read_fingerprint() == Some(source.fingerprint) {
+        return Ok(());
+    }
+    PartTree::load(entry)?.verify_bytes()
+}
