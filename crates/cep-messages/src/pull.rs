@@ -90,8 +90,10 @@ pub enum ToSource {
     /// Asks for a [`FromSource::ProbeReply`], which bypasses the send queue.
     Probe,
     /// The payload of `block` failed verification, so the source should check its own copy.
+    /// It then closes the connection.
     CheckBlock {
         version: VersionId,
+        source: Option<PeerId>,
         block: BlockRequest,
     },
 }

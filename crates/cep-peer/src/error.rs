@@ -3,6 +3,8 @@
 use std::error::Error as StandardError;
 use std::fmt::Display;
 
+use cep_store::worker::{StoreError, StoreErrorKind};
+
 /// The class of an [`Error`]. Each has its own exit status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
@@ -53,5 +55,16 @@ impl Error {
 
     pub fn kind(&self) -> ErrorKind {
         self.kind
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let kind = match error.kind() {
+            StoreErrorKind::Invalid => ErrorKind::Invalid,
+            StoreErrorKind::Locked => ErrorKind::Retry,
+            StoreErrorKind::Other => ErrorKind::Other,
+        };
+        Self::new(kind, error)
     }
 }

@@ -13,3 +13,11 @@ pub use scheduler_client::{
     ClusterStatus, LEADER_TIMEOUT, ReplicaEntry, SchedulerClient, Session, SessionEnd,
     SessionEvent, get_cluster_status,
 };
+mod pull;
+mod server;
+mod stage;
+mod transfer;
+
+pub use transfer::{
+    Destination, GetRequest, Query, ResolvedQuery, Summary, Transfer, TransferEvent, UnavailableRange,
+};

@@ -1,0 +1,214 @@
+//! Connects a worker state machine to its store and to the connections of its sources.
+//!
+//! Whichever task has an event applies it under one lock and routes the resulting actions, so a
+//! response leads to the next pull without a detour through another task.
+
+mod connection;
+mod response;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use cep_core::worker::{Action, PlannedPull, Worker};
+use cep_layout::{RequestLayout, VersionId};
+use cep_messages::dispatch::WorkerReport;
+use cep_store::worker::WorkerStore;
+use cep_transport::Endpoint;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Error;
+pub(crate) use response::split_response;
+
+/// What the owner of a [`Receiver`] must handle.
+pub(crate) enum ReceiverEvent {
+    Report(WorkerReport),
+    /// A block has failed verification.
+    ChecksumFailure,
+    RefreshHolders,
+    AnnounceUnavailable,
+    /// The request has a completion, or the state machine's timeout has moved forward.
+    Wake,
+    /// The store cannot be written.
+    Failed(Error),
+}
+
+/// A request for the task of one connection.
+enum SourceRequest {
+    Pull(PlannedPull),
+    Probe,
+}
+
+struct SourceHandle {
+    requests: mpsc::UnboundedSender<SourceRequest>,
+    task: AbortOnDropHandle<()>,
+}
+
+struct ReceiverState {
+    worker: Worker,
+    sources: FxHashMap<SocketAddr, SourceHandle>,
+    /// The time until which the owner sleeps.
+    timeout: Duration,
+    has_completion: bool,
+    is_stopped: bool,
+}
+
+/// The receiving half of a worker or a stage. Call [`Receiver::stop`] to release it.
+pub(crate) struct Receiver {
+    state: Mutex<ReceiverState>,
+    store: Arc<WorkerStore>,
+    version: VersionId,
+    endpoint: Endpoint,
+    runtime: Handle,
+    origin: Instant,
+    change: Notify,
+    events: mpsc::UnboundedSender<ReceiverEvent>,
+    received_bytes: AtomicU64,
+    relayed_bytes: AtomicU64,
+    served_at: Mutex<Instant>,
+}
+
+impl Receiver {
+    /// Creates a receiver whose connections run on `runtime`.
+    pub fn new(
+        layout: Arc<RequestLayout>,
+        store: Arc<WorkerStore>,
+        endpoint: Endpoint,
+        runtime: Handle,
+        download_limit: Option<u64>,
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<ReceiverEvent>) {
+        let (events, event_receiver) = mpsc::unbounded_channel();
+        let version = layout.version().id;
+        let state = ReceiverState {
+            worker: Worker::new(Duration::ZERO, layout, download_limit),
+            sources: FxHashMap::default(),
+            timeout: Duration::ZERO,
+            has_completion: false,
+            is_stopped: false,
+        };
+        let receiver = Self {
+            state: Mutex::new(state),
+            store,
+            version,
+            endpoint,
+            runtime,
+            origin: Instant::now(),
+            change: Notify::new(),
+            events,
+            received_bytes: AtomicU64::new(0),
+            relayed_bytes: AtomicU64::new(0),
+            served_at: Mutex::new(Instant::now()),
+        };
+        (Arc::new(receiver), event_receiver)
+    }
+
+    pub fn get_store(&self) -> &Arc<WorkerStore> {
+        &self.store
+    }
+
+    pub fn get_version(&self) -> VersionId {
+        self.version
+    }
+
+    /// Returns the selected bytes that have arrived, and how many of them came from relays.
+    pub fn get_received_bytes(&self) -> (u64, u64) {
+        (self.received_bytes.load(Ordering::Relaxed), self.relayed_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Records that a child's pull has been answered.
+    pub fn record_service(&self) {
+        *self.served_at.lock() = Instant::now();
+    }
+
+    /// Returns the time since a child's pull was last answered.
+    pub fn get_idle_duration(&self) -> Duration {
+        self.served_at.lock().elapsed()
+    }
+
+    /// Returns a future that ends at the first update after this call.
+    pub fn wait_for_change(&self) -> Notified<'_> {
+        self.change.notified()
+    }
+
+    pub fn inspect<T>(&self, function: impl FnOnce(&Worker) -> T) -> T {
+        function(&self.state.lock().worker)
+    }
+
+    /// Applies `function` to the state machine at the current time, and executes its actions.
+    pub fn update(self: &Arc<Self>, function: impl FnOnce(&mut Worker, Duration)) {
+        self.update_state(|state, now| function(&mut state.worker, now));
+    }
+
+    /// Returns when the owner must call [`Receiver::update`] at the latest.
+    pub fn poll_timeout(&self) -> Instant {
+        let mut state = self.state.lock();
+        state.timeout = state.worker.poll_timeout();
+        self.origin + state.timeout
+    }
+
+    /// Closes all connections to sources, and opens no more.
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        state.is_stopped = true;
+        state.sources.clear();
+    }
+
+    fn update_state(self: &Arc<Self>, function: impl FnOnce(&mut ReceiverState, Duration)) {
+        let mut state = self.state.lock();
+        let now = self.origin.elapsed();
+        function(&mut state, now);
+        while let Some(action) = state.worker.poll_action(now) {
+            match action {
+                Action::Pull(pull) => self.send_request(&mut state, pull.address, SourceRequest::Pull(pull)),
+                Action::Probe(address) => self.send_request(&mut state, address, SourceRequest::Probe),
+                Action::Disconnect(address) => drop(state.sources.remove(&address)),
+                Action::Report(report) => self.emit(ReceiverEvent::Report(report)),
+                Action::RefreshHolders => self.emit(ReceiverEvent::RefreshHolders),
+                Action::AnnounceUnavailable => self.emit(ReceiverEvent::AnnounceUnavailable),
+            }
+        }
+        let (timeout, has_completion) = (state.worker.poll_timeout(), state.worker.get_completion().is_some());
+        if timeout < state.timeout || has_completion != state.has_completion {
+            (state.timeout, state.has_completion) = (timeout, has_completion);
+            self.emit(ReceiverEvent::Wake);
+        }
+        drop(state);
+        self.change.notify_waiters();
+    }
+
+    fn send_request(self: &Arc<Self>, state: &mut ReceiverState, address: SocketAddr, request: SourceRequest) {
+        if state.is_stopped {
+            return;
+        }
+        let source = state.sources.entry(address).or_insert_with(|| {
+            let (requests, request_receiver) = mpsc::unbounded_channel();
+            let task = self.runtime.spawn(self.clone().run_source(address, request_receiver));
+            SourceHandle { requests, task: AbortOnDropHandle::new(task) }
+        });
+        // If the task has just failed, its failure ends this request too.
+        let _ = source.requests.send(request);
+    }
+
+    async fn run_source(self: Arc<Self>, address: SocketAddr, requests: mpsc::UnboundedReceiver<SourceRequest>) {
+        let Err(error) = connection::exchange_messages(&self, address, requests).await;
+        tracing::debug!("the connection to source {address} has ended: {error}");
+        self.update_state(|state, _| {
+            // The state machine may have replaced this connection already.
+            if state.sources.get(&address).is_some_and(|source| source.task.abort_handle().id() == tokio::task::id()) {
+                state.sources.remove(&address);
+                state.worker.handle_source_failure(address);
+            }
+        });
+    }
+
+    fn emit(&self, event: ReceiverEvent) {
+        // The owner drops its end only after `stop`.
+        let _ = self.events.send(event);
+    }
+}

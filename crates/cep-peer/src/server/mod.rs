@@ -1,0 +1,128 @@
+//! The range server that holders and workers share: it answers pulls with blocks and proofs.
+
+mod connection;
+mod disk;
+mod listener;
+mod relay;
+mod send_queue;
+mod socket;
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, OnceLock};
+
+use cep_layout::PeerId;
+use cep_messages::dispatch::UploadLoad;
+use cep_messages::pull::Pull;
+use cep_store::BlockSource;
+use cep_transport::Endpoint;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::pull::Receiver;
+use crate::{Error, PeerOptions};
+use disk::DiskSource;
+use send_queue::SendQueue;
+
+/// Accepts connections until its last clone is dropped.
+#[derive(Clone)]
+pub struct RangeServer {
+    state: Arc<ServerState>,
+    local_address: SocketAddr,
+    advertise: Option<SocketAddr>,
+    _listener_task: Arc<AbortOnDropHandle<()>>,
+}
+
+struct ServerState {
+    endpoint: Endpoint,
+    holder: OnceLock<DiskSource>,
+    /// The stages of a holder by peer ID, or the only receiver of a worker under no ID.
+    relays: Mutex<HashMap<Option<PeerId>, Arc<Receiver>>>,
+    send_queue: SendQueue,
+}
+
+/// Where the blocks of a pull come from.
+enum Origin<'a> {
+    Holder(&'a DiskSource),
+    Relay(Arc<Receiver>),
+    None,
+}
+
+impl ServerState {
+    fn find_origin(&self, source: Option<PeerId>) -> Origin<'_> {
+        let relays = self.relays.lock();
+        match (relays.get(&source).or(relays.get(&None)), self.holder.get()) {
+            (Some(relay), _) => Origin::Relay(relay.clone()),
+            (None, Some(holder)) => Origin::Holder(holder),
+            (None, None) => Origin::None,
+        }
+    }
+
+    fn is_readable(&self) -> bool {
+        self.holder.get().is_none_or(DiskSource::is_readable)
+    }
+}
+
+/// Listens on `address`, with an error that names it.
+pub fn bind_listener(address: SocketAddr) -> Result<TcpListener, Error> {
+    cep_transport::bind_listener(address)
+        .map_err(|error| Error::failed(format_args!("listen on {address}"), error))
+}
+
+impl RangeServer {
+    /// Starts to serve on the current runtime. It has no data until a holder or relay is added.
+    pub fn start(endpoint: Endpoint, listener: TcpListener, options: &PeerOptions) -> Result<Self, Error> {
+        let local_address = listener.local_addr().map_err(|error| Error::failed("read the listening address", error))?;
+        let state = Arc::new(ServerState {
+            endpoint,
+            holder: OnceLock::new(),
+            relays: Mutex::default(),
+            send_queue: SendQueue::new(options.upload_limit),
+        });
+        let task = tokio::spawn(listener::accept_connections(listener, state.clone()));
+        Ok(Self {
+            state,
+            local_address,
+            advertise: options.advertise,
+            _listener_task: Arc::new(AbortOnDropHandle::new(task)),
+        })
+    }
+
+    /// Serves the published files of `source`. Only the first call has an effect.
+    pub fn set_holder(&self, source: Arc<dyn BlockSource>) {
+        self.state.holder.get_or_init(|| DiskSource::new(source));
+    }
+
+    /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.
+    pub(crate) fn add_relay(&self, peer: Option<PeerId>, receiver: Arc<Receiver>) {
+        self.state.relays.lock().insert(peer, receiver);
+    }
+
+    pub(crate) fn remove_relay(&self, receiver: &Arc<Receiver>) {
+        self.state.relays.lock().retain(|_, relay| !Arc::ptr_eq(relay, receiver));
+    }
+
+    /// Returns the address for other peers, given the local address of a scheduler connection.
+    pub fn get_advertised_address(&self, local_ip: IpAddr) -> SocketAddr {
+        let address = self.advertise.unwrap_or(self.local_address);
+        let ip = if address.ip().is_unspecified() { local_ip } else { address.ip() };
+        let port = if address.port() == 0 { self.local_address.port() } else { address.port() };
+        SocketAddr::new(ip, port)
+    }
+
+    pub fn get_upload_load(&self) -> UploadLoad {
+        self.state.send_queue.get_load()
+    }
+
+    /// Returns false while all of the holder's disk reads have been blocked for 5 s.
+    pub fn is_readable(&self) -> bool {
+        self.state.is_readable()
+    }
+}
+
+/// Returns the bytes of the leaves of `pull`, saturating.
+fn count_pull_bytes(pull: &Pull) -> u64 {
+    let counts = pull.blocks.iter().map(|block| block.leaves.count());
+    counts.fold(0, u64::saturating_add).saturating_mul(cep_layout::LEAF_BYTES)
+}

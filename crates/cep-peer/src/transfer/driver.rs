@@ -1,0 +1,302 @@
+//! The task of a transfer: makes received bytes durable, reports events, and finishes the output.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::worker::Completion;
+use cep_layout::RequestLayout;
+use cep_messages::session::Outcome;
+use cep_store::worker::{StoreError, WorkerStore};
+use cep_transport::Config;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+
+use super::summary::list_unavailable;
+use super::{Attachment, AttachmentEvent, Destination, GetRequest, Summary, TransferEvent, run_blocking, startup};
+use crate::pull::Receiver;
+use crate::{Error, ErrorKind};
+
+/// The interval of syncs and progress events. Received bytes are durable within a second.
+const SYNC_INTERVAL: Duration = Duration::from_millis(450);
+/// A request without an acknowledgement after this time should be retried later.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(22);
+/// How long a shutdown waits for a leader to record the outcome.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
+/// The shortest interval between two announcements of unavailable ranges.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The result of a step on a blocking thread.
+enum DiskResult {
+    Synced { durable_bytes: u64 },
+    /// A step of the verification of resumed bytes, or none after the last.
+    Verified { resumed_bytes: Option<u64> },
+}
+
+struct Driver {
+    attachment: Attachment,
+    layout: Arc<RequestLayout>,
+    store: Arc<WorkerStore>,
+    events: mpsc::UnboundedSender<TransferEvent>,
+    summary: Summary,
+    disk_tasks: JoinSet<Result<DiskResult, StoreError>>,
+    is_syncing: bool,
+    is_acknowledged: bool,
+    /// Whether the unavailable ranges have changed since `announced_at`.
+    has_announcement: bool,
+    announced_at: Option<Instant>,
+}
+
+/// Runs a transfer until `stop`. Returns its final state and its store.
+pub(super) async fn run_transfer(
+    config: Config,
+    request: GetRequest,
+    events: mpsc::UnboundedSender<TransferEvent>,
+    mut stop: oneshot::Receiver<()>,
+) -> (Summary, Option<Arc<WorkerStore>>) {
+    let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
+    let started = tokio::select! {
+        started = startup::start(&config, &request) => started,
+        _ = &mut stop => Err(describe_interruption()),
+    };
+    let mut summary = Summary::default();
+    let store = match started {
+        Err(error) => {
+            summary.error = Some(error);
+            None
+        }
+        Ok(started) => {
+            summary.request_id = Some(started.request_id);
+            summary.requested_bytes = started.layout.requested_bytes();
+            if started.store.is_finished() {
+                (summary.resumed_bytes, summary.durable_bytes) = (summary.requested_bytes, summary.requested_bytes);
+            }
+            if let Some(attachment) = started.attachment {
+                let driver = Driver {
+                    attachment,
+                    layout: started.layout,
+                    store: started.store.clone(),
+                    events,
+                    summary,
+                    disk_tasks: JoinSet::new(),
+                    is_syncing: false,
+                    is_acknowledged: false,
+                    has_announcement: false,
+                    announced_at: None,
+                };
+                return (driver.run(&request.destination, deadline, stop).await, Some(started.store));
+            }
+            Some(started.store)
+        }
+    };
+    let _ = events.send(TransferEvent::Finished(summary.clone()));
+    (summary, store)
+}
+
+fn describe_interruption() -> Error {
+    Error::retry("the transfer was stopped before it was complete; the same request resumes it")
+}
+
+impl Driver {
+    async fn run(mut self, destination: &Destination, deadline: Instant, mut stop: oneshot::Receiver<()>) -> Summary {
+        let (result, is_stopped) = match self.download(deadline, &mut stop).await {
+            Some(result) => (result, false),
+            None => (Err(describe_interruption()), true),
+        };
+        self.summary.error = result.err();
+        if self.summary.error.is_some() {
+            self.save_incomplete(destination).await;
+        }
+        self.emit(TransferEvent::Finished);
+        let outcome = match self.summary.error.as_ref().map(Error::kind) {
+            None => Outcome::Complete,
+            Some(ErrorKind::Unavailable) => Outcome::Unavailable,
+            Some(ErrorKind::Other) => Outcome::Failed,
+            Some(_) => return self.summary,
+        };
+        let commit = tokio::spawn(self.attachment.session.finish(outcome));
+        if outcome == Outcome::Complete && !is_stopped {
+            self.relay(stop).await;
+        }
+        let _ = timeout(OUTCOME_TIMEOUT, commit).await;
+        self.summary
+    }
+
+    /// Returns when the output is complete or cannot be completed, or none after `stop`.
+    async fn download(&mut self, deadline: Instant, stop: &mut oneshot::Receiver<()>) -> Option<Result<(), Error>> {
+        let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        if !self.store.get_unverified_leaves().is_empty() {
+            self.start_verification();
+        }
+        loop {
+            let result = tokio::select! {
+                biased;
+                _ = &mut *stop => return None,
+                _ = timer.tick() => self.handle_tick(deadline),
+                Some(Ok(result)) = self.disk_tasks.join_next() => result.map(|result| self.handle_disk_result(result)).map_err(Error::from),
+                event = self.attachment.next_event() => self.handle_event(event),
+            };
+            let completion = self.attachment.receiver.inspect(|worker| worker.get_completion());
+            match (result, completion) {
+                (Err(error), _) => return Some(Err(error)),
+                (_, Some(Completion::Unavailable)) => return Some(Err(self.describe_unavailable())),
+                (_, Some(Completion::Complete)) if self.is_acknowledged => match self.finish_output().await {
+                    Ok(false) => {}
+                    result => return Some(result.map(drop)),
+                },
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: AttachmentEvent) -> Result<(), Error> {
+        match event {
+            AttachmentEvent::Attached(_) if !self.is_acknowledged => {
+                self.is_acknowledged = true;
+                self.emit(TransferEvent::Acknowledged);
+            }
+            AttachmentEvent::UnavailableChanged => {
+                self.has_announcement = true;
+                self.announce_unavailable();
+            }
+            AttachmentEvent::Failed(error) => return Err(error),
+            AttachmentEvent::Attached(_) | AttachmentEvent::Advanced => {}
+        }
+        Ok(())
+    }
+
+    fn handle_tick(&mut self, deadline: Instant) -> Result<(), Error> {
+        if !self.is_acknowledged && Instant::now() >= deadline {
+            return Err(Error::retry(format_args!("no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}")));
+        }
+        self.requeue_lost_leaves();
+        if !std::mem::replace(&mut self.is_syncing, true) {
+            let store = self.store.clone();
+            self.disk_tasks.spawn_blocking(move || Ok(DiskResult::Synced { durable_bytes: store.sync()? }));
+        } else if self.is_acknowledged {
+            self.emit(TransferEvent::Progress);
+        }
+        self.announce_unavailable();
+        Ok(())
+    }
+
+    fn handle_disk_result(&mut self, result: DiskResult) {
+        match result {
+            DiskResult::Synced { durable_bytes } => {
+                self.is_syncing = false;
+                self.summary.durable_bytes = durable_bytes;
+                if self.is_acknowledged {
+                    self.emit(TransferEvent::Progress);
+                }
+            }
+            DiskResult::Verified { resumed_bytes: Some(byte_count) } => {
+                self.summary.resumed_bytes += byte_count;
+                self.start_verification();
+            }
+            DiskResult::Verified { resumed_bytes: None } => {}
+        }
+    }
+
+    fn start_verification(&mut self) {
+        let receiver: Arc<Receiver> = self.attachment.receiver.clone();
+        self.disk_tasks.spawn_blocking(move || {
+            let resumed_bytes = receiver.get_store().verify_next()?.map(|step| {
+                receiver.update(|worker, _| {
+                    worker.handle_verified(step.segment, &step.intact, step.requested_bytes);
+                    worker.handle_lost(step.segment, &step.damaged);
+                });
+                step.requested_bytes
+            });
+            Ok(DiskResult::Verified { resumed_bytes })
+        });
+    }
+
+    /// Makes the leaves that the store has found damaged missing again. Returns if there were any.
+    fn requeue_lost_leaves(&self) -> bool {
+        let lost = self.store.take_lost_leaves();
+        for (segment, leaves) in &lost {
+            self.attachment.receiver.update(|worker, _| worker.handle_lost(*segment, leaves));
+        }
+        !lost.is_empty()
+    }
+
+    /// Publishes the output. Returns false if some leaves must be pulled again first.
+    async fn finish_output(&mut self) -> Result<bool, Error> {
+        self.join_disk_tasks().await?;
+        let store = self.store.clone();
+        match run_blocking(move || store.finish()).await {
+            Ok(()) => {
+                self.summary.durable_bytes = self.summary.requested_bytes;
+                self.summary.unavailable = Arc::default();
+                Ok(true)
+            }
+            Err(_) if self.requeue_lost_leaves() => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn join_disk_tasks(&mut self) -> Result<(), StoreError> {
+        while let Some(Ok(result)) = self.disk_tasks.join_next().await {
+            match result? {
+                DiskResult::Verified { resumed_bytes } => self.summary.resumed_bytes += resumed_bytes.unwrap_or(0),
+                DiskResult::Synced { .. } => self.is_syncing = false,
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops pulling and syncs. Delivers the available ranges if the request allows it.
+    async fn save_incomplete(&mut self, destination: &Destination) {
+        self.attachment.receiver.stop();
+        let is_unavailable = self.summary.error.as_ref().is_some_and(|error| error.kind() == ErrorKind::Unavailable);
+        let is_partial = is_unavailable && matches!(destination, Destination::Path { allow_partial: true, .. });
+        let (joined, store) = (self.join_disk_tasks().await, self.store.clone());
+        match joined.and(run_blocking(move || if is_partial { store.finish_partial() } else { store.sync() }).await) {
+            Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
+            Err(error) if is_partial => self.summary.error = Some(error.into()),
+            Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),
+        }
+    }
+
+    /// Serves other workers until `stop`.
+    async fn relay(&mut self, mut stop: oneshot::Receiver<()>) {
+        loop {
+            tokio::select! {
+                _ = &mut stop => return,
+                _ = self.attachment.next_event() => {}
+            }
+        }
+    }
+
+    fn update_unavailable(&mut self) {
+        self.summary.unavailable = self.attachment.receiver.inspect(|worker| list_unavailable(worker, &self.layout));
+    }
+
+    fn announce_unavailable(&mut self) {
+        if self.has_announcement && self.announced_at.is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL) {
+            (self.has_announcement, self.announced_at) = (false, Some(Instant::now()));
+            self.update_unavailable();
+            self.emit(TransferEvent::Unavailable);
+        }
+    }
+
+    fn describe_unavailable(&mut self) -> Error {
+        self.announced_at = None;
+        self.announce_unavailable();
+        self.update_unavailable();
+        let ranges = &self.summary.unavailable;
+        let byte_count: u64 = ranges.iter().map(|range| range.length).sum();
+        let first = ranges.first().map_or_else(String::new, |range| {
+            format!("; the first is [{}, {}) of {:?} ({})", range.offset, range.offset + range.length, range.file, range.reason)
+        });
+        let version = &self.layout.version().name;
+        Error::new(ErrorKind::Unavailable, format_args!("{byte_count} bytes of {version} in {} ranges are unavailable{first}", ranges.len()))
+    }
+
+    fn emit(&mut self, create_event: fn(Summary) -> TransferEvent) {
+        (self.summary.received_bytes, self.summary.relayed_bytes) = self.attachment.receiver.get_received_bytes();
+        // A caller that has dropped the transfer also aborts this task.
+        let _ = self.events.send(create_event(self.summary.clone()));
+    }
+}

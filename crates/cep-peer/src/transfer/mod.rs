@@ -1,0 +1,84 @@
+//! One request from submission to output, and the relaying that goes with it.
+
+mod attachment;
+mod driver;
+mod request;
+mod startup;
+mod summary;
+
+use std::sync::Arc;
+
+use cep_store::worker::WorkerStore;
+use cep_transport::Config;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Error, PeerOptions};
+pub(crate) use attachment::{Attachment, AttachmentEvent};
+pub use request::{Destination, Query, ResolvedQuery};
+pub use summary::{Summary, TransferEvent, UnavailableRange};
+
+/// The parameters of a [`Transfer`].
+#[derive(Clone, Debug)]
+pub struct GetRequest {
+    pub query: Query,
+    pub destination: Destination,
+    pub peer: PeerOptions,
+    /// Whether the transfer accepts inbound connections and relays to other workers.
+    pub is_relay: bool,
+}
+
+/// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
+pub struct Transfer {
+    events: mpsc::UnboundedReceiver<TransferEvent>,
+    stop: oneshot::Sender<()>,
+    task: AbortOnDropHandle<(Summary, Option<Arc<WorkerStore>>)>,
+}
+
+impl Transfer {
+    /// Starts `request` on the current runtime. Every failure is reported as its last event.
+    pub fn start(config: &Config, request: GetRequest) -> Self {
+        let (event_sender, events) = mpsc::unbounded_channel();
+        let (stop, stop_receiver) = oneshot::channel();
+        let task = tokio::spawn(driver::run_transfer(config.clone(), request, event_sender, stop_receiver));
+        Self { events, stop, task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Returns the next event. Cancel-safe. Never returns after [`TransferEvent::Finished`].
+    pub async fn next_event(&mut self) -> TransferEvent {
+        match self.events.recv().await {
+            Some(event) => event,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Stops the transfer, makes what it has received durable, and returns its final state.
+    pub async fn shutdown(self) -> Summary {
+        self.stop().await.0
+    }
+
+    /// Waits until the transfer has finished, stops it, and returns the packed bytes of
+    /// [`Destination::Memory`].
+    pub async fn take_bytes(mut self) -> Result<Vec<u8>, Error> {
+        while !matches!(self.next_event().await, TransferEvent::Finished(_)) {}
+        match self.stop().await {
+            (Summary { error: Some(error), .. }, _) => Err(error),
+            (_, store) => Ok(store.expect("a complete transfer has a store").take_bytes()?),
+        }
+    }
+
+    async fn stop(self) -> (Summary, Option<Arc<WorkerStore>>) {
+        let _ = self.stop.send(());
+        self.task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+/// Runs `function`, which blocks on disk I/O, on a blocking thread.
+async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(function).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(_) => std::future::pending().await,
+    }
+}
