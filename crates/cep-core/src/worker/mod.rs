@@ -14,6 +14,8 @@ mod reporter;
 mod reports;
 mod sources;
 mod supervision;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
