@@ -40,6 +40,7 @@ struct Driver {
     events: mpsc::UnboundedSender<TransferEvent>,
     summary: Summary,
     disk_tasks: JoinSet<Result<DiskResult, StoreError>>,
+    destination: Destination,
     is_syncing: bool,
     is_acknowledged: bool,
     /// Whether the unavailable ranges have changed since `announced_at`.
@@ -79,12 +80,13 @@ pub(super) async fn run_transfer(
                     events,
                     summary,
                     disk_tasks: JoinSet::new(),
+                    destination: request.destination,
                     is_syncing: false,
                     is_acknowledged: false,
                     has_announcement: false,
                     announced_at: None,
                 };
-                return (driver.run(&request.destination, deadline, stop).await, Some(started.store));
+                return (driver.run(deadline, stop).await, Some(started.store));
             }
             Some(started.store)
         }
@@ -98,14 +100,14 @@ fn describe_interruption() -> Error {
 }
 
 impl Driver {
-    async fn run(mut self, destination: &Destination, deadline: Instant, mut stop: oneshot::Receiver<()>) -> Summary {
+    async fn run(mut self, deadline: Instant, mut stop: oneshot::Receiver<()>) -> Summary {
         let (result, is_stopped) = match self.download(deadline, &mut stop).await {
             Some(result) => (result, false),
             None => (Err(describe_interruption()), true),
         };
         self.summary.error = result.err();
         if self.summary.error.is_some() {
-            self.save_incomplete(destination).await;
+            self.save_incomplete().await;
         }
         self.emit(TransferEvent::Finished);
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
@@ -225,7 +227,13 @@ impl Driver {
     async fn finish_output(&mut self) -> Result<bool, Error> {
         self.join_disk_tasks().await?;
         let store = self.store.clone();
-        match run_blocking(move || store.finish()).await {
+        let has_index = matches!(self.destination, Destination::Path { has_index: true, .. });
+        let finish = move || {
+            // The index comes first, so that it exists whenever the output does.
+            has_index.then(|| store.write_index()).transpose()?;
+            store.finish()
+        };
+        match run_blocking(finish).await {
             Ok(()) => {
                 self.summary.durable_bytes = self.summary.requested_bytes;
                 self.summary.unavailable = Arc::default();
@@ -247,10 +255,10 @@ impl Driver {
     }
 
     /// Stops pulling and syncs. Delivers the available ranges if the request allows it.
-    async fn save_incomplete(&mut self, destination: &Destination) {
+    async fn save_incomplete(&mut self) {
         self.attachment.receiver.stop();
         let is_unavailable = self.summary.error.as_ref().is_some_and(|error| error.kind() == ErrorKind::Unavailable);
-        let is_partial = is_unavailable && matches!(destination, Destination::Path { allow_partial: true, .. });
+        let is_partial = is_unavailable && matches!(self.destination, Destination::Path { allow_partial: true, .. });
         let (joined, store) = (self.join_disk_tasks().await, self.store.clone());
         match joined.and(run_blocking(move || if is_partial { store.finish_partial() } else { store.sync() }).await) {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,

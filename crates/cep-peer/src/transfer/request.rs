@@ -33,6 +33,8 @@ pub enum Destination {
         overwrite: bool,
         /// Whether the available ranges are delivered when others are unavailable.
         allow_partial: bool,
+        /// Whether a packed output gets an index that maps it back to files and offsets.
+        has_index: bool,
     },
     /// Packed bytes for [`Transfer::take_bytes`](super::Transfer::take_bytes).
     Memory,

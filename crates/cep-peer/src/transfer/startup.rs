@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cep_layout::{RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
-use cep_store::worker::{OutputLock, StoredRequest, WorkerStore};
+use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
 use cep_transport::{Config, Endpoint};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
@@ -41,7 +41,7 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
             let store = WorkerStore::in_memory(query.layout.clone());
             (query, store)
         }
-        Destination::Path { path, overwrite, .. } => {
+        Destination::Path { path, overwrite, has_index, .. } => {
             let lock = OutputLock::acquire(path, *overwrite)?;
             let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
             let previous = lock.get_stored_request().filter(|stored| stored.key == key && path.exists()).cloned();
@@ -50,6 +50,9 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
                 (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => return verify_offline(lock, previous, error).await,
                 (Err(error), _) => return Err(error),
             };
+            if *has_index && query.form != OutputForm::Packed {
+                return Err(Error::invalid("only a packed output has an index, and this request yields a directory"));
+            }
             let stored = StoredRequest { id: RequestId(rand::random()), key, form: query.form.clone(), layout: query.layout.clone() };
             (query, run_blocking(move || WorkerStore::open(lock, stored)).await?)
         }

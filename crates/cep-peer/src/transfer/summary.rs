@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use cep_core::worker::{UnavailableReason, Worker};
 use cep_layout::{FileId, RequestId, RequestLayout};
+use serde::Serialize;
 
 use crate::Error;
 
@@ -42,7 +43,7 @@ pub struct Summary {
 }
 
 /// Requested bytes without a reachable, intact source.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct UnavailableRange {
     pub file: Arc<str>,
     pub offset: u64,
