@@ -19,5 +19,6 @@ mod stage;
 mod transfer;
 
 pub use transfer::{
-    Destination, GetRequest, Query, ResolvedQuery, Summary, Transfer, TransferEvent, UnavailableRange,
+    Destination, GetRequest, Query, ResolvedQuery, Summary, Transfer, TransferEvent,
+    UnavailableRange,
 };

@@ -40,10 +40,24 @@ struct StageContext {
 }
 
 impl Stages {
-    pub fn new(config: &Config, endpoint: Endpoint, server: RangeServer, download_limit: Option<u64>) -> Self {
+    pub fn new(
+        config: &Config,
+        endpoint: Endpoint,
+        server: RangeServer,
+        download_limit: Option<u64>,
+    ) -> Self {
         let memory = Semaphore::new(MAX_STAGED_BYTES as usize);
-        let context = StageContext { config: config.clone(), endpoint, server, download_limit, memory };
-        Self { context: Arc::new(context), tasks: BTreeMap::new() }
+        let context = StageContext {
+            config: config.clone(),
+            endpoint,
+            server,
+            download_limit,
+            memory,
+        };
+        Self {
+            context: Arc::new(context),
+            tasks: BTreeMap::new(),
+        }
     }
 
     /// Executes a command for the holder incarnation `holder`, which is reachable at `address`.
@@ -52,12 +66,21 @@ impl Stages {
         match command {
             StageCommand::Stop { stage_id } => drop(self.tasks.remove(&stage_id)),
             StageCommand::Start { .. } if self.tasks.len() >= MAX_STAGE_COUNT => {
-                tracing::warn!("cannot start a stage: the limit of {MAX_STAGE_COUNT} stages is reached");
+                tracing::warn!(
+                    "cannot start a stage: the limit of {MAX_STAGE_COUNT} stages is reached"
+                );
             }
-            StageCommand::Start { stage_id, version, selection } => {
+            StageCommand::Start {
+                stage_id,
+                version,
+                selection,
+            } => {
                 let context = self.context.clone();
                 let task = tokio::spawn(async move {
-                    if let Err(error) = context.run_stage(holder, address, stage_id, version, selection).await {
+                    if let Err(error) = context
+                        .run_stage(holder, address, stage_id, version, selection)
+                        .await
+                    {
                         tracing::info!("stage {stage_id} has ended: {error}");
                     }
                 });
@@ -68,21 +91,54 @@ impl Stages {
 }
 
 impl StageContext {
-    async fn run_stage(&self, holder: PeerId, address: SocketAddr, stage_id: u64, version: VersionId, selection: Selection) -> Result<(), Error> {
+    async fn run_stage(
+        &self,
+        holder: PeerId,
+        address: SocketAddr,
+        stage_id: u64,
+        version: VersionId,
+        selection: Selection,
+    ) -> Result<(), Error> {
         let client = SchedulerClient::with_endpoint(&self.config, self.endpoint.clone());
         let selection = Arc::new(selection);
         let records = catalog::fetch_records(&client, version, &selection).await?;
         let query = ResolvedQuery::new(Selection::clone(&selection), records, OutputForm::Packed)?;
         let byte_count = query.layout.requested_bytes();
-        let permit = u32::try_from(byte_count).ok().and_then(|count| self.memory.try_acquire_many(count).ok());
-        let _permit = permit.ok_or_else(|| Error::other(format_args!("{byte_count} more bytes exceed the limit of {MAX_STAGED_BYTES} staged bytes")))?;
+        let permit = u32::try_from(byte_count)
+            .ok()
+            .and_then(|count| self.memory.try_acquire_many(count).ok());
+        let _permit = permit.ok_or_else(|| {
+            Error::other(format_args!(
+                "{byte_count} more bytes exceed the limit of {MAX_STAGED_BYTES} staged bytes"
+            ))
+        })?;
         let store = Arc::new(WorkerStore::in_memory(query.layout.clone()));
-        let receiver = Receiver::new(query.layout.clone(), store, self.endpoint.clone(), Handle::current(), self.download_limit);
-        let registration = Registration::Stage(StageRegistration { holder, stage_id, version, selection, address });
-        let mut attachment = Attachment::new(client, registration, &query, receiver, Some(self.server.clone()));
+        let receiver = Receiver::new(
+            query.layout.clone(),
+            store,
+            self.endpoint.clone(),
+            Handle::current(),
+            self.download_limit,
+        );
+        let registration = Registration::Stage(StageRegistration {
+            holder,
+            stage_id,
+            version,
+            selection,
+            address,
+        });
+        let mut attachment = Attachment::new(
+            client,
+            registration,
+            &query,
+            receiver,
+            Some(self.server.clone()),
+        );
         while attachment.receiver.get_idle_duration() < IDLE_TIMEOUT {
             match attachment.next_event().await {
-                AttachmentEvent::Attached(peer) => self.server.add_relay(Some(peer), attachment.receiver.clone()),
+                AttachmentEvent::Attached(peer) => self
+                    .server
+                    .add_relay(Some(peer), attachment.receiver.clone()),
                 AttachmentEvent::Failed(error) => return Err(error),
                 AttachmentEvent::Advanced | AttachmentEvent::UnavailableChanged => {}
             }

@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cep_core::worker::{Delivery, PlannedPull};
-use cep_messages::pull::{BlockHeader, BlockRequest, FromSource, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource};
+use cep_messages::pull::{
+    BlockHeader, BlockRequest, FromSource, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource,
+};
 use cep_store::worker::WriteError;
 use cep_transport::{Connection, Endpoint, FrameReader, FrameWriter, Service};
 use rustc_hash::FxHashMap;
@@ -41,8 +43,13 @@ struct SentPull {
 }
 
 /// Opens a connection for pulls. The caller bounds its duration.
-pub(crate) async fn connect_source(endpoint: &Endpoint, address: SocketAddr) -> Result<Connection, cep_transport::Error> {
-    endpoint.connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES).await
+pub(crate) async fn connect_source(
+    endpoint: &Endpoint,
+    address: SocketAddr,
+) -> Result<Connection, cep_transport::Error> {
+    endpoint
+        .connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES)
+        .await
 }
 
 /// Runs until the connection fails. The state machine detects stalls and aborts this task.
@@ -51,10 +58,17 @@ pub(super) async fn exchange_messages(
     address: SocketAddr,
     mut requests: mpsc::UnboundedReceiver<SourceRequest>,
 ) -> Result<Infallible, SourceError> {
-    let Connection { mut reader, mut writer, .. } = connect_source(&receiver.endpoint, address).await?;
+    let Connection {
+        mut reader,
+        mut writer,
+        ..
+    } = connect_source(&receiver.endpoint, address).await?;
     receiver.update(|worker, now| worker.handle_activity(now, address));
     let mut sent_pulls: FxHashMap<u64, SentPull> = FxHashMap::default();
-    let mut activity_timer = interval_at(tokio::time::Instant::now() + ACTIVITY_INTERVAL, ACTIVITY_INTERVAL);
+    let mut activity_timer = interval_at(
+        tokio::time::Instant::now() + ACTIVITY_INTERVAL,
+        ACTIVITY_INTERVAL,
+    );
     activity_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut partial_bytes, mut needs_flush) = (0, false);
     loop {
@@ -96,7 +110,11 @@ pub(super) async fn exchange_messages(
 
 /// Asks the source to check a block, and waits until it closes the connection after that check.
 /// The next pull then gets only the intact bytes.
-async fn request_check(reader: &mut FrameReader, writer: &mut FrameWriter, check: &ToSource) -> Result<Infallible, cep_transport::Error> {
+async fn request_check(
+    reader: &mut FrameReader,
+    writer: &mut FrameWriter,
+    check: &ToSource,
+) -> Result<Infallible, cep_transport::Error> {
     writer.send(check).await?;
     loop {
         reader.read_with_payload::<FromSource>().await?;
@@ -118,7 +136,10 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
         is_optional: false,
         blocks: blocks.collect(),
     };
-    SentPull { pull, is_from_holder: planned.is_from_holder }
+    SentPull {
+        pull,
+        is_from_holder: planned.is_from_holder,
+    }
 }
 
 fn handle_message(
@@ -129,7 +150,11 @@ fn handle_message(
     payload: &[u8],
 ) -> Result<(), SourceError> {
     match message {
-        FromSource::Blocks { id, blocks, wait_us } => {
+        FromSource::Blocks {
+            id,
+            blocks,
+            wait_us,
+        } => {
             let sent = sent_pulls.remove(&id).ok_or(MalformedResponse)?;
             let selected_bytes = store_blocks(receiver, &sent, &blocks, payload)?;
             let delivery = Delivery {
@@ -147,33 +172,57 @@ fn handle_message(
         FromSource::ProbeReply { is_readable } => {
             receiver.update(|worker, now| worker.handle_probe_reply(now, address, is_readable));
         }
-        FromSource::Deferred { .. } | FromSource::Busy { .. } => return Err(MalformedResponse.into()),
+        FromSource::Deferred { .. } | FromSource::Busy { .. } => {
+            return Err(MalformedResponse.into());
+        }
     }
     Ok(())
 }
 
 /// Verifies and writes the served blocks, and returns their selected bytes.
-fn store_blocks(receiver: &Arc<Receiver>, sent: &SentPull, headers: &[BlockHeader], payload: &[u8]) -> Result<u64, SourceError> {
+fn store_blocks(
+    receiver: &Arc<Receiver>,
+    sent: &SentPull,
+    headers: &[BlockHeader],
+    payload: &[u8],
+) -> Result<u64, SourceError> {
     let blocks = split_response(&sent.pull.blocks, headers, payload)?;
     let mut selected_bytes = 0;
     for (index, block) in blocks.iter().enumerate() {
-        match receiver.store.write_block(block.request, block.leaves, block.payload) {
+        match receiver
+            .store
+            .write_block(block.request, block.leaves, block.payload)
+        {
             Ok(byte_count) => {
                 selected_bytes += byte_count;
-                receiver.received_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                receiver
+                    .received_bytes
+                    .fetch_add(byte_count, Ordering::Relaxed);
                 if !sent.is_from_holder {
-                    receiver.relayed_bytes.fetch_add(byte_count, Ordering::Relaxed);
+                    receiver
+                        .relayed_bytes
+                        .fetch_add(byte_count, Ordering::Relaxed);
                 }
             }
             Err(WriteError::Proof(error)) => {
-                tracing::warn!("a block of segment {} failed verification: {error}", block.request.segment);
+                tracing::warn!(
+                    "a block of segment {} failed verification: {error}",
+                    block.request.segment
+                );
                 receiver.emit(ReceiverEvent::ChecksumFailure);
                 // The pull fails as a whole, but its earlier blocks must not be pulled again.
                 receiver.update(|worker, _| {
-                    blocks[..index].iter().for_each(|block| worker.handle_verified(block.request.segment, block.leaves, 0));
+                    blocks[..index].iter().for_each(|block| {
+                        worker.handle_verified(block.request.segment, block.leaves, 0)
+                    });
                 });
-                let (version, source, block) = (sent.pull.version, sent.pull.source, block.request.clone());
-                return Err(SourceError::Corrupt(Box::new(ToSource::CheckBlock { version, source, block })));
+                let (version, source, block) =
+                    (sent.pull.version, sent.pull.source, block.request.clone());
+                return Err(SourceError::Corrupt(Box::new(ToSource::CheckBlock {
+                    version,
+                    source,
+                    block,
+                })));
             }
             Err(WriteError::Io(error)) => {
                 receiver.emit(ReceiverEvent::Failed(error.into()));

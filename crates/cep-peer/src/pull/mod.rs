@@ -118,7 +118,10 @@ impl Receiver {
 
     /// Returns the selected bytes that have arrived, and how many of them came from relays.
     pub fn get_received_bytes(&self) -> (u64, u64) {
-        (self.received_bytes.load(Ordering::Relaxed), self.relayed_bytes.load(Ordering::Relaxed))
+        (
+            self.received_bytes.load(Ordering::Relaxed),
+            self.relayed_bytes.load(Ordering::Relaxed),
+        )
     }
 
     /// Records that a child's pull has been answered.
@@ -165,15 +168,22 @@ impl Receiver {
         function(&mut state, now);
         while let Some(action) = state.worker.poll_action(now) {
             match action {
-                Action::Pull(pull) => self.send_request(&mut state, pull.address, SourceRequest::Pull(pull)),
-                Action::Probe(address) => self.send_request(&mut state, address, SourceRequest::Probe),
+                Action::Pull(pull) => {
+                    self.send_request(&mut state, pull.address, SourceRequest::Pull(pull))
+                }
+                Action::Probe(address) => {
+                    self.send_request(&mut state, address, SourceRequest::Probe)
+                }
                 Action::Disconnect(address) => drop(state.sources.remove(&address)),
                 Action::Report(report) => self.emit(ReceiverEvent::Report(report)),
                 Action::RefreshHolders => self.emit(ReceiverEvent::RefreshHolders),
                 Action::AnnounceUnavailable => self.emit(ReceiverEvent::AnnounceUnavailable),
             }
         }
-        let (timeout, has_completion) = (state.worker.poll_timeout(), state.worker.get_completion().is_some());
+        let (timeout, has_completion) = (
+            state.worker.poll_timeout(),
+            state.worker.get_completion().is_some(),
+        );
         if timeout < state.timeout || has_completion != state.has_completion {
             (state.timeout, state.has_completion) = (timeout, has_completion);
             self.emit(ReceiverEvent::Wake);
@@ -182,25 +192,43 @@ impl Receiver {
         self.change.notify_waiters();
     }
 
-    fn send_request(self: &Arc<Self>, state: &mut ReceiverState, address: SocketAddr, request: SourceRequest) {
+    fn send_request(
+        self: &Arc<Self>,
+        state: &mut ReceiverState,
+        address: SocketAddr,
+        request: SourceRequest,
+    ) {
         if state.is_stopped {
             return;
         }
         let source = state.sources.entry(address).or_insert_with(|| {
             let (requests, request_receiver) = mpsc::unbounded_channel();
-            let task = self.runtime.spawn(self.clone().run_source(address, request_receiver));
-            SourceHandle { requests, task: AbortOnDropHandle::new(task) }
+            let task = self
+                .runtime
+                .spawn(self.clone().run_source(address, request_receiver));
+            SourceHandle {
+                requests,
+                task: AbortOnDropHandle::new(task),
+            }
         });
         // If the task has just failed, its failure ends this request too.
         let _ = source.requests.send(request);
     }
 
-    async fn run_source(self: Arc<Self>, address: SocketAddr, requests: mpsc::UnboundedReceiver<SourceRequest>) {
+    async fn run_source(
+        self: Arc<Self>,
+        address: SocketAddr,
+        requests: mpsc::UnboundedReceiver<SourceRequest>,
+    ) {
         let Err(error) = connection::exchange_messages(&self, address, requests).await;
         tracing::debug!("the connection to source {address} has ended: {error}");
         self.update_state(|state, _| {
             // The state machine may have replaced this connection already.
-            if state.sources.get(&address).is_some_and(|source| source.task.abort_handle().id() == tokio::task::id()) {
+            if state
+                .sources
+                .get(&address)
+                .is_some_and(|source| source.task.abort_handle().id() == tokio::task::id())
+            {
                 state.sources.remove(&address);
                 state.worker.handle_source_failure(address);
             }

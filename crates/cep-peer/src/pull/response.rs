@@ -24,12 +24,18 @@ pub(crate) fn split_response<'a>(
     let mut blocks = Vec::with_capacity(requests.len());
     for (request, header) in requests.iter().zip(headers) {
         let leaves = header.outcome.get_served(request);
-        let block_payload = payload.split_off(..header.payload_bytes as usize).ok_or(MalformedResponse)?;
+        let block_payload = payload
+            .split_off(..header.payload_bytes as usize)
+            .ok_or(MalformedResponse)?;
         if !leaves.subtract(&request.leaves).is_empty() {
             return Err(MalformedResponse);
         }
         if !leaves.is_empty() {
-            blocks.push(ServedBlock { request, leaves, payload: block_payload });
+            blocks.push(ServedBlock {
+                request,
+                leaves,
+                payload: block_payload,
+            });
         }
     }
     match requests.len() == headers.len() && payload.is_empty() {

@@ -63,28 +63,53 @@ impl Response {
         let headers = pull.blocks.iter().map(|block| {
             let start = payload.len();
             let outcome = source.read_block(pull.version, block, &mut payload);
-            BlockHeader { outcome, payload_bytes: (payload.len() - start) as u32 }
+            BlockHeader {
+                outcome,
+                payload_bytes: (payload.len() - start) as u32,
+            }
         });
-        Self { headers: headers.collect(), payload }
+        Self {
+            headers: headers.collect(),
+            payload,
+        }
     }
 
     /// Returns a response to `pull` without any data.
     pub fn absent(pull: &Pull, reason: Absence) -> Self {
-        let header = BlockHeader { outcome: BlockOutcome::absent(reason), payload_bytes: 0 };
-        Self { headers: vec![header; pull.blocks.len()], payload: Vec::new() }
+        let header = BlockHeader {
+            outcome: BlockOutcome::absent(reason),
+            payload_bytes: 0,
+        };
+        Self {
+            headers: vec![header; pull.blocks.len()],
+            payload: Vec::new(),
+        }
     }
 }
 
-pub(super) async fn serve_connection(socket: TcpStream, state: Arc<ServerState>, last_use: LastUse) {
+pub(super) async fn serve_connection(
+    socket: TcpStream,
+    state: Arc<ServerState>,
+    last_use: LastUse,
+) {
     match read_requests(socket, state, last_use).await {
         Ok(()) | Err(ServeError::Transport(cep_transport::Error::Closed)) => {}
         Err(error) => tracing::debug!("closing an inbound connection: {error}"),
     }
 }
 
-async fn read_requests(socket: TcpStream, state: Arc<ServerState>, last_use: LastUse) -> Result<(), ServeError> {
-    let mut connection = state.endpoint.accept(socket, MAX_REQUEST_FRAME_BYTES).await?;
-    connection.writer.set_max_frame_bytes(MAX_RESPONSE_FRAME_BYTES);
+async fn read_requests(
+    socket: TcpStream,
+    state: Arc<ServerState>,
+    last_use: LastUse,
+) -> Result<(), ServeError> {
+    let mut connection = state
+        .endpoint
+        .accept(socket, MAX_REQUEST_FRAME_BYTES)
+        .await?;
+    connection
+        .writer
+        .set_max_frame_bytes(MAX_RESPONSE_FRAME_BYTES);
     let responder = Arc::new(Responder {
         state,
         stream: Arc::new(connection.writer.get_ref().clone()),
@@ -113,9 +138,17 @@ async fn read_requests(socket: TcpStream, state: Arc<ServerState>, last_use: Las
             }
             ToSource::Probe => {
                 let is_readable = responder.state.is_readable();
-                tasks.spawn(async move { responder.send(&FromSource::ProbeReply { is_readable }, &[]).await });
+                tasks.spawn(async move {
+                    responder
+                        .send(&FromSource::ProbeReply { is_readable }, &[])
+                        .await
+                });
             }
-            ToSource::CheckBlock { version, source, block } => {
+            ToSource::CheckBlock {
+                version,
+                source,
+                block,
+            } => {
                 check_size(std::slice::from_ref(&block))?;
                 // The receiver closes the connection next, which must not cancel the check.
                 return check_block(responder.state.find_origin(source), version, block).await;
@@ -125,15 +158,30 @@ async fn read_requests(socket: TcpStream, state: Arc<ServerState>, last_use: Las
 }
 
 fn check_size(blocks: &[BlockRequest]) -> Result<(), ServeError> {
-    let leaf_count = blocks.iter().map(|block| block.leaves.count()).fold(0, u64::saturating_add);
-    let is_addressable = |block: &BlockRequest| block.leaves.bounds().is_none_or(|bounds| bounds.end <= u64::MAX / LEAF_BYTES);
-    if blocks.len() > MAX_PULL_BLOCK_COUNT || leaf_count > MAX_PULL_LEAF_COUNT || !blocks.iter().all(is_addressable) {
+    let leaf_count = blocks
+        .iter()
+        .map(|block| block.leaves.count())
+        .fold(0, u64::saturating_add);
+    let is_addressable = |block: &BlockRequest| {
+        block
+            .leaves
+            .bounds()
+            .is_none_or(|bounds| bounds.end <= u64::MAX / LEAF_BYTES)
+    };
+    if blocks.len() > MAX_PULL_BLOCK_COUNT
+        || leaf_count > MAX_PULL_LEAF_COUNT
+        || !blocks.iter().all(is_addressable)
+    {
         return Err(ServeError::PullTooLarge);
     }
     Ok(())
 }
 
-async fn check_block(origin: Origin<'_>, version: VersionId, block: BlockRequest) -> Result<(), ServeError> {
+async fn check_block(
+    origin: Origin<'_>,
+    version: VersionId,
+    block: BlockRequest,
+) -> Result<(), ServeError> {
     let source: Arc<dyn BlockSource> = match origin {
         Origin::Holder(holder) => holder.get_source(),
         Origin::Relay(relay) => relay.get_store().clone(),
@@ -177,7 +225,11 @@ impl Responder {
             }
         };
         let wait_us = received_at.elapsed().as_micros() as u64;
-        let message = FromSource::Blocks { id, blocks: response.headers, wait_us };
+        let message = FromSource::Blocks {
+            id,
+            blocks: response.headers,
+            wait_us,
+        };
         let mut send = pin!(self.send(&message, &response.payload));
         // What the socket does not take at once waits for this receiver, and not for the link.
         let first_attempt = poll_immediate(&mut send).await;

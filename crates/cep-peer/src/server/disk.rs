@@ -35,7 +35,10 @@ impl DiskSource {
         Self {
             source,
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
-            activity: Arc::new(Mutex::new(ReadActivity { read_count: 0, progress_at: Instant::now() })),
+            activity: Arc::new(Mutex::new(ReadActivity {
+                read_count: 0,
+                progress_at: Instant::now(),
+            })),
         }
     }
 
@@ -50,7 +53,8 @@ impl DiskSource {
 
     pub async fn read(&self, pull: Arc<Pull>) -> Response {
         let permit = self.permits.clone().acquire_owned().await;
-        let (source, activity, request) = (self.source.clone(), self.activity.clone(), pull.clone());
+        let (source, activity, request) =
+            (self.source.clone(), self.activity.clone(), pull.clone());
         let read = tokio::task::spawn_blocking(move || {
             let _guard = (permit, ReadGuard::new(activity));
             Response::read(&*source, &request)

@@ -40,13 +40,22 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
             },
         };
         if connections.len() >= get_connection_limit(&state) {
-            let oldest = connections.iter().min_by_key(|(_, (last_use, _))| *last_use.lock());
-            if let Some((_, task)) = oldest.map(|(&id, _)| id).and_then(|id| connections.remove(&id)) {
+            let oldest = connections
+                .iter()
+                .min_by_key(|(_, (last_use, _))| *last_use.lock());
+            if let Some((_, task)) = oldest
+                .map(|(&id, _)| id)
+                .and_then(|id| connections.remove(&id))
+            {
                 task.abort();
             }
         }
         let last_use = LastUse::default();
-        let task = tasks.spawn(connection::serve_connection(socket, state.clone(), last_use.clone()));
+        let task = tasks.spawn(connection::serve_connection(
+            socket,
+            state.clone(),
+            last_use.clone(),
+        ));
         connections.insert(task.id(), (last_use, task));
     }
 }

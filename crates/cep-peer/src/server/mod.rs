@@ -72,8 +72,14 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener, Error> {
 
 impl RangeServer {
     /// Starts to serve on the current runtime. It has no data until a holder or relay is added.
-    pub fn start(endpoint: Endpoint, listener: TcpListener, options: &PeerOptions) -> Result<Self, Error> {
-        let local_address = listener.local_addr().map_err(|error| Error::failed("read the listening address", error))?;
+    pub fn start(
+        endpoint: Endpoint,
+        listener: TcpListener,
+        options: &PeerOptions,
+    ) -> Result<Self, Error> {
+        let local_address = listener
+            .local_addr()
+            .map_err(|error| Error::failed("read the listening address", error))?;
         let state = Arc::new(ServerState {
             endpoint,
             holder: OnceLock::new(),
@@ -100,14 +106,25 @@ impl RangeServer {
     }
 
     pub(crate) fn remove_relay(&self, receiver: &Arc<Receiver>) {
-        self.state.relays.lock().retain(|_, relay| !Arc::ptr_eq(relay, receiver));
+        self.state
+            .relays
+            .lock()
+            .retain(|_, relay| !Arc::ptr_eq(relay, receiver));
     }
 
     /// Returns the address for other peers, given the local address of a scheduler connection.
     pub fn get_advertised_address(&self, local_ip: IpAddr) -> SocketAddr {
         let address = self.advertise.unwrap_or(self.local_address);
-        let ip = if address.ip().is_unspecified() { local_ip } else { address.ip() };
-        let port = if address.port() == 0 { self.local_address.port() } else { address.port() };
+        let ip = if address.ip().is_unspecified() {
+            local_ip
+        } else {
+            address.ip()
+        };
+        let port = if address.port() == 0 {
+            self.local_address.port()
+        } else {
+            address.port()
+        };
         SocketAddr::new(ip, port)
     }
 
@@ -124,5 +141,7 @@ impl RangeServer {
 /// Returns the bytes of the leaves of `pull`, saturating.
 fn count_pull_bytes(pull: &Pull) -> u64 {
     let counts = pull.blocks.iter().map(|block| block.leaves.count());
-    counts.fold(0, u64::saturating_add).saturating_mul(cep_layout::LEAF_BYTES)
+    counts
+        .fold(0, u64::saturating_add)
+        .saturating_mul(cep_layout::LEAF_BYTES)
 }

@@ -33,7 +33,9 @@ pub(super) async fn wait_for_leaves(receiver: &Receiver, pull: &Pull) {
                 unassigned_since = None;
                 deadline
             }
-            RelayState::Unassigned => deadline.min(*unassigned_since.get_or_insert_with(Instant::now) + UNASSIGNED_GRACE),
+            RelayState::Unassigned => {
+                deadline.min(*unassigned_since.get_or_insert_with(Instant::now) + UNASSIGNED_GRACE)
+            }
         };
         if timeout_at(limit, change).await.is_err() {
             return;
@@ -44,7 +46,11 @@ pub(super) async fn wait_for_leaves(receiver: &Receiver, pull: &Pull) {
 /// Reads what `receiver` holds of `pull`, and marks the blocks of which it expects more.
 pub(super) fn read_blocks(receiver: &Receiver, pull: &Pull) -> Response {
     // The state is taken first: leaves that arrive during the read must not count as never held.
-    let states: Vec<_> = pull.blocks.chunks(1).map(|block| get_state(receiver, pull, block)).collect();
+    let states: Vec<_> = pull
+        .blocks
+        .chunks(1)
+        .map(|block| get_state(receiver, pull, block))
+        .collect();
     let mut response = Response::read(&**receiver.get_store(), pull);
     for (header, state) in response.headers.iter_mut().zip(states) {
         if let BlockOutcome::Partial { reason, .. } = &mut header.outcome

@@ -80,16 +80,31 @@ impl SendQueue {
             busy_since: None,
             busy_duration: Duration::ZERO,
         };
-        Self { limiter: RateLimiter::new(upload_limit), state: Mutex::new(state) }
+        Self {
+            limiter: RateLimiter::new(upload_limit),
+            state: Mutex::new(state),
+        }
     }
 
     /// Waits until `byte_count` bytes may be written to `socket`. Cancel-safe.
-    pub async fn admit(&self, priority: u8, byte_count: u64, socket: &Arc<SharedStream>) -> Admission<'_> {
+    pub async fn admit(
+        &self,
+        priority: u8,
+        byte_count: u64,
+        socket: &Arc<SharedStream>,
+    ) -> Admission<'_> {
         let wake = Arc::new(Notify::new());
-        let ticket = Ticket { queue: self, key: self.state.lock().add_ticket(priority, wake.clone()) };
+        let ticket = Ticket {
+            queue: self,
+            key: self.state.lock().add_ticket(priority, wake.clone()),
+        };
         loop {
             let Err(delay) = self.try_admit(ticket.key, byte_count) else {
-                return Admission { queue: self, byte_count, socket: Arc::downgrade(socket) };
+                return Admission {
+                    queue: self,
+                    byte_count,
+                    socket: Arc::downgrade(socket),
+                };
             };
             match delay {
                 Some(delay) => drop(timeout(delay, wake.notified()).await),
@@ -101,7 +116,11 @@ impl SendQueue {
     /// Admits the ticket `key`, or returns when to try again. Without a delay it gets notified.
     fn try_admit(&self, key: TicketKey, byte_count: u64) -> Result<(), Option<Duration>> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.tickets.first_key_value().is_some_and(|(first, _)| *first != key) {
+        if state
+            .tickets
+            .first_key_value()
+            .is_some_and(|(first, _)| *first != key)
+        {
             return Err(None);
         }
         if let Some(delay) = state.get_delay(now) {
@@ -115,13 +134,22 @@ impl SendQueue {
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.state.lock().busy_since.is_some_and(|since| since.elapsed() >= BUSY_THRESHOLD)
+        self.state
+            .lock()
+            .busy_since
+            .is_some_and(|since| since.elapsed() >= BUSY_THRESHOLD)
     }
 
     pub fn get_load(&self) -> UploadLoad {
         let state = self.state.lock();
-        let busy_duration = state.busy_duration + state.busy_since.map_or(Duration::ZERO, |since| since.elapsed());
-        UploadLoad { sent_bytes: state.sent_bytes, busy_ms: busy_duration.as_millis() as u64 }
+        let busy_duration = state.busy_duration
+            + state
+                .busy_since
+                .map_or(Duration::ZERO, |since| since.elapsed());
+        UploadLoad {
+            sent_bytes: state.sent_bytes,
+            busy_ms: busy_duration.as_millis() as u64,
+        }
     }
 }
 
@@ -138,20 +166,30 @@ impl QueueState {
             return Some(self.limited_until - now);
         }
         let (sample_time, sample_bytes) = self.sample_start;
-        let sample_rate = (self.sent_bytes - sample_bytes) as f64 / (now - sample_time).max(RATE_INTERVAL).as_secs_f64();
+        let sample_rate = (self.sent_bytes - sample_bytes) as f64
+            / (now - sample_time).max(RATE_INTERVAL).as_secs_f64();
         if now - sample_time >= RATE_INTERVAL {
-            (self.sample_start, self.bytes_per_s) = ((now, self.sent_bytes), sample_rate.midpoint(self.bytes_per_s));
+            (self.sample_start, self.bytes_per_s) = (
+                (now, self.sent_bytes),
+                sample_rate.midpoint(self.bytes_per_s),
+            );
         }
         let bytes_per_s = self.bytes_per_s.max(sample_rate).max(1.0);
         let mut backlog_bytes = self.admitted_bytes;
         self.sockets.retain(|socket| {
-            let byte_count = socket.upgrade().map_or(0, |socket| socket.with_socket(get_device_queue_bytes));
+            let byte_count = socket
+                .upgrade()
+                .map_or(0, |socket| socket.with_socket(get_device_queue_bytes));
             backlog_bytes += byte_count;
             byte_count > 0
         });
-        let limit_bytes = MIN_BACKLOG_BYTES.max((bytes_per_s * BACKLOG_DURATION.as_secs_f64()) as u64);
+        let limit_bytes =
+            MIN_BACKLOG_BYTES.max((bytes_per_s * BACKLOG_DURATION.as_secs_f64()) as u64);
         let excess_bytes = backlog_bytes.checked_sub(limit_bytes)?;
-        Some(Duration::from_secs_f64(excess_bytes as f64 / bytes_per_s).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+        Some(
+            Duration::from_secs_f64(excess_bytes as f64 / bytes_per_s)
+                .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
+        )
     }
 
     fn wake_first(&mut self) {
@@ -175,7 +213,11 @@ impl Drop for Admission<'_> {
     fn drop(&mut self) {
         let mut state = self.queue.state.lock();
         state.admitted_bytes -= self.byte_count;
-        if !state.sockets.iter().any(|socket| socket.ptr_eq(&self.socket)) {
+        if !state
+            .sockets
+            .iter()
+            .any(|socket| socket.ptr_eq(&self.socket))
+        {
             state.sockets.push(self.socket.clone());
         }
         state.wake_first();

@@ -14,7 +14,13 @@ pub(super) fn get_device_queue_bytes(socket: &TcpStream) -> u64 {
     // SAFETY: `values` has `length` writable bytes, and the kernel writes no more than that. After
     // a failure it keeps its zeros.
     unsafe {
-        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, values.as_mut_ptr().cast(), &raw mut length);
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            values.as_mut_ptr().cast(),
+            &raw mut length,
+        );
     }
     values[libc::SK_MEMINFO_WMEM_ALLOC as usize].into()
 }

@@ -46,7 +46,9 @@ impl Attachment {
         (receiver, events): (Arc<Receiver>, mpsc::UnboundedReceiver<ReceiverEvent>),
         server: Option<RangeServer>,
     ) -> Self {
-        receiver.update(|worker, now| worker.set_holders(now, query.layout.segments(), query.addresses.clone()));
+        receiver.update(|worker, now| {
+            worker.set_holders(now, query.layout.segments(), query.addresses.clone())
+        });
         Self {
             receiver,
             session: client.open_session(registration),
@@ -96,11 +98,15 @@ impl Attachment {
                 return Some(AttachmentEvent::Attached(peer));
             }
             SessionEvent::Detached => self.receiver.update(|worker, _| worker.handle_detached()),
-            SessionEvent::Worker(command) => self.receiver.update(|worker, now| worker.handle_command(now, command)),
+            SessionEvent::Worker(command) => self
+                .receiver
+                .update(|worker, now| worker.handle_command(now, command)),
             SessionEvent::Holder(_) => {}
             SessionEvent::Ended(end) => {
                 return Some(AttachmentEvent::Failed(match end {
-                    SessionEnd::Cancelled => Error::new(ErrorKind::Cancelled, "the request was cancelled"),
+                    SessionEnd::Cancelled => {
+                        Error::new(ErrorKind::Cancelled, "the request was cancelled")
+                    }
                     SessionEnd::VersionRemoved => Error::invalid("the version was removed"),
                     SessionEnd::Rejected(error) => error,
                 }));
@@ -115,11 +121,17 @@ impl Attachment {
         if !self.refresh.is_empty() {
             return;
         }
-        let (client, receiver, selection) = (self.client.clone(), self.receiver.clone(), self.selection.clone());
+        let (client, receiver, selection) = (
+            self.client.clone(),
+            self.receiver.clone(),
+            self.selection.clone(),
+        );
         self.refresh.spawn(async move {
             let records = catalog::fetch_records(&client, receiver.get_version(), &selection);
             if let Ok(Ok(records)) = tokio::time::timeout(REFRESH_TIMEOUT, records).await {
-                receiver.update(|worker, now| worker.set_holders(now, &records.segments, records.addresses));
+                receiver.update(|worker, now| {
+                    worker.set_holders(now, &records.segments, records.addresses)
+                });
             }
         });
     }

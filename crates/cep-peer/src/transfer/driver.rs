@@ -13,7 +13,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::summary::list_unavailable;
-use super::{Attachment, AttachmentEvent, Destination, GetRequest, Summary, TransferEvent, run_blocking, startup};
+use super::{
+    Attachment, AttachmentEvent, Destination, GetRequest, Summary, TransferEvent, run_blocking,
+    startup,
+};
 use crate::pull::Receiver;
 use crate::{Error, ErrorKind};
 
@@ -28,9 +31,13 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The result of a step on a blocking thread.
 enum DiskResult {
-    Synced { durable_bytes: u64 },
+    Synced {
+        durable_bytes: u64,
+    },
     /// A step of the verification of resumed bytes, or none after the last.
-    Verified { resumed_bytes: Option<u64> },
+    Verified {
+        resumed_bytes: Option<u64>,
+    },
 }
 
 struct Driver {
@@ -70,7 +77,8 @@ pub(super) async fn run_transfer(
             summary.request_id = Some(started.request_id);
             summary.requested_bytes = started.layout.requested_bytes();
             if started.store.is_finished() {
-                (summary.resumed_bytes, summary.durable_bytes) = (summary.requested_bytes, summary.requested_bytes);
+                (summary.resumed_bytes, summary.durable_bytes) =
+                    (summary.requested_bytes, summary.requested_bytes);
             }
             if let Some(attachment) = started.attachment {
                 let driver = Driver {
@@ -125,7 +133,11 @@ impl Driver {
     }
 
     /// Returns when the output is complete or cannot be completed, or none after `stop`.
-    async fn download(&mut self, deadline: Instant, stop: &mut oneshot::Receiver<()>) -> Option<Result<(), Error>> {
+    async fn download(
+        &mut self,
+        deadline: Instant,
+        stop: &mut oneshot::Receiver<()>,
+    ) -> Option<Result<(), Error>> {
         let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         if !self.store.get_unverified_leaves().is_empty() {
@@ -139,14 +151,21 @@ impl Driver {
                 Some(Ok(result)) = self.disk_tasks.join_next() => result.map(|result| self.handle_disk_result(result)).map_err(Error::from),
                 event = self.attachment.next_event() => self.handle_event(event),
             };
-            let completion = self.attachment.receiver.inspect(|worker| worker.get_completion());
+            let completion = self
+                .attachment
+                .receiver
+                .inspect(|worker| worker.get_completion());
             match (result, completion) {
                 (Err(error), _) => return Some(Err(error)),
-                (_, Some(Completion::Unavailable)) => return Some(Err(self.describe_unavailable())),
-                (_, Some(Completion::Complete)) if self.is_acknowledged => match self.finish_output().await {
-                    Ok(false) => {}
-                    result => return Some(result.map(drop)),
-                },
+                (_, Some(Completion::Unavailable)) => {
+                    return Some(Err(self.describe_unavailable()));
+                }
+                (_, Some(Completion::Complete)) if self.is_acknowledged => {
+                    match self.finish_output().await {
+                        Ok(false) => {}
+                        result => return Some(result.map(drop)),
+                    }
+                }
                 _ => {}
             }
         }
@@ -170,12 +189,18 @@ impl Driver {
 
     fn handle_tick(&mut self, deadline: Instant) -> Result<(), Error> {
         if !self.is_acknowledged && Instant::now() >= deadline {
-            return Err(Error::retry(format_args!("no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}")));
+            return Err(Error::retry(format_args!(
+                "no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}"
+            )));
         }
         self.requeue_lost_leaves();
         if !std::mem::replace(&mut self.is_syncing, true) {
             let store = self.store.clone();
-            self.disk_tasks.spawn_blocking(move || Ok(DiskResult::Synced { durable_bytes: store.sync()? }));
+            self.disk_tasks.spawn_blocking(move || {
+                Ok(DiskResult::Synced {
+                    durable_bytes: store.sync()?,
+                })
+            });
         } else if self.is_acknowledged {
             self.emit(TransferEvent::Progress);
         }
@@ -192,11 +217,15 @@ impl Driver {
                     self.emit(TransferEvent::Progress);
                 }
             }
-            DiskResult::Verified { resumed_bytes: Some(byte_count) } => {
+            DiskResult::Verified {
+                resumed_bytes: Some(byte_count),
+            } => {
                 self.summary.resumed_bytes += byte_count;
                 self.start_verification();
             }
-            DiskResult::Verified { resumed_bytes: None } => {}
+            DiskResult::Verified {
+                resumed_bytes: None,
+            } => {}
         }
     }
 
@@ -218,7 +247,9 @@ impl Driver {
     fn requeue_lost_leaves(&self) -> bool {
         let lost = self.store.take_lost_leaves();
         for (segment, leaves) in &lost {
-            self.attachment.receiver.update(|worker, _| worker.handle_lost(*segment, leaves));
+            self.attachment
+                .receiver
+                .update(|worker, _| worker.handle_lost(*segment, leaves));
         }
         !lost.is_empty()
     }
@@ -227,7 +258,13 @@ impl Driver {
     async fn finish_output(&mut self) -> Result<bool, Error> {
         self.join_disk_tasks().await?;
         let store = self.store.clone();
-        let has_index = matches!(self.destination, Destination::Path { has_index: true, .. });
+        let has_index = matches!(
+            self.destination,
+            Destination::Path {
+                has_index: true,
+                ..
+            }
+        );
         let finish = move || {
             // The index comes first, so that it exists whenever the output does.
             has_index.then(|| store.write_index()).transpose()?;
@@ -247,7 +284,9 @@ impl Driver {
     async fn join_disk_tasks(&mut self) -> Result<(), StoreError> {
         while let Some(Ok(result)) = self.disk_tasks.join_next().await {
             match result? {
-                DiskResult::Verified { resumed_bytes } => self.summary.resumed_bytes += resumed_bytes.unwrap_or(0),
+                DiskResult::Verified { resumed_bytes } => {
+                    self.summary.resumed_bytes += resumed_bytes.unwrap_or(0)
+                }
                 DiskResult::Synced { .. } => self.is_syncing = false,
             }
         }
@@ -257,10 +296,30 @@ impl Driver {
     /// Stops pulling and syncs. Delivers the available ranges if the request allows it.
     async fn save_incomplete(&mut self) {
         self.attachment.receiver.stop();
-        let is_unavailable = self.summary.error.as_ref().is_some_and(|error| error.kind() == ErrorKind::Unavailable);
-        let is_partial = is_unavailable && matches!(self.destination, Destination::Path { allow_partial: true, .. });
+        let is_unavailable = self
+            .summary
+            .error
+            .as_ref()
+            .is_some_and(|error| error.kind() == ErrorKind::Unavailable);
+        let is_partial = is_unavailable
+            && matches!(
+                self.destination,
+                Destination::Path {
+                    allow_partial: true,
+                    ..
+                }
+            );
         let (joined, store) = (self.join_disk_tasks().await, self.store.clone());
-        match joined.and(run_blocking(move || if is_partial { store.finish_partial() } else { store.sync() }).await) {
+        match joined.and(
+            run_blocking(move || {
+                if is_partial {
+                    store.finish_partial()
+                } else {
+                    store.sync()
+                }
+            })
+            .await,
+        ) {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
             Err(error) if is_partial => self.summary.error = Some(error.into()),
             Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),
@@ -278,11 +337,18 @@ impl Driver {
     }
 
     fn update_unavailable(&mut self) {
-        self.summary.unavailable = self.attachment.receiver.inspect(|worker| list_unavailable(worker, &self.layout));
+        self.summary.unavailable = self
+            .attachment
+            .receiver
+            .inspect(|worker| list_unavailable(worker, &self.layout));
     }
 
     fn announce_unavailable(&mut self) {
-        if self.has_announcement && self.announced_at.is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL) {
+        if self.has_announcement
+            && self
+                .announced_at
+                .is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL)
+        {
             (self.has_announcement, self.announced_at) = (false, Some(Instant::now()));
             self.update_unavailable();
             self.emit(TransferEvent::Unavailable);
@@ -296,14 +362,27 @@ impl Driver {
         let ranges = &self.summary.unavailable;
         let byte_count: u64 = ranges.iter().map(|range| range.length).sum();
         let first = ranges.first().map_or_else(String::new, |range| {
-            format!("; the first is [{}, {}) of {:?} ({})", range.offset, range.offset + range.length, range.file, range.reason)
+            format!(
+                "; the first is [{}, {}) of {:?} ({})",
+                range.offset,
+                range.offset + range.length,
+                range.file,
+                range.reason
+            )
         });
         let version = &self.layout.version().name;
-        Error::new(ErrorKind::Unavailable, format_args!("{byte_count} bytes of {version} in {} ranges are unavailable{first}", ranges.len()))
+        Error::new(
+            ErrorKind::Unavailable,
+            format_args!(
+                "{byte_count} bytes of {version} in {} ranges are unavailable{first}",
+                ranges.len()
+            ),
+        )
     }
 
     fn emit(&mut self, create_event: fn(Summary) -> TransferEvent) {
-        (self.summary.received_bytes, self.summary.relayed_bytes) = self.attachment.receiver.get_received_bytes();
+        (self.summary.received_bytes, self.summary.relayed_bytes) =
+            self.attachment.receiver.get_received_bytes();
         // A caller that has dropped the transfer also aborts this task.
         let _ = self.events.send(create_event(self.summary.clone()));
     }

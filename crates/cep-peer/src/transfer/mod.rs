@@ -40,8 +40,17 @@ impl Transfer {
     pub fn start(config: &Config, request: GetRequest) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (stop, stop_receiver) = oneshot::channel();
-        let task = tokio::spawn(driver::run_transfer(config.clone(), request, event_sender, stop_receiver));
-        Self { events, stop, task: AbortOnDropHandle::new(task) }
+        let task = tokio::spawn(driver::run_transfer(
+            config.clone(),
+            request,
+            event_sender,
+            stop_receiver,
+        ));
+        Self {
+            events,
+            stop,
+            task: AbortOnDropHandle::new(task),
+        }
     }
 
     /// Returns the next event. Cancel-safe. Never returns after [`TransferEvent::Finished`].
@@ -62,14 +71,23 @@ impl Transfer {
     pub async fn take_bytes(mut self) -> Result<Vec<u8>, Error> {
         while !matches!(self.next_event().await, TransferEvent::Finished(_)) {}
         match self.stop().await {
-            (Summary { error: Some(error), .. }, _) => Err(error),
-            (_, store) => Ok(store.expect("a complete transfer has a store").take_bytes()?),
+            (
+                Summary {
+                    error: Some(error), ..
+                },
+                _,
+            ) => Err(error),
+            (_, store) => Ok(store
+                .expect("a complete transfer has a store")
+                .take_bytes()?),
         }
     }
 
     async fn stop(self) -> (Summary, Option<Arc<WorkerStore>>) {
         let _ = self.stop.send(());
-        self.task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        self.task
+            .await
+            .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }
 

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cep_layout::{Extent, FileId, NamedPattern, NodeId, Pattern, RequestLayout, Selection, SelectionItem, VersionName};
+use cep_layout::{
+    Extent, FileId, NamedPattern, NodeId, Pattern, RequestLayout, Selection, SelectionItem,
+    VersionName,
+};
 use cep_messages::catalog::{PathEntry, RecordPage};
 use cep_store::worker::OutputForm;
 use serde::Serialize;
@@ -51,9 +54,18 @@ pub struct ResolvedQuery {
 
 impl ResolvedQuery {
     /// Checks `selection` against its `records`.
-    pub(crate) fn new(selection: Selection, records: RecordPage, form: OutputForm) -> Result<Self, Error> {
-        let layout = RequestLayout::new(records.version, selection, records.files, records.segments);
-        Ok(Self { layout: Arc::new(layout.map_err(Error::invalid)?), addresses: records.addresses, form })
+    pub(crate) fn new(
+        selection: Selection,
+        records: RecordPage,
+        form: OutputForm,
+    ) -> Result<Self, Error> {
+        let layout =
+            RequestLayout::new(records.version, selection, records.files, records.segments);
+        Ok(Self {
+            layout: Arc::new(layout.map_err(Error::invalid)?),
+            addresses: records.addresses,
+            form,
+        })
     }
 }
 
@@ -63,47 +75,82 @@ impl Query {
     pub async fn resolve(&self, client: &SchedulerClient) -> Result<ResolvedQuery, Error> {
         let mut patterns: BTreeMap<Option<&str>, Vec<Pattern>> = BTreeMap::new();
         for named in &self.patterns {
-            patterns.entry(named.file.as_deref()).or_default().push(named.pattern.clone());
+            patterns
+                .entry(named.file.as_deref())
+                .or_default()
+                .push(named.pattern.clone());
         }
         let shared_patterns = patterns.remove(&None);
         let uses_paths = shared_patterns.is_some() || patterns.is_empty();
         let mut paths = match (uses_paths, self.paths.is_empty()) {
             (true, true) => vec![String::new()],
-            (false, false) => return Err(Error::invalid(format_args!("file {:?} has no range: every range names its own file", self.paths[0]))),
+            (false, false) => {
+                return Err(Error::invalid(format_args!(
+                    "file {:?} has no range: every range names its own file",
+                    self.paths[0]
+                )));
+            }
             _ => self.paths.clone(),
         };
         let path_count = paths.len();
         paths.extend(patterns.keys().flatten().map(|&file| file.to_owned()));
         let resolution = catalog::resolve(client, &self.version, &paths).await?;
         let entries = paths.iter().zip(resolution.entries).map(|(path, entry)| {
-            entry.ok_or_else(|| Error::new(ErrorKind::Invalid, format_args!("version {} has no file or directory {path:?}", self.version)))
+            entry.ok_or_else(|| {
+                Error::new(
+                    ErrorKind::Invalid,
+                    format_args!("version {} has no file or directory {path:?}", self.version),
+                )
+            })
         });
         let entries = entries.collect::<Result<Vec<PathEntry>, Error>>()?;
         let (path_entries, named_entries) = entries.split_at(path_count);
 
         let file_count = resolution.version.file_count;
         if shared_patterns.is_some() && self.paths.is_empty() && file_count != 1 {
-            return Err(Error::invalid(format_args!("version {} has {file_count} files, so a range needs a file name", self.version)));
+            return Err(Error::invalid(format_args!(
+                "version {} has {file_count} files, so a range needs a file name",
+                self.version
+            )));
         }
         let shared_extent = shared_patterns.map(build_extent).transpose()?;
-        let mut items: Vec<_> = path_entries.iter().map(|entry| SelectionItem::new(entry.files.clone(), shared_extent.clone())).collect();
+        let mut items: Vec<_> = path_entries
+            .iter()
+            .map(|entry| SelectionItem::new(entry.files.clone(), shared_extent.clone()))
+            .collect();
         for (entry, patterns) in named_entries.iter().zip(patterns.into_values()) {
-            items.push(SelectionItem::new(entry.files.clone(), Some(build_extent(patterns)?)));
+            items.push(SelectionItem::new(
+                entry.files.clone(),
+                Some(build_extent(patterns)?),
+            ));
         }
         let selection = Selection::new(items).map_err(Error::invalid)?;
         let records = match resolution.records {
             Some(records) => records,
-            None => catalog::fetch_records(client, resolution.version.id, &Arc::new(selection.clone())).await?,
+            None => {
+                catalog::fetch_records(client, resolution.version.id, &Arc::new(selection.clone()))
+                    .await?
+            }
         };
-        ResolvedQuery::new(selection, records, self.get_output_form(path_entries, file_count))
+        ResolvedQuery::new(
+            selection,
+            records,
+            self.get_output_form(path_entries, file_count),
+        )
     }
 
     fn get_output_form(&self, entries: &[PathEntry], file_count: FileId) -> OutputForm {
         match entries {
-            _ if !self.patterns.is_empty() || (self.paths.is_empty() && file_count == 1) => OutputForm::Packed,
+            _ if !self.patterns.is_empty() || (self.paths.is_empty() && file_count == 1) => {
+                OutputForm::Packed
+            }
             [entry] if entry.length.is_some() => OutputForm::Packed,
-            [entry] if !entry.path.is_empty() => OutputForm::Tree { strip_prefix: format!("{}/", entry.path) },
-            _ => OutputForm::Tree { strip_prefix: String::new() },
+            [entry] if !entry.path.is_empty() => OutputForm::Tree {
+                strip_prefix: format!("{}/", entry.path),
+            },
+            _ => OutputForm::Tree {
+                strip_prefix: String::new(),
+            },
         }
     }
 }

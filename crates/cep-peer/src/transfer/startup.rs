@@ -41,32 +41,71 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
             let store = WorkerStore::in_memory(query.layout.clone());
             (query, store)
         }
-        Destination::Path { path, overwrite, has_index, .. } => {
+        Destination::Path {
+            path,
+            overwrite,
+            has_index,
+            ..
+        } => {
             let lock = OutputLock::acquire(path, *overwrite)?;
             let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
-            let previous = lock.get_stored_request().filter(|stored| stored.key == key && path.exists()).cloned();
-            let query = match (resolve(&client, request, previous.is_some()).await, previous) {
+            let previous = lock
+                .get_stored_request()
+                .filter(|stored| stored.key == key && path.exists())
+                .cloned();
+            let query = match (
+                resolve(&client, request, previous.is_some()).await,
+                previous,
+            ) {
                 (Ok(query), _) => query,
-                (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => return verify_offline(lock, previous, error).await,
+                (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
+                    return verify_offline(lock, previous, error).await;
+                }
                 (Err(error), _) => return Err(error),
             };
             if *has_index && query.form != OutputForm::Packed {
-                return Err(Error::invalid("only a packed output has an index, and this request yields a directory"));
+                return Err(Error::invalid(
+                    "only a packed output has an index, and this request yields a directory",
+                ));
             }
-            let stored = StoredRequest { id: RequestId(rand::random()), key, form: query.form.clone(), layout: query.layout.clone() };
-            (query, run_blocking(move || WorkerStore::open(lock, stored)).await?)
+            let stored = StoredRequest {
+                id: RequestId(rand::random()),
+                key,
+                form: query.form.clone(),
+                layout: query.layout.clone(),
+            };
+            (
+                query,
+                run_blocking(move || WorkerStore::open(lock, stored)).await?,
+            )
         }
     };
     let (layout, store) = (query.layout.clone(), Arc::new(store));
-    let request_id = match request.destination { Destination::Memory => RequestId(rand::random()), Destination::Path { .. } => store.get_request_id() };
+    let request_id = match request.destination {
+        Destination::Memory => RequestId(rand::random()),
+        Destination::Path { .. } => store.get_request_id(),
+    };
     let runtime = select_runtime(layout.requested_bytes());
-    let (receiver, events) = Receiver::new(layout.clone(), store.clone(), endpoint.clone(), runtime.clone(), request.peer.download_limit);
+    let (receiver, events) = Receiver::new(
+        layout.clone(),
+        store.clone(),
+        endpoint.clone(),
+        runtime.clone(),
+        request.peer.download_limit,
+    );
     receiver.update(|worker, _| {
         if store.is_finished() {
             for segment in layout.segments() {
                 let bytes = segment.extent.bounds();
-                let leaves = RangeSet::from(bytes.start / cep_layout::LEAF_BYTES..bytes.end.div_ceil(cep_layout::LEAF_BYTES));
-                worker.handle_verified(segment.id, &leaves, layout.count_selected_bytes(segment.id, bytes));
+                let leaves = RangeSet::from(
+                    bytes.start / cep_layout::LEAF_BYTES
+                        ..bytes.end.div_ceil(cep_layout::LEAF_BYTES),
+                );
+                worker.handle_verified(
+                    segment.id,
+                    &leaves,
+                    layout.count_selected_bytes(segment.id, bytes),
+                );
             }
         }
         for (segment, leaves) in store.get_unverified_leaves() {
@@ -88,10 +127,19 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
         address,
     });
     let attachment = Attachment::new(client, registration, &query, (receiver, events), server);
-    Ok(Started { request_id, layout, store, attachment: Some(attachment) })
+    Ok(Started {
+        request_id,
+        layout,
+        store,
+        attachment: Some(attachment),
+    })
 }
 
-async fn resolve(client: &SchedulerClient, request: &GetRequest, is_rerun: bool) -> Result<ResolvedQuery, Error> {
+async fn resolve(
+    client: &SchedulerClient,
+    request: &GetRequest,
+    is_rerun: bool,
+) -> Result<ResolvedQuery, Error> {
     let resolution = request.query.resolve(client);
     if !is_rerun {
         return resolution.await;
@@ -101,34 +149,68 @@ async fn resolve(client: &SchedulerClient, request: &GetRequest, is_rerun: bool)
 }
 
 /// Accepts the output of the same command if it is complete, and fails with `error` otherwise.
-async fn verify_offline(lock: OutputLock, stored: StoredRequest, error: Error) -> Result<Started, Error> {
+async fn verify_offline(
+    lock: OutputLock,
+    stored: StoredRequest,
+    error: Error,
+) -> Result<Started, Error> {
     let (request_id, layout) = (stored.id, stored.layout.clone());
     let store = run_blocking(move || WorkerStore::open(lock, stored)).await?;
     match store.is_finished() {
-        true => Ok(Started { request_id, layout, store: Arc::new(store), attachment: None }),
+        true => Ok(Started {
+            request_id,
+            layout,
+            store: Arc::new(store),
+            attachment: None,
+        }),
         false => Err(error),
     }
 }
 
-fn start_server(runtime: &Handle, endpoint: Endpoint, options: &PeerOptions, local_ip: IpAddr) -> Result<RangeServer, Error> {
-    let default_address = options.advertise.map_or(SocketAddr::new(local_ip, 0), |advertised| match advertised {
-        SocketAddr::V4(address) => SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), address.port()),
-        SocketAddr::V6(address) => SocketAddr::new(std::net::Ipv6Addr::UNSPECIFIED.into(), address.port()),
-    });
+fn start_server(
+    runtime: &Handle,
+    endpoint: Endpoint,
+    options: &PeerOptions,
+    local_ip: IpAddr,
+) -> Result<RangeServer, Error> {
+    let default_address =
+        options.advertise.map_or(
+            SocketAddr::new(local_ip, 0),
+            |advertised| match advertised {
+                SocketAddr::V4(address) => {
+                    SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), address.port())
+                }
+                SocketAddr::V6(address) => {
+                    SocketAddr::new(std::net::Ipv6Addr::UNSPECIFIED.into(), address.port())
+                }
+            },
+        );
     let _guard = runtime.enter();
-    RangeServer::start(endpoint, bind_listener(options.listen.unwrap_or(default_address))?, options)
+    RangeServer::start(
+        endpoint,
+        bind_listener(options.listen.unwrap_or(default_address))?,
+        options,
+    )
 }
 
 /// Returns the runtime for the connections of a request of `requested_bytes`.
 fn select_runtime(requested_bytes: u64) -> Handle {
     static DATA_RUNTIME: OnceLock<std::io::Result<Runtime>> = OnceLock::new();
     let current = Handle::current();
-    if requested_bytes < PARALLEL_REQUEST_BYTES || current.runtime_flavor() != RuntimeFlavor::CurrentThread {
+    if requested_bytes < PARALLEL_REQUEST_BYTES
+        || current.runtime_flavor() != RuntimeFlavor::CurrentThread
+    {
         return current;
     }
     let runtime = DATA_RUNTIME.get_or_init(|| {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Builder::new_multi_thread().worker_threads(core_count.min(MAX_DATA_THREAD_COUNT)).thread_name("cep-data").enable_all().build()
+        Builder::new_multi_thread()
+            .worker_threads(core_count.min(MAX_DATA_THREAD_COUNT))
+            .thread_name("cep-data")
+            .enable_all()
+            .build()
     });
-    runtime.as_ref().map_or(current, |runtime| runtime.handle().clone())
+    runtime
+        .as_ref()
+        .map_or(current, |runtime| runtime.handle().clone())
 }

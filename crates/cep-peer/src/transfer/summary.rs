@@ -58,7 +58,8 @@ pub(super) fn list_unavailable(worker: &Worker, layout: &RequestLayout) -> Arc<[
     worker.list_unavailable(|range| ranges.push(range));
     ranges.sort_unstable_by_key(|range| (range.file, range.bytes.start));
     ranges.dedup_by(|next, previous| {
-        let is_adjacent = (previous.file, previous.bytes.end, previous.reason) == (next.file, next.bytes.start, next.reason);
+        let is_adjacent = (previous.file, previous.bytes.end, previous.reason)
+            == (next.file, next.bytes.start, next.reason);
         if is_adjacent {
             previous.bytes.end = next.bytes.end;
         }
@@ -66,7 +67,15 @@ pub(super) fn list_unavailable(worker: &Worker, layout: &RequestLayout) -> Arc<[
     });
     let mut names: BTreeMap<FileId, Arc<str>> = BTreeMap::new();
     let ranges = ranges.into_iter().map(|range| UnavailableRange {
-        file: names.entry(range.file).or_insert_with(|| layout.get_file(range.file).map_or("", |file| &file.name).into()).clone(),
+        file: names
+            .entry(range.file)
+            .or_insert_with(|| {
+                layout
+                    .get_file(range.file)
+                    .map_or("", |file| &file.name)
+                    .into()
+            })
+            .clone(),
         offset: range.bytes.start,
         length: range.bytes.end - range.bytes.start,
         reason: match range.reason {
