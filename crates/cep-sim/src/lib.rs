@@ -1,3 +1,4 @@
 //! Seeded simulation of the state machines.
 
 pub mod links;
+pub mod recovery_model;
