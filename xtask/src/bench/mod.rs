@@ -1,5 +1,6 @@
 //! The `bench` subcommands.
 
+mod metadata;
 mod schedule;
 
 use clap::Subcommand;
@@ -9,11 +10,14 @@ use clap::Subcommand;
 pub enum Benchmark {
     /// Run the planner on testbed workloads in a model of link rates.
     Schedule(schedule::Arguments),
+    /// Run the catalog and the planner at full size: 120 TB, 400 holders, 6,000 requests.
+    Metadata(metadata::Arguments),
 }
 
 /// Runs `benchmark` and prints its results.
 pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::Schedule(arguments) => schedule::run_benchmark(&arguments),
+        Benchmark::Metadata(arguments) => metadata::run_benchmark(&arguments),
     }
 }

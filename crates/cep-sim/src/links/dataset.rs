@@ -3,17 +3,22 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use cep_core::catalog::Inventory;
 use cep_layout::{
-    CellId, CutError, Extent, FileId, LayoutError, Manifest, ManifestBuilder, NodeId, Placement,
-    RangeSet, Selection, SelectionItem, cut_parts,
+    CellId, Extent, FileId, LayoutError, Manifest, NodeId, Placement, RangeSet, Selection,
+    SelectionItem,
 };
+use cep_messages::publication::PartSummary;
 
-use super::Workload;
+use super::seal::{ROOT, seal_version};
+use super::{Workload, WorkloadError};
 
 /// The sealed version. Holder `i` of the workload has `NodeId(i)`.
 pub struct Dataset {
     pub manifest: Arc<Manifest>,
     pub placement: Arc<Placement>,
+    /// The size of the log entries that sealed the version.
+    pub log_bytes: u64,
     /// The flat offset of each file, and then the end of the dataset.
     file_starts: Vec<u64>,
     /// The flat offsets of each cell.
@@ -29,38 +34,21 @@ pub(super) struct Region {
 
 impl Dataset {
     /// Seals the holders' extents as files that start at the ascending `file_starts`, from 0 on.
-    pub fn seal(workload: &Workload, mut file_starts: Vec<u64>) -> Result<Self, CutError> {
-        let mut file_parts = vec![Vec::new(); file_starts.len()];
+    pub fn seal(workload: &Workload, mut file_starts: Vec<u64>) -> Result<Self, WorkloadError> {
         file_starts.push(workload.dataset_bytes);
-        for (index, holder) in workload.holders.iter().enumerate() {
-            for item in split_by_file(&file_starts, &holder.extent)? {
-                for file in item.files.iter().map(|file| file as usize) {
-                    let part = item
-                        .get_extent()
-                        .clip(0..file_starts[file + 1] - file_starts[file]);
-                    file_parts[file].push((NodeId(index as u64), part));
-                }
-            }
-        }
-        let (mut builder, mut holder_sets) = (ManifestBuilder::new(), Vec::<Vec<NodeId>>::new());
-        for (file, parts) in file_parts.into_iter().enumerate() {
-            let (nodes, extents): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
-            let length = file_starts[file + 1] - file_starts[file];
-            let cuts = cut_parts(length, &extents)?;
-            holder_sets.extend(
-                cuts.iter()
-                    .map(|cut| cut.parts.iter().map(|&p| nodes[p]).collect()),
-            );
-            let name = format!("ocean/{:05}/chunk-{:03}.bin", file / 1000, file % 1000);
-            builder.add_file(
-                &name,
-                length,
-                cuts.into_iter().map(|cut| (cut.extent, [0; 32])),
-            )?;
-        }
+        let inventories = (0..).zip(&workload.holders).map(|(index, holder)| {
+            let parts = list_parts(&file_starts, &holder.extent)?;
+            Ok(Inventory {
+                node: NodeId(index),
+                label: holder.id.clone(),
+                parts,
+            })
+        });
+        let (version, log_bytes) = seal_version(inventories.collect::<Result<_, LayoutError>>()?)?;
         let mut dataset = Self {
-            manifest: Arc::new(builder.finish()),
-            placement: Arc::new(holder_sets.into_iter().collect()),
+            manifest: version.manifest,
+            placement: version.placement,
+            log_bytes,
             file_starts,
             cell_offsets: Vec::new(),
             regions: Vec::new(),
@@ -144,6 +132,25 @@ impl Dataset {
         let offsets = &self.cell_offsets[cells.start as usize..cells.end as usize];
         cells.start + offsets.partition_point(|range| range.end <= offset) as CellId
     }
+}
+
+/// Returns the part of each file that the flat offsets `extent` touch.
+fn list_parts(file_starts: &[u64], extent: &Extent) -> Result<Vec<PartSummary>, LayoutError> {
+    let items = split_by_file(file_starts, extent)?;
+    let files = items
+        .iter()
+        .flat_map(|item| item.files.iter().map(move |file| (file as usize, item)));
+    let parts = files.map(|(file, item)| {
+        let file_length = file_starts[file + 1] - file_starts[file];
+        let name = format!("ocean/{:05}/chunk-{:03}.bin", file / 1000, file % 1000);
+        PartSummary {
+            name,
+            file_length,
+            extent: item.get_extent().clip(0..file_length),
+            root: ROOT,
+        }
+    });
+    Ok(parts.collect())
 }
 
 fn split_by_file(file_starts: &[u64], extent: &Extent) -> Result<Vec<SelectionItem>, LayoutError> {

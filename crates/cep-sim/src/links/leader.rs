@@ -4,15 +4,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cep_layout::{NodeId, PeerId, RangeSet, VersionId};
+use cep_layout::{NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Holdings, UploadLoad, WorkerCommand, WorkerReport};
 use cep_planner::{Output, Planner};
 
 use super::Simulation;
 use super::events::{Event, PeerIndex};
 use super::peers::Role;
+use super::seal::VERSION;
 
-const VERSION: VersionId = VersionId(1);
 /// The messages that the leader handles between two steps of the planner.
 const MAX_BATCH_LENGTH: usize = 64;
 /// The virtual time of a step, so that the clock advances even if no CPU time is measured.

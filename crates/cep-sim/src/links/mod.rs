@@ -13,6 +13,7 @@ mod network;
 mod peers;
 mod pull;
 mod receiver;
+mod seal;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use bound::Bound;
+use cep_core::catalog::SealError;
 use cep_layout::{LayoutError, RangeSet};
+use cep_messages::session::CallError;
 use cep_planner::Settings;
 pub use dataset::Dataset;
 use events::{Event, EventQueue};
@@ -69,6 +72,12 @@ pub enum WorkloadError {
     InvalidSelection { worker: String, cause: LayoutError },
     #[error("fault target {0:?} is neither a node nor \"leader\"")]
     UnknownTarget(String),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error("cannot seal the holders' extents: {0}")]
+    Seal(#[from] SealError),
+    #[error(transparent)]
+    Catalog(#[from] CallError),
 }
 
 /// Runs `workload` on its sealed `dataset` until every worker is complete.
