@@ -25,6 +25,7 @@ mod journal;
 mod leaf_spans;
 mod open;
 mod output_index;
+mod packed_payload;
 mod partial;
 mod payload;
 mod record;
@@ -32,6 +33,7 @@ mod reverify;
 mod state;
 mod tree_payload;
 mod view;
+mod write_hints;
 
 use std::sync::Arc;
 

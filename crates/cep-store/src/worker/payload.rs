@@ -2,29 +2,21 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use cep_layout::FileId;
 use parking_lot::RwLock;
 
 use super::error::{IoContext, StoreError};
-use super::state::{
-    OutputForm, StoredRequest, get_metadata, is_file_at, open_for_update, remove_path,
-};
+use super::packed_payload::PackedPayload;
+use super::state::{OutputForm, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
 
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
 pub(super) enum Payload {
     Memory(RwLock<Vec<u8>>),
-    Packed(PackedFile),
+    Packed(PackedPayload),
     Tree(TreePayload),
-}
-
-pub(super) struct PackedFile {
-    file: File,
-    path: PathBuf,
-    length: u64,
 }
 
 impl Payload {
@@ -43,10 +35,8 @@ impl Payload {
             remove_path(path)?;
         }
         if request.form == OutputForm::Packed {
-            let file = open_for_update(path)?;
             let length = request.layout.requested_bytes();
-            file.set_len(length).context("resize", path)?;
-            return Ok(Self::new(file, path, request));
+            return PackedPayload::open_for_update(path, length).map(Self::Packed);
         }
         std::fs::create_dir_all(path).context("create", path)?;
         let payload = Self::open_for_reading(path, request)?;
@@ -58,20 +48,15 @@ impl Payload {
 
     pub fn open_for_reading(path: &Path, request: &StoredRequest) -> Result<Self, StoreError> {
         let file = File::open(path).context("open", path)?;
-        Ok(Self::new(file, path, request))
-    }
-
-    fn new(file: File, path: &Path, request: &StoredRequest) -> Self {
         let (path, layout) = (path.to_owned(), request.layout.clone());
-        match &request.form {
+        Ok(match &request.form {
             OutputForm::Packed => {
-                let length = layout.requested_bytes();
-                Self::Packed(PackedFile { file, path, length })
+                Self::Packed(PackedPayload::new(file, path, layout.requested_bytes()))
             }
             OutputForm::Tree { strip_prefix } => {
                 Self::Tree(TreePayload::new(file, path, layout, strip_prefix.clone()))
             }
-        }
+        })
     }
 
     /// Writes `data`, which belongs to `file`, at the packed offset `offset`.
@@ -84,10 +69,7 @@ impl Payload {
                 target.copy_from_slice(data);
                 Ok(())
             }
-            Self::Packed(packed) => {
-                let result = packed.file.write_all_at(data, offset);
-                result.context("write", &packed.path)
-            }
+            Self::Packed(packed) => packed.write(offset, data),
             Self::Tree(tree) => tree.write(file, offset, data),
         }
     }
@@ -101,7 +83,7 @@ impl Payload {
                 buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
                 Ok(())
             }
-            Self::Packed(packed) => packed.file.read_exact_at(buffer, offset),
+            Self::Packed(packed) => packed.read(offset, buffer),
             Self::Tree(tree) => tree.read(file, offset, buffer),
         }
     }
@@ -117,14 +99,7 @@ impl Payload {
     pub fn sync(&self) -> Result<(), StoreError> {
         match self {
             Self::Memory(_) => Ok(()),
-            Self::Packed(packed) => {
-                // Later writes would hide a truncation behind a hole of zeros.
-                if self.find_defect()?.is_some() {
-                    let path = packed.path.clone();
-                    return Err(StoreError::StateChanged { path });
-                }
-                packed.file.sync_data().context("fsync", &packed.path)
-            }
+            Self::Packed(packed) => packed.sync(),
             Self::Tree(tree) => tree.sync(),
         }
     }
@@ -132,18 +107,11 @@ impl Payload {
     /// Describes a difference between the names, types or lengths on disk and those of a complete
     /// output, if there is one.
     pub fn find_defect(&self) -> Result<Option<String>, StoreError> {
-        let PackedFile { file, path, length } = match self {
-            Self::Memory(_) => return Ok(None),
-            Self::Packed(packed) => packed,
-            Self::Tree(tree) => return tree.find_defect(),
-        };
-        let metadata = file.metadata().context("stat", path)?;
-        Ok(if !metadata.is_file() || !is_file_at(file, path)? {
-            Some("it is not the expected regular file".to_owned())
-        } else {
-            let actual = metadata.len();
-            (actual != *length).then(|| format!("it has {actual} bytes; expected {length}"))
-        })
+        match self {
+            Self::Memory(_) => Ok(None),
+            Self::Packed(packed) => packed.find_defect(),
+            Self::Tree(tree) => tree.find_defect(),
+        }
     }
 
     pub fn take_bytes(&self) -> Option<Vec<u8>> {

@@ -17,6 +17,7 @@ use rustix::io::Errno;
 
 use super::error::{IoContext, StoreError};
 use super::state::remove_path;
+use super::write_hints::write_and_start_writeback;
 
 /// With more unsynced files than this, one `syncfs` replaces the fsync of each.
 const MAX_FSYNC_FILE_COUNT: usize = 64;
@@ -69,7 +70,7 @@ impl TreePayload {
         let name = self.find_relative_path(file);
         let offset = packed_offset - self.layout.get_packed_offset(file, 0);
         let result = self.create_file(name);
-        if let Err(error) = result.and_then(|file| file.write_all_at(data, offset)) {
+        if let Err(error) = result.and_then(|file| write_and_start_writeback(&file, offset, data)) {
             return Err(error).context("write", &self.path.join(name));
         }
         self.mark_unsynced(file);

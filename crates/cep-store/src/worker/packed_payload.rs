@@ -1,0 +1,70 @@
+//! A payload that is one file. It has its final length from the start.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::error::{IoContext, StoreError};
+use super::state::{is_file_at, open_for_update};
+use super::write_hints::{HugePages, prepare_file, write_and_start_writeback};
+
+pub(super) struct PackedPayload {
+    file: File,
+    /// The file's path when it was opened.
+    path: PathBuf,
+    length: u64,
+    huge_pages: Option<HugePages>,
+}
+
+impl PackedPayload {
+    pub fn new(file: File, path: PathBuf, length: u64) -> Self {
+        Self {
+            file,
+            path,
+            length,
+            huge_pages: None,
+        }
+    }
+
+    pub fn open_for_update(path: &Path, length: u64) -> Result<Self, StoreError> {
+        let file = open_for_update(path)?;
+        file.set_len(length).context("resize", path)?;
+        Ok(Self {
+            huge_pages: prepare_file(&file, length),
+            file,
+            path: path.to_owned(),
+            length,
+        })
+    }
+
+    pub fn write(&self, offset: u64, data: &[u8]) -> Result<(), StoreError> {
+        if let Some(huge_pages) = &self.huge_pages {
+            huge_pages.allocate(&self.file, offset..offset + data.len() as u64);
+        }
+        write_and_start_writeback(&self.file, offset, data).context("write", &self.path)
+    }
+
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    pub fn sync(&self) -> Result<(), StoreError> {
+        // Later writes would hide a truncation behind a hole of zeros.
+        if self.find_defect()?.is_some() {
+            let path = self.path.clone();
+            return Err(StoreError::StateChanged { path });
+        }
+        self.file.sync_data().context("fsync", &self.path)
+    }
+
+    /// Describes a difference between the file's type or length and those of the output.
+    pub fn find_defect(&self) -> Result<Option<String>, StoreError> {
+        let metadata = self.file.metadata().context("stat", &self.path)?;
+        if !metadata.is_file() || !is_file_at(&self.file, &self.path)? {
+            return Ok(Some("it is not the expected regular file".to_owned()));
+        }
+        let (actual, expected) = (metadata.len(), self.length);
+        Ok((actual != expected).then(|| format!("it has {actual} bytes; expected {expected}")))
+    }
+}
