@@ -1,8 +1,12 @@
 //! State machines of schedulers and peers, without I/O.
 
+pub mod catalog;
+pub mod leader;
 pub mod nodes;
 pub mod recovery;
 pub mod requests;
 pub mod state;
+#[cfg(test)]
+mod state_fixture;
+pub mod status;
 pub mod worker;
-pub mod catalog;

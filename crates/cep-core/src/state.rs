@@ -1,15 +1,18 @@
 //! The replicated state machine: every replica applies the same commands in log order.
 
 use cep_layout::PeerId;
+use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand, UnixSeconds};
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::Catalog;
 use crate::nodes::NodeTable;
 use crate::requests::RequestTable;
 
 /// Everything that survives a scheduler failure. Its serialization is the Raft snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClusterState {
+    pub catalog: Catalog,
     pub nodes: NodeTable,
     pub requests: RequestTable,
 }
@@ -18,9 +21,14 @@ impl ClusterState {
     /// Applies the entry at `log_index`. The result depends only on the state and the arguments.
     pub fn apply(&mut self, log_index: u64, command: Command) -> CommandResult {
         match command {
-            Command::Catalog(_) => {
-                self.requests.end_removed(|_| false);
-                Ok(Applied::Done)
+            Command::Catalog(command) => {
+                let is_removal = matches!(command, CatalogCommand::Remove { .. });
+                let reply = self.catalog.apply(log_index, command)?;
+                if is_removal {
+                    self.requests
+                        .end_removed(|version| self.catalog.get_sealed(version).is_none());
+                }
+                Ok(Applied::Catalog(Box::new(reply)))
             }
             Command::RegisterNode {
                 owner,
@@ -49,7 +57,8 @@ impl ClusterState {
                 requested_bytes,
             } => {
                 let version = registration.version;
-                let version_name = version.to_string();
+                let sealed = self.catalog.require_sealed(version)?;
+                let version_name = sealed.info.name.to_string();
                 let peer = PeerId(log_index);
                 return self
                     .requests

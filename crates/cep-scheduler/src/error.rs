@@ -25,6 +25,8 @@ pub enum Error {
     Listen { address: String, cause: io::Error },
     #[error("the replica has stopped: {0}")]
     Raft(String),
+    #[error("the leader thread has failed: {0}")]
+    LeaderThread(io::Error),
     #[error(transparent)]
     NoMajority(#[from] NoMajority),
     #[error("scheduler {replica}: {cause}")]
@@ -45,7 +47,11 @@ impl Error {
             | Self::UnknownReplica { .. }
             | Self::NoMajority(_) => true,
             Self::Replica { cause, .. } => cause.is_permanent(),
-            Self::Storage { .. } | Self::Listen { .. } | Self::Raft(_) | Self::NoLeader => false,
+            Self::Storage { .. }
+            | Self::Listen { .. }
+            | Self::Raft(_)
+            | Self::LeaderThread(_)
+            | Self::NoLeader => false,
         }
     }
 

@@ -1,9 +1,11 @@
 //! Driver of a scheduler replica.
 
+mod catalog;
 mod error;
 pub mod http;
 mod listener;
 pub mod raft;
+mod sessions;
 
 use std::{net::SocketAddr, path::PathBuf};
 
@@ -11,6 +13,7 @@ use cep_transport::{Config, Endpoint, Role};
 
 pub use error::Error;
 use raft::RaftNode;
+use sessions::Sessions;
 
 /// The default of [`SchedulerOptions::snapshot_threshold_bytes`].
 pub const DEFAULT_SNAPSHOT_THRESHOLD_BYTES: u64 = 8 << 20;
@@ -49,10 +52,31 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
     let listener = listener::bind_address(&address).await;
     tracing::info!(name = options.name, address, "starting the scheduler");
     let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
-    let _raft = node.get_handle();
-    let serve_session = |_connection| async {};
+    let sessions = Sessions::start(node.get_handle()).map_err(Error::LeaderThread)?;
+    let serve_session = {
+        let sessions = sessions.clone();
+        move |connection| sessions.clone().serve(connection)
+    };
     tokio::select! {
+        error = sessions.wait_for_failure() => Err(Error::LeaderThread(error)),
+        Err(error) = serve_http(options.http_address, sessions.clone()) => Err(error),
         error = node.run(options.snapshot_threshold_bytes) => Err(error),
         never = listener::accept_connections(listener, endpoint, node.get_acceptor(), serve_session) => match never {},
     }
+}
+
+/// Serves the status page on `address`, if there is one.
+async fn serve_http(address: Option<SocketAddr>, sessions: Sessions) -> Result<(), Error> {
+    let Some(address) = address else {
+        return Ok(());
+    };
+    let get_status = move || {
+        let sessions = sessions.clone();
+        async move { sessions.get_status().await }
+    };
+    let serve = async { http::serve(cep_transport::bind_listener(address)?, get_status).await };
+    serve.await.map_err(|cause| Error::Listen {
+        address: address.to_string(),
+        cause,
+    })
 }

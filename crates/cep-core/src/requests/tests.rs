@@ -1,1 +1,175 @@
+use cep_messages::log::{CommandResult, RequestCommand};
 
+use super::*;
+use crate::state::ClusterState;
+use crate::state_fixture::{OWNER, StateFixture};
+
+fn finish_request(
+    fixture: &mut StateFixture,
+    owner: &str,
+    request: u64,
+    peer: PeerId,
+) -> CommandResult {
+    let (owner, request) = (owner.to_owned(), RequestId(request));
+    fixture.apply_request(RequestCommand::Finish {
+        owner,
+        request,
+        peer,
+        outcome: Outcome::Complete,
+    })
+}
+
+fn abandon_request(fixture: &mut StateFixture, request: u64, peer: PeerId) {
+    fixture
+        .apply_request(RequestCommand::Abandon {
+            requests: vec![(RequestId(request), peer)],
+        })
+        .unwrap();
+}
+
+#[test]
+fn incarnation_is_the_log_index_and_a_repetition_keeps_it() {
+    let mut fixture = StateFixture::new();
+    let peer = fixture.register(7, 1).unwrap();
+    assert_eq!(peer, PeerId(fixture.log_index));
+    assert_eq!(fixture.register(7, 1), Ok(peer));
+    assert_eq!(fixture.register(7, 2), Ok(PeerId(fixture.log_index)));
+
+    let node_peer = fixture.register_node(1, 1);
+    assert_eq!(fixture.register_node(1, 1), node_peer);
+    assert_eq!(fixture.register_node(1, 2), PeerId(fixture.log_index));
+}
+
+#[test]
+fn outcome_of_an_old_incarnation_does_not_end_a_reopened_request() {
+    let mut fixture = StateFixture::new();
+    let old_peer = fixture.register(7, 1).unwrap();
+    finish_request(&mut fixture, OWNER, 7, old_peer).unwrap();
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Complete));
+    fixture.register(7, 2).unwrap();
+    finish_request(&mut fixture, OWNER, 7, old_peer).unwrap();
+    abandon_request(&mut fixture, 7, old_peer);
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Active));
+}
+
+#[test]
+fn abandoned_request_is_reopened_or_finished_by_its_worker() {
+    let mut fixture = StateFixture::new();
+    let old_peer = fixture.register(7, 1).unwrap();
+    abandon_request(&mut fixture, 7, old_peer);
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Abandoned));
+    let peer = fixture.register(7, 1).unwrap();
+    assert_ne!(peer, old_peer);
+    abandon_request(&mut fixture, 7, peer);
+    finish_request(&mut fixture, OWNER, 7, peer).unwrap();
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Complete));
+}
+
+#[test]
+fn cancellation_survives_a_repeated_registration_but_not_a_rerun() {
+    let mut fixture = StateFixture::new();
+    let peer = fixture.register(7, 1).unwrap();
+    fixture.cancel(None, 7).unwrap();
+    fixture.cancel(Some(OWNER), 7).unwrap();
+    fixture.register(7, 1).unwrap();
+    finish_request(&mut fixture, OWNER, 7, peer).unwrap();
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Cancelled));
+    let peer = fixture.register(7, 2).unwrap();
+    finish_request(&mut fixture, OWNER, 7, peer).unwrap();
+    assert!(matches!(
+        fixture.cancel(None, 7),
+        Err(CallError::Invalid(_))
+    ));
+    assert!(matches!(
+        fixture.cancel(None, 8),
+        Err(CallError::NotFound(_))
+    ));
+}
+
+#[test]
+fn request_rejects_another_owner_and_another_selection() {
+    let mut fixture = StateFixture::new();
+    let peer = fixture
+        .register_extent(OWNER, 7, 1, (0..10).into())
+        .unwrap();
+    assert!(matches!(
+        fixture.register_extent("bob", 7, 2, (0..10).into()),
+        Err(CallError::Denied(_))
+    ));
+    assert!(matches!(
+        finish_request(&mut fixture, "bob", 7, peer),
+        Err(CallError::Denied(_))
+    ));
+    assert!(matches!(
+        fixture.cancel(Some("bob"), 7),
+        Err(CallError::Denied(_))
+    ));
+    assert!(matches!(
+        fixture.register_extent(OWNER, 7, 2, (0..11).into()),
+        Err(CallError::Invalid(_))
+    ));
+    assert!(
+        fixture
+            .state
+            .requests
+            .get(RequestId(7))
+            .unwrap()
+            .is_active_as(peer)
+    );
+}
+
+#[test]
+fn removal_of_the_version_answers_its_active_requests() {
+    let mut fixture = StateFixture::new();
+    let peer = fixture.register(7, 1).unwrap();
+    finish_request(&mut fixture, OWNER, 7, peer).unwrap();
+    fixture.register(8, 1).unwrap();
+    fixture.remove_version();
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Complete));
+    assert_eq!(
+        fixture.get_request_state(8),
+        Some(RequestState::VersionRemoved)
+    );
+    assert!(matches!(
+        fixture.register(9, 1),
+        Err(CallError::NotFound(_))
+    ));
+}
+
+#[test]
+fn retention_drops_only_ended_requests_also_after_a_snapshot() {
+    let mut fixture = StateFixture::new();
+    fixture.register(7, 1).unwrap();
+    fixture.register(8, 1).unwrap();
+    fixture.cancel(None, 8).unwrap();
+    fixture.state =
+        cep_messages::decode::<ClusterState>(&cep_messages::encode(&fixture.state)).unwrap();
+    fixture.time += RETENTION_SECONDS;
+    fixture.register(9, 1).unwrap();
+    assert_eq!(fixture.get_request_state(8), Some(RequestState::Cancelled));
+    fixture.time += 1;
+    fixture.register(10, 1).unwrap();
+    assert_eq!(fixture.get_request_state(8), None);
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Active));
+    let table = &fixture.state.requests;
+    assert_eq!(table.total_selection_bytes, table.active_selection_bytes);
+}
+
+#[test]
+fn full_table_evicts_an_ended_request_or_refuses_a_new_one() {
+    let mut fixture = StateFixture::new();
+    for request in 0..MAX_REQUESTS as u64 {
+        fixture.register(request, 1).unwrap();
+    }
+    assert!(matches!(
+        fixture.register(u64::MAX, 1),
+        Err(CallError::Retry(_))
+    ));
+    fixture
+        .register(3, 2)
+        .expect("an active request can always resume");
+    fixture.cancel(None, 5).unwrap();
+    fixture.register(u64::MAX, 1).unwrap();
+    assert_eq!(fixture.get_request_state(5), None);
+    assert_eq!(fixture.state.requests.iter_active().count(), MAX_REQUESTS);
+}

@@ -127,7 +127,7 @@ impl CatalogService {
 
     async fn propose(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
         match self.raft.propose(Command::Catalog(command)).await? {
-            Applied::Catalog(reply) => Ok(reply),
+            Applied::Catalog(reply) => Ok(*reply),
             other => unreachable!("a catalog command was applied as {other:?}"),
         }
     }

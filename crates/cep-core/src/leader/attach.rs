@@ -1,0 +1,235 @@
+//! Attaching a session to a connection. It reads the replicated state and never writes it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cep_layout::{NodeId, PeerId, RequestId, VersionId};
+use cep_messages::admin::RequestState;
+use cep_messages::session::{
+    CallError, CloseReason, HEARTBEAT_INTERVAL, Reply, StageRegistration, Subject,
+};
+
+use super::{ConnectionId, HolderSession, Leader, Session, SessionKind};
+use crate::nodes::NodeRecord;
+use crate::state::ClusterState;
+
+/// Set in the ID of every stage, and in no log index.
+const STAGE_PEER_BIT: u64 = 1 << 63;
+
+/// The session that a peer asks for.
+#[derive(Clone, Debug)]
+pub enum Attachment {
+    /// An incarnation in the request table or the node table.
+    Registered {
+        subject: Subject,
+        peer: PeerId,
+    },
+    Stage(StageRegistration),
+}
+
+impl Leader {
+    /// Attaches a session to `connection` for the credential named `caller`.
+    ///
+    /// It replaces the connection's session and the subject's. The driver sends the result after
+    /// the outputs that are queued now, and before any later one.
+    pub fn handle_attach(
+        &mut self,
+        now: Duration,
+        state: &ClusterState,
+        connection: ConnectionId,
+        caller: &str,
+        attachment: Attachment,
+    ) -> Result<Reply, CallError> {
+        self.synchronize(now, state);
+        match attachment {
+            Attachment::Registered {
+                subject: Subject::Request(request),
+                peer,
+            } => self.attach_worker(now, state, connection, caller, request, peer),
+            Attachment::Registered {
+                subject: Subject::Node(node),
+                peer,
+            } => {
+                let address = find_node(state, node, peer, caller)?.address;
+                let holder = HolderSession {
+                    node,
+                    address,
+                    is_readable: true,
+                    holdings: BTreeMap::new(),
+                };
+                self.insert_session(
+                    now,
+                    connection,
+                    Subject::Node(node),
+                    peer,
+                    SessionKind::Holder(holder),
+                );
+                self.planner.add_holder(now, peer, node, address);
+                Ok(Reply::Acknowledged { peer })
+            }
+            Attachment::Registered {
+                subject: Subject::Stage { .. },
+                ..
+            } => Err(CallError::NotFound(
+                "a stage must register with each leader".into(),
+            )),
+            Attachment::Stage(stage) => self.attach_stage(now, state, connection, caller, stage),
+        }
+    }
+
+    fn attach_worker(
+        &mut self,
+        now: Duration,
+        state: &ClusterState,
+        connection: ConnectionId,
+        caller: &str,
+        request: RequestId,
+        peer: PeerId,
+    ) -> Result<Reply, CallError> {
+        let record = state.requests.get(request);
+        record.map_or(Ok(()), |record| record.check_owner(caller))?;
+        let record = record
+            .filter(|record| record.peer == peer && record.state != RequestState::Abandoned)
+            .ok_or_else(|| {
+                CallError::NotFound(format!("incarnation {peer} of request {request} has ended"))
+            })?;
+        if record.state == RequestState::Cancelled {
+            return Ok(Reply::Cancelled);
+        }
+        let worker = &record.registration;
+        let kind = create_receiver(state, worker.version)?;
+        self.insert_session(now, connection, Subject::Request(request), peer, kind);
+        self.planner.add_worker(
+            now,
+            peer,
+            worker.address,
+            worker.version,
+            worker.selection.clone(),
+        );
+        Ok(Reply::Acknowledged { peer })
+    }
+
+    fn attach_stage(
+        &mut self,
+        now: Duration,
+        state: &ClusterState,
+        connection: ConnectionId,
+        caller: &str,
+        stage: StageRegistration,
+    ) -> Result<Reply, CallError> {
+        let StageRegistration {
+            holder,
+            stage_id,
+            version,
+            selection,
+            ..
+        } = stage;
+        let subject = self
+            .by_peer
+            .get(&holder)
+            .map(|connection| self.sessions[connection].subject);
+        let Some(Subject::Node(node)) = subject else {
+            return Err(CallError::Retry(format!(
+                "holder {holder} of stage {stage_id} is not attached"
+            )));
+        };
+        find_node(state, node, holder, caller)?;
+        let kind = create_receiver(state, version)?;
+        let peer = derive_stage_peer(holder, stage_id);
+        if self.by_peer.get(&peer).is_some_and(|other| {
+            self.sessions[other].subject != Subject::Stage { holder, stage_id }
+        }) {
+            return Err(CallError::Invalid(format!(
+                "the ID of stage {stage_id} of holder {holder} is in use"
+            )));
+        }
+        self.insert_session(
+            now,
+            connection,
+            Subject::Stage { holder, stage_id },
+            peer,
+            kind,
+        );
+        self.planner
+            .add_stager(now, peer, holder, stage_id, version, selection);
+        Ok(Reply::Acknowledged { peer })
+    }
+
+    fn insert_session(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        subject: Subject,
+        peer: PeerId,
+        kind: SessionKind,
+    ) {
+        // Commands for the replaced session must not reach the new one.
+        self.collect_planner_outputs();
+        self.handle_disconnect(now, connection);
+        if let Some(&previous) = self.by_subject.get(&subject) {
+            self.close_session(now, previous, CloseReason::Superseded);
+        }
+        if let Subject::Request(request) = subject {
+            self.detached.handle_attachment(request);
+        }
+        let next_heartbeat = now + HEARTBEAT_INTERVAL;
+        let session = Session {
+            subject,
+            peer,
+            kind,
+            last_heard: now,
+            next_heartbeat,
+            timer: now,
+        };
+        self.sessions.insert(connection, session);
+        self.by_subject.insert(subject, connection);
+        self.by_peer.insert(peer, connection);
+        self.schedule_timer(connection);
+    }
+}
+
+/// Returns why the replicated state no longer permits `session`, if so.
+pub(super) fn find_revocation(state: &ClusterState, session: &Session) -> Option<CloseReason> {
+    let Subject::Request(request) = session.subject else {
+        return None;
+    };
+    match state.requests.get(request)?.state {
+        RequestState::Cancelled => Some(CloseReason::Cancelled),
+        RequestState::Abandoned => Some(CloseReason::Superseded),
+        _ => None,
+    }
+}
+
+fn create_receiver(state: &ClusterState, version: VersionId) -> Result<SessionKind, CallError> {
+    state.catalog.require_sealed(version)?;
+    Ok(SessionKind::Receiver {
+        version,
+        has_snapshot: false,
+    })
+}
+
+fn find_node<'a>(
+    state: &'a ClusterState,
+    node: NodeId,
+    peer: PeerId,
+    caller: &str,
+) -> Result<&'a NodeRecord, CallError> {
+    let record = (state.nodes.get(node).filter(|record| record.peer == peer)).ok_or_else(|| {
+        CallError::NotFound(format!("incarnation {peer} of node {node} has ended"))
+    })?;
+    if record.owner != caller {
+        let message = format!(
+            "node {node} was registered by {:?}, not by {caller:?}",
+            record.owner
+        );
+        return Err(CallError::Denied(message));
+    }
+    Ok(record)
+}
+
+/// Returns an ID that every leader derives alike, since assignments outlive their leader.
+fn derive_stage_peer(holder: PeerId, stage_id: u64) -> PeerId {
+    // The odd multiplier (2^64 divided by the golden ratio) spreads the holders over the ID space.
+    let base = holder.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    PeerId(base.wrapping_add(stage_id) | STAGE_PEER_BIT)
+}

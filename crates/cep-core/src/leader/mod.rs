@@ -1,0 +1,277 @@
+//! The volatile state of the leader of one term: sessions, their leases, and the planner.
+//!
+//! Nothing here is replicated. A new leader starts empty and learns about a peer when the peer
+//! attaches and reports. For each batch of events the driver calls [`Leader::synchronize`], the
+//! `handle_*` methods and [`Leader::run_step`], and then drains [`Leader::poll_output`].
+
+mod abandonment;
+mod attach;
+mod liveness;
+mod observation;
+#[cfg(test)]
+mod tests;
+mod versions;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{NodeId, PeerId, VersionId};
+use cep_messages::dispatch::{Holdings, WorkerReport};
+use cep_messages::log::RequestCommand;
+use cep_messages::session::{CloseReason, HolderReport, Notice, Report, Subject};
+use cep_planner::Planner;
+use rustc_hash::FxHashMap;
+
+pub use abandonment::ABANDON_TIMEOUT;
+use abandonment::DetachedRequests;
+pub use attach::Attachment;
+pub use liveness::LEASE_TIMEOUT;
+pub use observation::{HolderObservation, Observation};
+use versions::VersionEntry;
+
+use crate::state::ClusterState;
+
+/// Identifies a connection of the driver. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// An effect that the driver must carry out.
+#[derive(Debug)]
+pub enum Output {
+    /// Send in order with the connection's other messages, or else close the connection.
+    Notice(ConnectionId, Notice),
+    /// Append to the log. A lost proposal is repeated later.
+    Propose(RequestCommand),
+}
+
+/// An attached peer.
+struct Session {
+    subject: Subject,
+    peer: PeerId,
+    kind: SessionKind,
+    last_heard: Duration,
+    next_heartbeat: Duration,
+    /// This session's key in `Leader::timers`.
+    timer: Duration,
+}
+
+enum SessionKind {
+    /// A worker or a stage. Its progress reports are relative to its first snapshot.
+    Receiver {
+        version: VersionId,
+        has_snapshot: bool,
+    },
+    Holder(HolderSession),
+}
+
+struct HolderSession {
+    node: NodeId,
+    address: SocketAddr,
+    /// While this is false, the holder is not in the planner.
+    is_readable: bool,
+    holdings: BTreeMap<VersionId, Arc<Holdings>>,
+}
+
+/// The leader of one term. It must not be created twice for a term, or assignment IDs would repeat.
+pub struct Leader {
+    planner: Planner,
+    sessions: FxHashMap<ConnectionId, Session>,
+    by_subject: BTreeMap<Subject, ConnectionId>,
+    by_peer: FxHashMap<PeerId, ConnectionId>,
+    /// The next heartbeat or lease check of every session.
+    timers: BTreeSet<(Duration, ConnectionId)>,
+    last_step: Duration,
+    /// No lease expires before this time, because the leader itself was stalled.
+    grace_until: Duration,
+    detached: DetachedRequests,
+    versions: BTreeMap<VersionId, VersionEntry>,
+    /// The counters of the replicated state at the last synchronization.
+    catalog_generation: Option<u64>,
+    revocation_count: u64,
+    checksum_failure_count: u64,
+    outputs: VecDeque<Output>,
+}
+
+impl Leader {
+    /// Creates the leader of `term`, without sessions.
+    pub fn new(now: Duration, term: u64) -> Self {
+        Self {
+            planner: Planner::new(term),
+            sessions: FxHashMap::default(),
+            by_subject: BTreeMap::new(),
+            by_peer: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            last_step: now,
+            grace_until: now,
+            detached: DetachedRequests::new(now),
+            versions: BTreeMap::new(),
+            catalog_generation: None,
+            revocation_count: 0,
+            checksum_failure_count: 0,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Catches up with the replicated state. It is cheap if nothing relevant has changed.
+    pub fn synchronize(&mut self, now: Duration, state: &ClusterState) {
+        let generation = state.catalog.get_generation();
+        if self.catalog_generation.replace(generation) != Some(generation) {
+            self.synchronize_versions(now, state);
+        }
+        if self.revocation_count != state.requests.revocation_count() {
+            self.revocation_count = state.requests.revocation_count();
+            self.close_sessions(now, |session| attach::find_revocation(state, session));
+        }
+        let is_attached = |request| self.by_subject.contains_key(&Subject::Request(request));
+        if let Some(command) = self.detached.sweep(now, &state.requests, is_attached) {
+            self.outputs.push_back(Output::Propose(command));
+        }
+    }
+
+    /// Handles a message of the session on `connection`, and renews its lease.
+    ///
+    /// A report that does not fit the kind of session is ignored. The kind was authorized at
+    /// attachment, so a worker cannot announce holdings.
+    pub fn handle_report(&mut self, now: Duration, connection: ConnectionId, report: Report) {
+        let Some(session) = self.sessions.get_mut(&connection) else {
+            return;
+        };
+        session.last_heard = now;
+        match (report, &mut session.kind) {
+            (Report::Worker(report), SessionKind::Receiver { has_snapshot, .. }) => {
+                *has_snapshot |= matches!(report, WorkerReport::Snapshot(_));
+                if *has_snapshot {
+                    self.planner.handle_report(now, session.peer, &report);
+                }
+            }
+            (Report::ChecksumFailure, SessionKind::Receiver { .. }) => {
+                self.checksum_failure_count += 1
+            }
+            (Report::Holder(HolderReport::Holdings(holdings)), SessionKind::Holder(holder))
+                if self.versions.contains_key(&holdings.version) =>
+            {
+                self.planner.handle_holdings(now, session.peer, &holdings);
+                holder.holdings.insert(holdings.version, Arc::new(holdings));
+            }
+            (Report::Holder(HolderReport::UploadLoad(load)), SessionKind::Holder(_)) => {
+                self.planner.handle_upload_load(now, session.peer, load);
+            }
+            (Report::Holder(HolderReport::Readable(is_readable)), SessionKind::Holder(holder)) => {
+                holder.set_readable(now, session.peer, is_readable, &mut self.planner);
+            }
+            _ => {}
+        }
+    }
+
+    /// Removes the session of a connection that has closed.
+    pub fn handle_disconnect(&mut self, now: Duration, connection: ConnectionId) {
+        let Some(session) = self.sessions.remove(&connection) else {
+            return;
+        };
+        self.by_subject.remove(&session.subject);
+        self.by_peer.remove(&session.peer);
+        self.timers.remove(&(session.timer, connection));
+        self.planner.remove_peer(now, session.peer);
+        if let Subject::Request(request) = session.subject {
+            self.detached.handle_detachment(now, request);
+        }
+    }
+
+    /// Closes every session, so that a leader without a quorum neither assigns nor vouches.
+    ///
+    /// If the quorum returns in this term, the peers attach again.
+    pub fn handle_quorum_loss(&mut self, now: Duration) {
+        self.close_sessions(now, |_| Some(CloseReason::LeaseExpired));
+        self.detached = DetachedRequests::new(now);
+    }
+
+    /// Does a bounded amount of timer and planner work. Returns whether more is pending.
+    pub fn run_step(&mut self, now: Duration) -> bool {
+        let has_due_timers = self.run_timers(now);
+        let has_planner_work = self.planner.run_step(now);
+        self.collect_planner_outputs();
+        has_due_timers || has_planner_work
+    }
+
+    /// Returns the next effect.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns the time of the next batch, if no event arrives earlier.
+    pub fn poll_timeout(&self) -> Duration {
+        let timeouts = [
+            self.timers.first().map(|&(time, _)| time),
+            self.planner.poll_timeout(),
+        ];
+        timeouts
+            .into_iter()
+            .flatten()
+            .fold(self.last_step + liveness::MAX_STEP_INTERVAL, Duration::min)
+    }
+
+    fn collect_planner_outputs(&mut self) {
+        while let Some((peer, output)) = self.planner.poll_output() {
+            let notice = match output {
+                cep_planner::Output::Worker(command) => Notice::Worker(command),
+                cep_planner::Output::Holder(command) => Notice::Holder(command),
+            };
+            if let Some(&connection) = self.by_peer.get(&peer) {
+                self.outputs.push_back(Output::Notice(connection, notice));
+            }
+        }
+    }
+
+    fn close_session(&mut self, now: Duration, connection: ConnectionId, reason: CloseReason) {
+        self.handle_disconnect(now, connection);
+        self.outputs
+            .push_back(Output::Notice(connection, Notice::Closed(reason)));
+    }
+
+    /// Closes each session for which `find_reason` returns a reason.
+    fn close_sessions(
+        &mut self,
+        now: Duration,
+        find_reason: impl Fn(&Session) -> Option<CloseReason>,
+    ) {
+        let closures: Vec<_> = (self.by_subject.values())
+            .filter_map(|connection| Some((*connection, find_reason(&self.sessions[connection])?)))
+            .collect();
+        for (connection, reason) in closures {
+            self.close_session(now, connection, reason);
+        }
+    }
+
+    fn get_session(&self, subject: Subject) -> Option<&Session> {
+        self.by_subject
+            .get(&subject)
+            .map(|connection| &self.sessions[connection])
+    }
+}
+
+impl HolderSession {
+    /// Removes a holder from the planner while its reads are blocked, and restores it afterwards.
+    fn set_readable(
+        &mut self,
+        now: Duration,
+        peer: PeerId,
+        is_readable: bool,
+        planner: &mut Planner,
+    ) {
+        match (
+            std::mem::replace(&mut self.is_readable, is_readable),
+            is_readable,
+        ) {
+            (true, false) => planner.remove_peer(now, peer),
+            (false, true) => {
+                planner.add_holder(now, peer, self.node, self.address);
+                for holdings in self.holdings.values() {
+                    planner.handle_holdings(now, peer, holdings);
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! What the leader contributes to the status. The expensive part, [`crate::status`], runs elsewhere.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RequestId, VersionId};
+use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress};
+use cep_messages::dispatch::Holdings;
+use cep_messages::session::Subject;
+
+use super::{Leader, SessionKind};
+
+/// A copy of the leader's volatile knowledge.
+#[derive(Default)]
+pub struct Observation {
+    /// The holders that have a lease and can read.
+    pub holders: BTreeMap<NodeId, HolderObservation>,
+    pub progress: BTreeMap<RequestId, RequestProgress>,
+    /// The waiting requests in each of up to [`MAX_MAP_SLICES`] equal runs of a version's cells.
+    pub demand: BTreeMap<VersionId, Vec<u32>>,
+    pub worker_session_count: u64,
+    pub checksum_failure_count: u64,
+}
+
+/// A live holder.
+pub struct HolderObservation {
+    pub load: Option<NodeLoad>,
+    pub holdings: BTreeMap<VersionId, Arc<Holdings>>,
+}
+
+impl Leader {
+    /// Returns the live holders, the progress of `requests` and the demand for `versions`.
+    pub fn observe(
+        &self,
+        now: Duration,
+        requests: &[RequestId],
+        versions: &[VersionId],
+    ) -> Observation {
+        let get_demand = |&version: &VersionId| {
+            let regions = self.planner.get_region_demand(version, MAX_MAP_SLICES);
+            (
+                version,
+                regions
+                    .iter()
+                    .map(|region| region.waiting_request_count)
+                    .collect(),
+            )
+        };
+        let mut observation = Observation {
+            progress: requests
+                .iter()
+                .map(|&request| (request, self.get_progress(now, request)))
+                .collect(),
+            demand: versions.iter().map(get_demand).collect(),
+            checksum_failure_count: self.checksum_failure_count,
+            ..Observation::default()
+        };
+        for session in self.sessions.values() {
+            match (&session.kind, session.subject) {
+                (SessionKind::Holder(holder), _) if holder.is_readable => {
+                    let load = self.planner.get_holder_load(session.peer);
+                    let holdings = holder.holdings.clone();
+                    observation
+                        .holders
+                        .insert(holder.node, HolderObservation { load, holdings });
+                }
+                (_, Subject::Request(_)) => observation.worker_session_count += 1,
+                _ => {}
+            }
+        }
+        observation
+    }
+
+    /// Returns the progress of an active request.
+    pub fn get_progress(&self, now: Duration, request: RequestId) -> RequestProgress {
+        if let Some(session) = self.get_session(Subject::Request(request)) {
+            return self
+                .planner
+                .get_request_status(session.peer)
+                .unwrap_or_default();
+        }
+        let seconds = now
+            .saturating_sub(self.detached.get_detachment_time(request))
+            .as_secs();
+        RequestProgress {
+            bottleneck: Bottleneck::WorkerDetached { seconds },
+            ..RequestProgress::default()
+        }
+    }
+}

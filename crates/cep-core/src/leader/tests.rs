@@ -1,0 +1,298 @@
+use cep_layout::{RangeSet, RequestId};
+use cep_messages::admin::{Bottleneck, RequestState};
+use cep_messages::dispatch::{Snapshot, WorkerCommand};
+use cep_messages::session::{CallError, Reply};
+
+use super::*;
+use crate::state_fixture::{OWNER, StateFixture, VERSION, create_holdings};
+
+const STEP: Duration = Duration::from_millis(100);
+const WORKER: ConnectionId = ConnectionId(7);
+
+/// A leader with holders 1 and 2 and request 7, each on the connection of its number.
+struct Scenario {
+    fixture: StateFixture,
+    leader: Leader,
+    now: Duration,
+    /// The connections that send a heartbeat in every step.
+    live_connections: BTreeSet<ConnectionId>,
+    notices: Vec<(ConnectionId, Notice)>,
+    worker_peer: PeerId,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let mut fixture = StateFixture::new();
+        let mut scenario = Self {
+            worker_peer: fixture.register(7, 1).unwrap(),
+            fixture,
+            leader: Leader::new(Duration::ZERO, 1),
+            now: Duration::ZERO,
+            live_connections: BTreeSet::new(),
+            notices: Vec::new(),
+        };
+        for node in [1, 2] {
+            let peer = scenario.fixture.register_node(node, 1);
+            scenario
+                .attach(ConnectionId(node), OWNER, Subject::Node(NodeId(node)), peer)
+                .unwrap();
+            scenario.report_holder(node, HolderReport::Holdings(create_holdings(node)));
+        }
+        scenario.attach_worker(WORKER).unwrap();
+        scenario
+    }
+
+    fn attach(
+        &mut self,
+        connection: ConnectionId,
+        caller: &str,
+        subject: Subject,
+        peer: PeerId,
+    ) -> Result<Reply, CallError> {
+        self.live_connections.insert(connection);
+        let attachment = Attachment::Registered { subject, peer };
+        self.leader.handle_attach(
+            self.now,
+            &self.fixture.state,
+            connection,
+            caller,
+            attachment,
+        )
+    }
+
+    fn attach_worker(&mut self, connection: ConnectionId) -> Result<Reply, CallError> {
+        let reply = self.attach(
+            connection,
+            OWNER,
+            Subject::Request(RequestId(7)),
+            self.worker_peer,
+        )?;
+        let cell_count = self
+            .fixture
+            .state
+            .catalog
+            .require_sealed(VERSION)?
+            .manifest
+            .cell_count();
+        let snapshot = Snapshot {
+            missing_cells: RangeSet::from(0..cell_count.into()),
+            ..Snapshot::default()
+        };
+        self.leader.handle_report(
+            self.now,
+            connection,
+            Report::Worker(WorkerReport::Snapshot(snapshot)),
+        );
+        Ok(reply)
+    }
+
+    fn report_holder(&mut self, node: u64, report: HolderReport) {
+        self.leader
+            .handle_report(self.now, ConnectionId(node), Report::Holder(report));
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.now += STEP;
+            self.leader.synchronize(self.now, &self.fixture.state);
+            for &connection in &self.live_connections {
+                self.leader
+                    .handle_report(self.now, connection, Report::Heartbeat);
+            }
+            while self.leader.run_step(self.now) {}
+            while let Some(output) = self.leader.poll_output() {
+                match output {
+                    Output::Notice(connection, notice) => self.notices.push((connection, notice)),
+                    Output::Propose(command) => drop(self.fixture.apply_request(command).unwrap()),
+                }
+            }
+        }
+    }
+
+    fn list_closures(&self) -> Vec<(ConnectionId, CloseReason)> {
+        let get_closure = |(connection, notice): &(_, Notice)| match notice {
+            Notice::Closed(reason) => Some((*connection, *reason)),
+            _ => None,
+        };
+        self.notices.iter().filter_map(get_closure).collect()
+    }
+
+    /// Runs until the next heartbeat, and returns its silent holders if there is one.
+    fn wait_for_silent_holders(&mut self) -> Option<Vec<NodeId>> {
+        self.notices.clear();
+        self.run_for(Duration::from_millis(2200));
+        self.notices
+            .iter()
+            .rev()
+            .find_map(|(_, notice)| match notice {
+                Notice::Worker(WorkerCommand::SourceStatus(status)) => {
+                    Some(status.silent_holders.clone())
+                }
+                _ => None,
+            })
+    }
+
+    fn list_live_holders(&self) -> Vec<NodeId> {
+        self.leader
+            .observe(self.now, &[], &[])
+            .holders
+            .into_keys()
+            .collect()
+    }
+}
+
+#[test]
+fn silent_holder_is_listed_before_its_lease_expires() {
+    let mut scenario = Scenario::new();
+    assert_eq!(scenario.wait_for_silent_holders(), Some(vec![]));
+    scenario.live_connections.remove(&ConnectionId(2));
+    scenario.run_for(Duration::from_millis(3500));
+    assert_eq!(scenario.wait_for_silent_holders(), Some(vec![NodeId(2)]));
+    assert_eq!(scenario.list_closures(), []);
+    scenario.run_for(Duration::from_millis(500));
+    assert_eq!(
+        scenario.list_closures(),
+        [(ConnectionId(2), CloseReason::LeaseExpired)]
+    );
+    assert_eq!(scenario.list_live_holders(), [NodeId(1)]);
+}
+
+#[test]
+fn closed_or_blocked_holder_is_removed_at_once() {
+    let mut scenario = Scenario::new();
+    scenario
+        .leader
+        .handle_disconnect(scenario.now, ConnectionId(1));
+    scenario.report_holder(2, HolderReport::Readable(false));
+    assert_eq!(scenario.list_live_holders(), []);
+    assert_eq!(
+        scenario.wait_for_silent_holders(),
+        Some(vec![NodeId(1), NodeId(2)])
+    );
+    scenario.report_holder(2, HolderReport::Readable(true));
+    assert_eq!(scenario.wait_for_silent_holders(), Some(vec![NodeId(1)]));
+}
+
+#[test]
+fn stall_of_the_leader_expires_no_lease() {
+    let mut scenario = Scenario::new();
+    scenario.now += 2 * LEASE_TIMEOUT;
+    while scenario.leader.run_step(scenario.now) {}
+    scenario.run_for(2 * LEASE_TIMEOUT);
+    assert_eq!(scenario.list_closures(), []);
+}
+
+#[test]
+fn leader_without_a_quorum_sends_nothing_after_closing_its_sessions() {
+    let mut scenario = Scenario::new();
+    scenario.leader.handle_quorum_loss(scenario.now);
+    assert_eq!(scenario.wait_for_silent_holders(), None);
+    assert_eq!(
+        (scenario.notices.len(), scenario.list_closures().len()),
+        (3, 3)
+    );
+    scenario.attach_worker(WORKER).unwrap();
+    assert_eq!(
+        scenario.wait_for_silent_holders(),
+        Some(vec![NodeId(1), NodeId(2)])
+    );
+}
+
+#[test]
+fn second_connection_supersedes_the_first() {
+    let mut scenario = Scenario::new();
+    scenario.attach_worker(ConnectionId(8)).unwrap();
+    scenario.leader.handle_disconnect(scenario.now, WORKER);
+    scenario.run_for(STEP);
+    assert_eq!(
+        scenario.list_closures(),
+        [(WORKER, CloseReason::Superseded)]
+    );
+    assert_eq!(
+        scenario
+            .leader
+            .observe(scenario.now, &[], &[])
+            .worker_session_count,
+        1
+    );
+}
+
+#[test]
+fn attachment_requires_the_owner_and_the_current_incarnation() {
+    let mut scenario = Scenario::new();
+    let node_peer = scenario.fixture.register_node(1, 1);
+    for (subject, peer) in [
+        (Subject::Request(RequestId(7)), scenario.worker_peer),
+        (Subject::Node(NodeId(1)), node_peer),
+    ] {
+        let result = scenario.attach(ConnectionId(9), "bob", subject, peer);
+        assert!(matches!(result, Err(CallError::Denied(_))), "{result:?}");
+        let result = scenario.attach(ConnectionId(9), OWNER, subject, PeerId(peer.0 - 1));
+        assert!(matches!(result, Err(CallError::NotFound(_))), "{result:?}");
+    }
+    scenario.run_for(STEP);
+    assert_eq!(scenario.list_closures(), []);
+}
+
+#[test]
+fn worker_cannot_announce_holdings() {
+    let mut scenario = Scenario::new();
+    scenario.report_holder(WORKER.0, HolderReport::Holdings(create_holdings(1)));
+    assert_eq!(scenario.list_live_holders(), [NodeId(1), NodeId(2)]);
+}
+
+#[test]
+fn cancellation_reaches_an_attached_and_a_returning_worker() {
+    let mut scenario = Scenario::new();
+    scenario.fixture.cancel(None, 7).unwrap();
+    scenario.run_for(STEP);
+    assert_eq!(scenario.list_closures(), [(WORKER, CloseReason::Cancelled)]);
+    assert!(matches!(
+        scenario.attach_worker(WORKER),
+        Ok(Reply::Cancelled)
+    ));
+}
+
+#[test]
+fn removal_of_the_version_closes_its_workers() {
+    let mut scenario = Scenario::new();
+    scenario.fixture.remove_version();
+    scenario.run_for(STEP);
+    assert_eq!(
+        scenario.list_closures(),
+        [(WORKER, CloseReason::VersionRemoved)]
+    );
+    assert!(matches!(
+        scenario.attach_worker(WORKER),
+        Err(CallError::NotFound(_))
+    ));
+}
+
+#[test]
+fn only_a_request_without_a_session_is_abandoned() {
+    let mut scenario = Scenario::new();
+    scenario.fixture.register(8, 1).unwrap();
+    scenario.run_for(ABANDON_TIMEOUT);
+    assert_eq!(
+        scenario.fixture.get_request_state(8),
+        Some(RequestState::Active)
+    );
+    let bottleneck = scenario
+        .leader
+        .get_progress(scenario.now, RequestId(8))
+        .bottleneck;
+    assert!(matches!(
+        bottleneck,
+        Bottleneck::WorkerDetached { seconds: 590..=600 }
+    ));
+    scenario.run_for(Duration::from_secs(20));
+    assert_eq!(
+        scenario.fixture.get_request_state(8),
+        Some(RequestState::Abandoned)
+    );
+    assert_eq!(
+        scenario.fixture.get_request_state(7),
+        Some(RequestState::Active)
+    );
+}

@@ -1,0 +1,85 @@
+//! Counts the live copies of each cell of a version, by a sweep over the holders' announcements.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cep_layout::{CellId, Manifest, RangeSet};
+use cep_messages::admin::{Availability, MAX_MAP_SLICES, MapSlice};
+use cep_messages::dispatch::Holdings;
+
+/// Returns the availability of a version and, if `demand` is given, its map.
+///
+/// A cell with any damaged byte does not count as a copy.
+pub(super) fn count_copies<'a>(
+    manifest: &Manifest,
+    holdings: impl Iterator<Item = &'a Holdings>,
+    demand: Option<&[u32]>,
+) -> (Availability, Vec<MapSlice>) {
+    let cell_count = u64::from(manifest.cell_count());
+    let slice_count = cell_count.min(MAX_MAP_SLICES as u64);
+    // The change of the number of copies at each cell where it changes.
+    let mut steps: BTreeMap<u64, i64> = BTreeMap::new();
+    for cells in holdings.flat_map(|holdings| list_intact_cells(manifest, holdings)) {
+        *steps.entry(cells.start).or_default() += 1;
+        *steps.entry(cells.end).or_default() -= 1;
+    }
+    let mut steps = steps.into_iter().peekable();
+    let (mut availability, mut map) = (Availability::default(), Vec::new());
+    let (mut cell, mut copy_count) = (0, 0);
+    for index in 0..slice_count {
+        let slice_end = cell_count * (index + 1) / slice_count;
+        let file = manifest.get_segment_file(manifest.find_cell_segment(cell as CellId));
+        let (mut byte_count, mut live_replica_count) = (0, u32::MAX);
+        while cell < slice_end {
+            copy_count += steps
+                .next_if(|&(start, _)| start == cell)
+                .map_or(0, |(_, step)| step);
+            let end = steps
+                .peek()
+                .map_or(slice_end, |&(start, _)| start.min(slice_end));
+            let run_bytes = count_cell_bytes(manifest, cell as CellId..end as CellId);
+            match copy_count {
+                0 => availability.unavailable_bytes += run_bytes,
+                1 => availability.single_copy_bytes += run_bytes,
+                _ => {}
+            }
+            byte_count += run_bytes;
+            live_replica_count = live_replica_count.min(copy_count as u32);
+            cell = end;
+        }
+        map.extend(demand.map(|demand| MapSlice {
+            first_file: manifest.get_file_name(file).to_owned(),
+            byte_count,
+            live_replica_count,
+            waiting_request_count: demand.get(index as usize).copied().unwrap_or(0),
+        }));
+    }
+    (availability, map)
+}
+
+/// Returns the announced cells without damage. Segments that do not exist are ignored.
+fn list_intact_cells(manifest: &Manifest, holdings: &Holdings) -> RangeSet {
+    let get_cells = |segments: Range<u64>| {
+        let first = manifest.get_segment_cells(segments.start as u32);
+        let last = manifest.get_segment_cells(segments.end as u32 - 1);
+        u64::from(first.start)..u64::from(last.end)
+    };
+    let segments = holdings.segments.clip(0..manifest.segment_count().into());
+    segments
+        .into_iter()
+        .map(get_cells)
+        .collect::<RangeSet>()
+        .subtract(&holdings.damaged_cells)
+}
+
+fn count_cell_bytes(manifest: &Manifest, cells: Range<CellId>) -> u64 {
+    let segments =
+        manifest.find_cell_segment(cells.start)..=manifest.find_cell_segment(cells.end - 1);
+    segments
+        .map(|segment| {
+            manifest
+                .get_cell_range(segment, cells.clone())
+                .count_bytes()
+        })
+        .sum()
+}

@@ -1,0 +1,157 @@
+//! Authorization and execution of calls.
+
+use std::sync::Arc;
+
+use cep_core::leader::Attachment;
+use cep_core::requests::measure_selection;
+use cep_core::state::ClusterState;
+use cep_layout::{Selection, VersionId};
+use cep_messages::log::{Applied, Command, RequestCommand};
+use cep_messages::session::{Call, CallError, CallId, InstanceId, Registration, Reply, Subject};
+use cep_transport::{Identity, Role};
+
+use super::connection::Client;
+use super::leader_thread::{Event, describe_not_serving};
+use super::{Sessions, propose_request_command};
+
+impl Sessions {
+    /// Executes `call`. Returns no reply for an attachment, which the leader thread answers in
+    /// order with the notices of the session.
+    pub(super) async fn execute_call(
+        &self,
+        client: &Arc<Client>,
+        id: CallId,
+        call: Call,
+    ) -> Result<Option<Reply>, CallError> {
+        let identity = &client.identity;
+        let attachment = match call {
+            Call::Register {
+                instance,
+                registration,
+            } => {
+                authorize_session(identity, registration.get_subject())?;
+                self.register(identity, instance, registration).await?
+            }
+            Call::Reattach { subject, peer } => {
+                authorize_session(identity, subject)?;
+                Attachment::Registered { subject, peer }
+            }
+            Call::Finish {
+                request,
+                peer,
+                outcome,
+            } => {
+                let command = RequestCommand::Finish {
+                    owner: identity.name.clone(),
+                    request,
+                    peer,
+                    outcome,
+                };
+                propose_request_command(&self.0.raft, command).await?;
+                return Ok(Some(Reply::Finished));
+            }
+            Call::Catalog(call) => {
+                return Ok(Some(Reply::Catalog(Box::new(
+                    self.0.catalog.handle_call(identity, call).await?,
+                ))));
+            }
+            Call::Admin(call) => {
+                return Ok(Some(Reply::Admin(
+                    self.execute_admin_call(identity, call).await?,
+                )));
+            }
+        };
+        self.0
+            .leader
+            .send(Event::Attach {
+                client: client.clone(),
+                id,
+                attachment,
+            })
+            .await;
+        Ok(None)
+    }
+
+    /// Validates and commits a registration.
+    async fn register(
+        &self,
+        identity: &Identity,
+        instance: InstanceId,
+        registration: Registration,
+    ) -> Result<Attachment, CallError> {
+        if !self.0.raft.get_leadership().is_serving {
+            return Err(describe_not_serving());
+        }
+        let (subject, owner) = (registration.get_subject(), identity.name.clone());
+        let applied = match registration {
+            Registration::Worker(registration) => {
+                let requested_bytes = self
+                    .check_selection(registration.version, &registration.selection)
+                    .await?;
+                let command = RequestCommand::Register {
+                    owner,
+                    instance,
+                    registration,
+                    requested_bytes,
+                };
+                propose_request_command(&self.0.raft, command).await?
+            }
+            Registration::Holder(registration) => {
+                self.0
+                    .raft
+                    .propose(Command::RegisterNode {
+                        owner,
+                        instance,
+                        registration,
+                    })
+                    .await?
+            }
+            Registration::Stage(stage) => {
+                self.check_selection(stage.version, &stage.selection)
+                    .await?;
+                return Ok(Attachment::Stage(stage));
+            }
+        };
+        match applied {
+            Applied::Registered(peer) => Ok(Attachment::Registered { subject, peer }),
+            other => unreachable!("a registration was applied as {other:?}"),
+        }
+    }
+
+    /// Checks that `selection` is small enough and lies within `version`, and returns its bytes.
+    async fn check_selection(
+        &self,
+        version: VersionId,
+        selection: &Selection,
+    ) -> Result<u64, CallError> {
+        measure_selection(selection)?;
+        let get_manifest = |state: &ClusterState| {
+            state
+                .catalog
+                .require_sealed(version)
+                .map(|sealed| sealed.manifest.clone())
+        };
+        let manifest = match self.0.raft.read(get_manifest) {
+            Ok(manifest) => manifest,
+            // A deposed leader may not have heard of the version.
+            Err(_) => {
+                self.0.raft.wait_for_read_barrier().await?;
+                self.0.raft.read(get_manifest)?
+            }
+        };
+        manifest
+            .check_selection(selection)
+            .map_err(|error| CallError::Invalid(error.to_string()))
+    }
+}
+
+/// Every role may be a worker. Only a node may be a holder or a stage.
+fn authorize_session(identity: &Identity, subject: Subject) -> Result<(), CallError> {
+    match (subject, identity.role) {
+        (Subject::Request(_), _) | (_, Role::Node) => Ok(()),
+        (_, role) => Err(CallError::Denied(format!(
+            "acting as a holder requires a node credential, but {:?} has role {role}",
+            identity.name
+        ))),
+    }
+}

@@ -1,0 +1,154 @@
+//! One client connection: its read loop, its write loop, and the announcements of leadership.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::leader::ConnectionId;
+use cep_messages::session::{
+    Call, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CONCURRENT_CALLS,
+    MAX_FRAME_BYTES, Notice, Report, STANDBY_HEARTBEAT_INTERVAL, ToScheduler,
+};
+use cep_transport::{
+    Connection, Error, FrameReader, Identity, read_unless_idle, write_with_heartbeats,
+};
+use serde::Serialize;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+
+use super::Sessions;
+use super::leader_thread::Event;
+
+/// A connection with this many unsent messages is closed.
+const MAX_QUEUED_MESSAGES: usize = 4096;
+/// Longer than the interval of a worker's source status, which then replaces the heartbeat.
+const LEADER_HEARTBEAT_INTERVAL: Duration =
+    HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
+
+/// A queued message. A reply keeps its call's slot, so unread replies cannot accumulate.
+#[derive(Serialize)]
+#[serde(transparent)]
+struct Outgoing {
+    message: FromScheduler,
+    #[serde(skip)]
+    _call_slot: Option<OwnedSemaphorePermit>,
+}
+
+/// The identity and the sending side of a connection.
+pub(super) struct Client {
+    pub id: ConnectionId,
+    pub identity: Identity,
+    queue: mpsc::Sender<Outgoing>,
+    overflow: Notify,
+}
+
+impl Client {
+    /// Queues `message` without waiting. A full queue closes the connection.
+    pub(super) fn send(&self, message: FromScheduler) {
+        self.send_with_slot(message, None);
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.queue.is_closed()
+    }
+
+    fn send_with_slot(&self, message: FromScheduler, slot: Option<OwnedSemaphorePermit>) {
+        if self
+            .queue
+            .try_send(Outgoing {
+                message,
+                _call_slot: slot,
+            })
+            .is_err()
+        {
+            self.overflow.notify_one();
+        }
+    }
+}
+
+/// Runs a connection until it fails, and then ends its calls and its session.
+pub(super) async fn serve_connection(
+    sessions: &Sessions,
+    id: ConnectionId,
+    connection: Connection,
+) -> Result<(), Error> {
+    let Connection {
+        identity,
+        mut reader,
+        mut writer,
+        ..
+    } = connection;
+    reader.set_max_frame_bytes(MAX_FRAME_BYTES);
+    writer.set_max_frame_bytes(MAX_FRAME_BYTES);
+    let (queue, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
+    let client = Arc::new(Client {
+        id,
+        identity,
+        queue,
+        overflow: Notify::new(),
+    });
+    let leadership = sessions.0.raft.watch_leadership();
+    let get_interval = || match leadership.borrow().is_serving {
+        true => LEADER_HEARTBEAT_INTERVAL,
+        false => STANDBY_HEARTBEAT_INTERVAL,
+    };
+    let heartbeat = FromScheduler::Notice(Notice::Heartbeat);
+    let mut has_session = false;
+    let result = tokio::select! {
+        biased;
+        () = announce_leadership(&client, leadership.clone()) => Ok(()),
+        result = write_with_heartbeats(&mut writer, &mut outgoing, heartbeat, get_interval) => result,
+        result = read_messages(sessions, &client, &mut reader, &mut has_session) => result,
+        () = client.overflow.notified() => {
+            Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
+        }
+    };
+    // The leader thread ignores a later attachment of a closed client.
+    drop((outgoing, reader, writer));
+    if has_session {
+        sessions.0.leader.send(Event::Disconnect(id)).await;
+    }
+    result
+}
+
+async fn announce_leadership(client: &Client, mut leadership: watch::Receiver<Leadership>) {
+    leadership.mark_changed();
+    while leadership.changed().await.is_ok() {
+        client.send(FromScheduler::Leadership(
+            leadership.borrow_and_update().clone(),
+        ));
+    }
+}
+
+/// Forwards reports and starts calls. Sets `has_session` once a session may have been attached.
+async fn read_messages(
+    sessions: &Sessions,
+    client: &Arc<Client>,
+    reader: &mut FrameReader,
+    has_session: &mut bool,
+) -> Result<(), Error> {
+    let call_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS));
+    let mut calls = JoinSet::new();
+    loop {
+        let (report, call) = match read_unless_idle(reader, IDLE_TIMEOUT).await? {
+            ToScheduler::Report(report) => (report, None),
+            ToScheduler::Call { id, call } => (Report::Heartbeat, Some((id, call))),
+        };
+        if *has_session {
+            sessions
+                .0
+                .leader
+                .send(Event::Report(client.id, report))
+                .await;
+        }
+        let Some((id, call)) = call else { continue };
+        *has_session |= matches!(call, Call::Register { .. } | Call::Reattach { .. });
+        while calls.try_join_next().is_some() {}
+        let slot = call_slots.clone().acquire_owned().await.ok();
+        let (sessions, client) = (sessions.clone(), client.clone());
+        calls.spawn(async move {
+            if let Some(result) = sessions.execute_call(&client, id, call).await.transpose() {
+                client.send_with_slot(FromScheduler::Reply { id, result }, slot);
+            }
+        });
+    }
+}

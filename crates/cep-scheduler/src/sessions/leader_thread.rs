@@ -1,0 +1,236 @@
+//! The thread that owns the [`Leader`]. It handles events in batches, and plans once per batch.
+//!
+//! It never waits in order to fill a batch: batches grow only while it is busy.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::leader::{Attachment, ConnectionId, Leader, Output};
+use cep_messages::session::{CallError, CallId, FromScheduler, Leadership, Report};
+use rustc_hash::FxHashMap;
+use tokio::runtime;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::connection::Client;
+use super::propose_request_command;
+use crate::raft::RaftHandle;
+
+/// Connections stop reading while this many events wait.
+const MAX_QUEUED_EVENTS: usize = 16_384;
+/// The most events between two planner steps.
+const MAX_BATCH_EVENTS: usize = 512;
+
+type Inspection = Box<dyn FnOnce(&Leader, Duration) + Send>;
+
+/// Input of the leader thread.
+pub(super) enum Event {
+    Attach {
+        client: Arc<Client>,
+        id: CallId,
+        attachment: Attachment,
+    },
+    Report(ConnectionId, Report),
+    Disconnect(ConnectionId),
+    /// Dropped without being called unless this replica is serving.
+    Inspect(Inspection),
+}
+
+/// The sending side of the thread's event queue.
+pub(super) struct LeaderHandle(mpsc::Sender<Event>);
+
+impl LeaderHandle {
+    /// Starts the thread. It ends when the handle is dropped or Raft stops.
+    pub(super) fn start(raft: RaftHandle) -> io::Result<Self> {
+        let (sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let replica_runtime = runtime::Handle::current();
+        let thread_runtime = runtime::Builder::new_current_thread()
+            .enable_time()
+            .build()?;
+        std::thread::Builder::new()
+            .name("leader".into())
+            .spawn(move || {
+                let thread = LeaderThread {
+                    raft,
+                    replica_runtime,
+                    origin: Instant::now(),
+                    leader: None,
+                    is_serving: false,
+                    clients: FxHashMap::default(),
+                };
+                thread_runtime.block_on(thread.run(events));
+            })?;
+        Ok(Self(sender))
+    }
+
+    /// Queues `event`, waiting for room.
+    pub(super) async fn send(&self, event: Event) {
+        // If the thread has ended, the replica is stopping.
+        let _ = self.0.send(event).await;
+    }
+
+    /// Calls `function` with the leader and its clock. Returns `None` unless this replica is serving.
+    pub(super) async fn inspect<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&Leader, Duration) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        let inspection = move |leader: &Leader, now| drop(sender.send(function(leader, now)));
+        self.send(Event::Inspect(Box::new(inspection))).await;
+        receiver.await.ok()
+    }
+
+    pub(super) async fn wait_for_exit(&self) {
+        self.0.closed().await;
+    }
+}
+
+pub(super) fn describe_not_serving() -> CallError {
+    CallError::Retry("this scheduler is not the leader, or has no quorum".into())
+}
+
+struct LeaderThread {
+    raft: RaftHandle,
+    replica_runtime: runtime::Handle,
+    origin: Instant,
+    /// The term and its leader, which outlasts a temporary loss of the quorum.
+    leader: Option<(u64, Leader)>,
+    is_serving: bool,
+    /// The open connections that have asked for a session.
+    clients: FxHashMap<ConnectionId, Arc<Client>>,
+}
+
+impl LeaderThread {
+    async fn run(mut self, mut events: mpsc::Receiver<Event>) {
+        let mut leadership = self.raft.watch_leadership();
+        let mut applied_index = self.raft.watch_applied_index();
+        let mut batch = Vec::with_capacity(MAX_BATCH_EVENTS);
+        loop {
+            let current = leadership.borrow_and_update().clone();
+            self.follow_leadership(&current);
+            let has_pending_work = self.run_batch(&mut batch);
+            let timeout = self
+                .get_serving_leader()
+                .map(|leader| leader.poll_timeout());
+            let is_running = tokio::select! {
+                biased;
+                event_count = events.recv_many(&mut batch, MAX_BATCH_EVENTS) => event_count > 0,
+                () = std::future::ready(()), if has_pending_work => true,
+                result = leadership.changed() => result.is_ok(),
+                result = applied_index.changed(), if self.is_serving => result.is_ok(),
+                () = sleep_until(self.origin + timeout.unwrap_or_default()), if self.is_serving => true,
+            };
+            if !is_running {
+                return;
+            }
+        }
+    }
+
+    fn get_serving_leader(&mut self) -> Option<&mut Leader> {
+        self.leader
+            .as_mut()
+            .filter(|_| self.is_serving)
+            .map(|(_, leader)| leader)
+    }
+
+    fn follow_leadership(&mut self, leadership: &Leadership) {
+        let now = self.origin.elapsed();
+        // Clients see the new term themselves, and attach again.
+        self.leader.take_if(|(term, _)| *term != leadership.term);
+        if !leadership.is_serving
+            && let Some(leader) = self.get_serving_leader()
+        {
+            tracing::warn!(
+                "no quorum in term {}: closing all sessions",
+                leadership.term
+            );
+            leader.handle_quorum_loss(now);
+            self.flush_outputs();
+        }
+        self.is_serving = leadership.is_serving;
+        if self.is_serving {
+            self.leader
+                .get_or_insert_with(|| (leadership.term, Leader::new(now, leadership.term)));
+        }
+    }
+
+    /// Handles and clears `batch`, and runs one step. Returns whether more work is pending.
+    fn run_batch(&mut self, batch: &mut Vec<Event>) -> bool {
+        let now = self.origin.elapsed();
+        // After the dequeue, so that the leader has every version that an event can refer to.
+        if let Some((_, leader)) = self.leader.as_mut().filter(|_| self.is_serving) {
+            self.raft.read(|state| leader.synchronize(now, state));
+        }
+        for event in batch.drain(..) {
+            self.handle_event(now, event);
+        }
+        let now = self.origin.elapsed();
+        let has_pending_work = self
+            .get_serving_leader()
+            .is_some_and(|leader| leader.run_step(now));
+        self.flush_outputs();
+        has_pending_work
+    }
+
+    fn handle_event(&mut self, now: Duration, event: Event) {
+        let leader = self
+            .leader
+            .as_mut()
+            .filter(|_| self.is_serving)
+            .map(|(_, leader)| leader);
+        match (event, leader) {
+            (Event::Attach { client, .. }, _) if client.is_closed() => {}
+            (
+                Event::Attach {
+                    client,
+                    id,
+                    attachment,
+                },
+                leader,
+            ) => {
+                let result = leader.ok_or_else(describe_not_serving).and_then(|leader| {
+                    let caller = &client.identity.name;
+                    self.raft.read(|state| {
+                        leader.handle_attach(now, state, client.id, caller, attachment)
+                    })
+                });
+                self.flush_outputs();
+                client.send(FromScheduler::Reply { id, result });
+                self.clients.insert(client.id, client);
+            }
+            (Event::Disconnect(connection), leader) => {
+                self.clients.remove(&connection);
+                if let Some(leader) = leader {
+                    leader.handle_disconnect(now, connection);
+                }
+            }
+            (Event::Report(connection, report), Some(leader)) => {
+                leader.handle_report(now, connection, report)
+            }
+            (Event::Inspect(inspection), Some(leader)) => inspection(leader, now),
+            (Event::Report(..) | Event::Inspect(_), None) => {}
+        }
+    }
+
+    fn flush_outputs(&mut self) {
+        while let Some(output) = self
+            .leader
+            .as_mut()
+            .and_then(|(_, leader)| leader.poll_output())
+        {
+            match output {
+                Output::Notice(connection, notice) => {
+                    if let Some(client) = self.clients.get(&connection) {
+                        client.send(FromScheduler::Notice(notice));
+                    }
+                }
+                Output::Propose(command) => {
+                    let raft = self.raft.clone();
+                    self.replica_runtime
+                        .spawn(async move { propose_request_command(&raft, command).await });
+                }
+            }
+        }
+    }
+}

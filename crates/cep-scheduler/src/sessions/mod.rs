@@ -1,0 +1,84 @@
+//! The driver of client connections and of the [`cep_core::leader::Leader`].
+//!
+//! Each [`connection`] is a task of the replica's runtime, which does its TLS, encoding and
+//! [`calls`]. One [`leader_thread`] owns the leader and the planner. Connections wait for room in
+//! its event queue, but it never waits for a connection: one whose queue is full is closed.
+
+mod admin;
+mod calls;
+mod connection;
+mod leader_thread;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
+
+use cep_core::leader::ConnectionId;
+use cep_messages::log::{Command, CommandResult, RequestCommand};
+use cep_transport::Connection;
+use tokio::sync::Semaphore;
+
+use crate::catalog::CatalogService;
+use crate::raft::RaftHandle;
+use leader_thread::LeaderHandle;
+
+/// The most client connections of one replica. Further ones are closed at once.
+const MAX_CONNECTIONS: usize = 131_072;
+
+/// The service for peers and commands on one replica. Cheap to clone.
+#[derive(Clone)]
+pub struct Sessions(Arc<Shared>);
+
+struct Shared {
+    raft: RaftHandle,
+    catalog: CatalogService,
+    leader: LeaderHandle,
+    next_connection_id: AtomicU64,
+    connection_slots: Semaphore,
+    /// One status is computed at a time.
+    status_lock: tokio::sync::Mutex<()>,
+}
+
+impl Sessions {
+    /// Starts the leader thread, which ends when the last clone is dropped.
+    pub fn start(raft: RaftHandle) -> io::Result<Self> {
+        Ok(Self(Arc::new(Shared {
+            catalog: CatalogService::new(raft.clone()),
+            leader: LeaderHandle::start(raft.clone())?,
+            raft,
+            next_connection_id: AtomicU64::new(0),
+            connection_slots: Semaphore::new(MAX_CONNECTIONS),
+            status_lock: tokio::sync::Mutex::new(()),
+        })))
+    }
+
+    /// Serves one connection until it closes.
+    pub async fn serve(self, connection: Connection) {
+        let address = connection.peer_address;
+        let Ok(_slot) = self.0.connection_slots.try_acquire() else {
+            return tracing::warn!(
+                "refusing {address}: this replica has {MAX_CONNECTIONS} connections"
+            );
+        };
+        let id = ConnectionId(self.0.next_connection_id.fetch_add(1, Ordering::Relaxed));
+        if let Err(error) = connection::serve_connection(&self, id, connection).await {
+            tracing::debug!("connection from {address} ended: {error}");
+        }
+    }
+
+    /// Returns if the leader thread has panicked. The replica must then stop.
+    pub async fn wait_for_failure(&self) -> io::Error {
+        self.0.leader.wait_for_exit().await;
+        io::Error::other("it has panicked")
+    }
+}
+
+/// Commits `command` with the current wall clock time.
+async fn propose_request_command(raft: &RaftHandle, command: RequestCommand) -> CommandResult {
+    let time = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs();
+    raft.propose(Command::Request { time, command }).await
+}
