@@ -47,14 +47,35 @@ pub async fn publish(
     client: &SchedulerClient,
     options: PublishOptions,
 ) -> Result<PublishSummary, Error> {
-    let PublishOptions { name, path, node_directory, file_name, offset, file_size, selection } = options;
-    let source = PublicationSource { path, file_name, offset, file_size, selection };
+    let PublishOptions {
+        name,
+        path,
+        node_directory,
+        file_name,
+        offset,
+        file_size,
+        selection,
+    } = options;
+    let source = PublicationSource {
+        path,
+        file_name,
+        offset,
+        file_size,
+        selection,
+    };
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
     let publication = PublicationId(rand::random());
     let stage = move || StagedPublication::create(&directory, publication, &source);
-    let staged = tokio::task::spawn_blocking(stage).await.map_err(Error::other)??;
-    let request = PublishRequest { name, node, publication, source: staged.description.clone() };
+    let staged = tokio::task::spawn_blocking(stage)
+        .await
+        .map_err(Error::other)??;
+    let request = PublishRequest {
+        name,
+        node,
+        publication,
+        source: staged.description.clone(),
+    };
     let reply = client.call_catalog(CatalogCall::Publish(request)).await?;
     Ok(PublishSummary {
         file_count: staged.file_count,
@@ -72,19 +93,27 @@ async fn wait_for_node(directory: &NodeDirectory) -> Result<NodeId, Error> {
         match identity {
             Some(identity) if directory.is_node_running() => return Ok(identity.node),
             _ if Instant::now() < deadline => sleep(NODE_POLL_INTERVAL).await,
-            Some(_) => return Err(Error::retry(format_args!(
-                "the node of data directory {root:?} is not running; start it with `cep node`"
-            ))),
-            None => return Err(Error::invalid(format_args!(
-                "{root:?} is not the data directory of a node; start one with `cep node --data`"
-            ))),
+            Some(_) => {
+                return Err(Error::retry(format_args!(
+                    "the node of data directory {root:?} is not running; start it with `cep node`"
+                )));
+            }
+            None => {
+                return Err(Error::invalid(format_args!(
+                    "{root:?} is not the data directory of a node; start one with `cep node --data`"
+                )));
+            }
         }
     }
 }
 
 impl From<HolderError> for Error {
     fn from(error: HolderError) -> Self {
-        let kind = if error.is_invalid_input() { ErrorKind::Invalid } else { ErrorKind::Other };
+        let kind = if error.is_invalid_input() {
+            ErrorKind::Invalid
+        } else {
+            ErrorKind::Other
+        };
         Self::new(kind, error)
     }
 }

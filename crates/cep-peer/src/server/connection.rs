@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::listener::LastUse;
+use super::send_queue::Precedence;
 use super::{Origin, ServerState, count_pull_bytes, relay};
 
 /// The responses of one connection that are read or written at once. It bounds their memory.
@@ -207,13 +208,16 @@ impl Responder {
             self.send(&FromSource::Deferred { id }, &[]).await?;
             relay::wait_for_leaves(receiver, &pull).await;
         }
-        let (priority, _permit) = (pull.priority, self.active_responses.acquire().await);
+        let (precedence, _permit) = (
+            Precedence::from(&pull),
+            self.active_responses.acquire().await,
+        );
         let response = match origin {
             Origin::Holder(holder) => holder.read(Arc::new(pull)).await,
             Origin::Relay(receiver) => relay::read_blocks(&receiver, &pull),
             Origin::None => Response::absent(&pull, Absence::Unready),
         };
-        let mut admit = pin!(queue.admit(priority, response.payload.len() as u64, &self.stream));
+        let mut admit = pin!(queue.admit(precedence, response.payload.len() as u64, &self.stream));
         let admission = match timeout(DEFERRAL_DELAY, &mut admit).await {
             Ok(admission) => admission,
             Err(_) if is_deferred => admit.await,

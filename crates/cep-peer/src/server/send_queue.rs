@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cep_messages::dispatch::UploadLoad;
+use cep_messages::dispatch::{Rank, UploadLoad};
+use cep_messages::pull::Pull;
 use cep_transport::{RateLimiter, SharedStream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,8 +28,24 @@ const RATE_INTERVAL: Duration = Duration::from_millis(50);
 /// The queue has a backlog once it has not been empty for this long.
 const BUSY_THRESHOLD: Duration = Duration::from_millis(20);
 
-/// The priority and the arrival number of a waiting response.
-type TicketKey = (u8, u64);
+/// Orders responses: by priority, and then by the age of their assignments, as receivers do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Precedence {
+    priority: u8,
+    rank: Option<Rank>,
+}
+
+impl From<&Pull> for Precedence {
+    fn from(pull: &Pull) -> Self {
+        Self {
+            priority: pull.priority,
+            rank: pull.rank,
+        }
+    }
+}
+
+/// The precedence and the arrival number of a waiting response.
+type TicketKey = (Precedence, u64);
 
 pub(super) struct SendQueue {
     limiter: RateLimiter,
@@ -89,14 +106,14 @@ impl SendQueue {
     /// Waits until `byte_count` bytes may be written to `socket`. Cancel-safe.
     pub async fn admit(
         &self,
-        priority: u8,
+        precedence: Precedence,
         byte_count: u64,
         socket: &Arc<SharedStream>,
     ) -> Admission<'_> {
         let wake = Arc::new(Notify::new());
         let ticket = Ticket {
             queue: self,
-            key: self.state.lock().add_ticket(priority, wake.clone()),
+            key: self.state.lock().add_ticket(precedence, wake.clone()),
         };
         loop {
             let Err(delay) = self.try_admit(ticket.key, byte_count) else {
@@ -154,10 +171,10 @@ impl SendQueue {
 }
 
 impl QueueState {
-    fn add_ticket(&mut self, priority: u8, wake: Arc<Notify>) -> TicketKey {
+    fn add_ticket(&mut self, precedence: Precedence, wake: Arc<Notify>) -> TicketKey {
         self.ticket_count += 1;
-        self.tickets.insert((priority, self.ticket_count), wake);
-        (priority, self.ticket_count)
+        self.tickets.insert((precedence, self.ticket_count), wake);
+        (precedence, self.ticket_count)
     }
 
     /// Returns how long the link needs before it takes another response, if it needs any time.
