@@ -8,6 +8,8 @@ mod assembly;
 mod listing;
 mod open;
 mod seal_error;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

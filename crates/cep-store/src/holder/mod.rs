@@ -26,6 +26,8 @@ mod source_file;
 mod stage;
 mod store;
 mod stored_tree;
+#[cfg(test)]
+mod tests;
 mod version;
 mod writer;
 

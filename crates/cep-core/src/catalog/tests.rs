@@ -1,0 +1,320 @@
+//! Tests of the catalog's commands and listings, and of the assembly of a seal.
+
+use std::ops::Range;
+
+use cep_layout::{Extent, RecordCursor, Selection, SelectionItem};
+use cep_messages::catalog::SealOptions;
+use cep_messages::publication::{PartSummary, PublicationId};
+
+use super::*;
+
+const ATTEMPT: TaskId = TaskId {
+    term: 2,
+    sequence: 0,
+};
+
+fn get_name() -> VersionName {
+    "ocean@v1".parse().unwrap()
+}
+
+/// Returns a part whose root is `root` repeated.
+fn create_part(name: &str, file_length: u64, bytes: Range<u64>, root: u8) -> PartSummary {
+    PartSummary {
+        name: name.to_owned(),
+        file_length,
+        extent: bytes.into(),
+        root: [root; 32],
+    }
+}
+
+/// Assembles the parts of nodes 0, 1 and so on.
+fn assemble(parts: Vec<Vec<PartSummary>>, options: SealOptions) -> Result<Assembly, SealError> {
+    let inventories = (0..).zip(parts).map(|(index, parts)| Inventory {
+        node: NodeId(index),
+        label: format!("node-{index}"),
+        parts,
+    });
+    Assembly::new(inventories.collect(), options)
+}
+
+/// Returns a version of one-byte files on node 0.
+fn create_content(names: impl IntoIterator<Item = String>, root: u8) -> SealedContent {
+    let parts = names
+        .into_iter()
+        .map(|name| create_part(&name, 1, 0..1, root))
+        .collect();
+    assemble(vec![parts], SealOptions::default())
+        .unwrap()
+        .finish(&[Vec::new()])
+        .unwrap()
+}
+
+#[derive(Default)]
+struct Log {
+    catalog: Catalog,
+    last_index: u64,
+}
+
+impl Log {
+    /// Applies `command` to a catalog that has passed through a snapshot.
+    fn apply(&mut self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
+        self.catalog = cep_messages::decode(&cep_messages::encode(&self.catalog)).unwrap();
+        self.last_index += 1;
+        self.catalog.apply(self.last_index, command)
+    }
+
+    /// Opens the version and uploads `content` in two chunks. Returns the command that commits it.
+    fn upload(&mut self, content: &SealedContent, attempt: TaskId) -> CatalogCommand {
+        self.apply(CatalogCommand::Open { name: get_name() })
+            .unwrap();
+        let (version, revision) = (
+            self.catalog.find_version(&get_name()).unwrap(),
+            self.last_index,
+        );
+        let encoding = cep_messages::encode(content);
+        let chunks = encoding
+            .chunks(encoding.len().div_ceil(2))
+            .enumerate()
+            .rev();
+        for (index, bytes) in chunks.map(|(index, bytes)| (index as u32, bytes.to_vec())) {
+            self.apply(CatalogCommand::AddManifestChunk {
+                version,
+                attempt,
+                index,
+                bytes,
+            })
+            .unwrap();
+        }
+        CatalogCommand::CommitSeal {
+            version,
+            attempt,
+            revision,
+            digest: content.manifest.digest(),
+        }
+    }
+
+    fn seal(&mut self, content: &SealedContent) -> Result<SealedVersion, CallError> {
+        let commit = self.upload(content, ATTEMPT);
+        self.apply(commit)?;
+        self.catalog.find_sealed(&get_name()).cloned()
+    }
+
+    fn remove(&mut self, nonce: u64) -> Result<CatalogReply, CallError> {
+        self.apply(CatalogCommand::Remove {
+            name: get_name(),
+            nonce,
+        })
+    }
+}
+
+#[track_caller]
+fn assert_error<T>(result: Result<T, impl ToString>, fragment: &str) {
+    let message = result.err().expect("an error").to_string();
+    assert!(message.contains(fragment), "{message}");
+}
+
+#[test]
+fn manifest_is_invisible_until_the_latest_attempt_commits() {
+    let mut log = Log::default();
+    let stale_commit = log.upload(&create_content(["a".into()], 1), ATTEMPT);
+    let content = create_content(["a".into()], 2);
+    let commit = log.upload(
+        &content,
+        TaskId {
+            term: 3,
+            sequence: 0,
+        },
+    );
+    assert_error(log.apply(stale_commit), "another seal");
+    assert_error(log.catalog.find_sealed(&get_name()), "not sealed");
+
+    log.apply(commit.clone()).unwrap();
+    log.apply(commit).unwrap();
+
+    assert_eq!(
+        log.catalog.find_sealed(&get_name()).unwrap().info.digest,
+        content.manifest.digest()
+    );
+    assert_eq!(log.catalog.get_generation(), 1);
+}
+
+#[test]
+fn publication_during_a_seal_prevents_its_commit() {
+    let mut log = Log::default();
+    let commit = log.upload(&create_content(["a".into()], 1), ATTEMPT);
+    let (version, node, publication) = (VersionId(1), NodeId(1), PublicationId(1));
+    log.apply(CatalogCommand::AddPublication {
+        version,
+        node,
+        source: "b".into(),
+        publication,
+    })
+    .unwrap();
+
+    assert_error(log.apply(commit), "changed during the seal");
+    assert_eq!(log.catalog.get_node_version(version), NodeVersion::Open);
+}
+
+#[test]
+fn removed_name_is_sealed_again_only_with_the_same_content() {
+    let mut log = Log::default();
+    let content = create_content(["a".into()], 1);
+    let first = log.seal(&content).unwrap().info.id;
+    log.remove(1).unwrap();
+    assert_eq!(log.catalog.get_node_version(first), NodeVersion::Absent);
+    assert_error(log.remove(2), "was removed");
+
+    assert_error(log.seal(&create_content(["a".into()], 2)), "never reused");
+    log.remove(3).unwrap();
+    assert_error(log.seal(&create_content(["b".into()], 1)), "never reused");
+    assert_ne!(log.seal(&content).unwrap().info.id, first);
+
+    log.remove(1).unwrap();
+    assert_eq!(
+        log.catalog.count_sealed(),
+        1,
+        "a repeated removal has no effect"
+    );
+}
+
+#[test]
+fn pages_list_every_record_and_entry_once() {
+    const FILE_COUNT: u32 = 10_000;
+    let mut log = Log::default();
+    let names = (0..FILE_COUNT).map(|index| format!("store/{}/{index:05}", index / 5_000));
+    let version = log.seal(&create_content(names, 1)).unwrap().info.id;
+    let segments = (1..u64::from(FILE_COUNT)).into();
+    log.apply(CatalogCommand::AddReplica {
+        version,
+        node: NodeId(9),
+        segments,
+    })
+    .unwrap();
+    let sealed = log.catalog.get_sealed(version).unwrap();
+    let selection = Selection::new([SelectionItem::new(0..FILE_COUNT, None)]).unwrap();
+
+    let check_pages = |expected: Range<u32>, get_page: &dyn Fn(RecordCursor) -> _| {
+        let get_next = |page: &cep_messages::catalog::RecordPage| page.next.map(get_page);
+        let pages: Vec<_> =
+            std::iter::successors(Some(get_page(RecordCursor::default())), get_next).collect();
+        assert!(pages.len() > 1);
+        assert!(
+            pages
+                .iter()
+                .flat_map(|page| &page.files)
+                .map(|file| file.id)
+                .eq(expected.clone())
+        );
+        assert!(
+            pages
+                .iter()
+                .flat_map(|page| &page.segments)
+                .map(|segment| segment.id)
+                .eq(expected)
+        );
+    };
+    check_pages(0..FILE_COUNT, &|start| {
+        sealed.list_records(&selection, start)
+    });
+    check_pages(1..FILE_COUNT, &|start| {
+        sealed.list_node_records(NodeId(9), start.segment)
+    });
+
+    let first = sealed.list_directory("store", true, 0).unwrap();
+    let second = sealed
+        .list_directory("store", true, first.next.unwrap())
+        .unwrap();
+    assert!(
+        first
+            .entries
+            .iter()
+            .chain(&second.entries)
+            .map(|entry| entry.files.start)
+            .eq(0..FILE_COUNT)
+    );
+    let children = sealed.list_directory("/store/", false, 0).unwrap().entries;
+    assert_eq!(
+        children.iter().map(|entry| &entry.path).collect::<Vec<_>>(),
+        ["store/0", "store/1"]
+    );
+    assert_error(sealed.list_directory("absent", false, 0), "does not exist");
+
+    let resolution = sealed
+        .resolve_paths(&["store/1/05000".into(), "stor".into()])
+        .unwrap();
+    assert_eq!(resolution.entries[1], None);
+    assert_eq!(
+        resolution.records.unwrap().segments[0].holders,
+        [NodeId(0), NodeId(9)]
+    );
+    assert!(
+        sealed
+            .resolve_paths(&["store".into()])
+            .unwrap()
+            .records
+            .is_none()
+    );
+}
+
+#[test]
+fn assembly_queries_only_the_cut_parts_and_compares_their_roots() {
+    let parts = vec![
+        vec![create_part("a", 100, 0..100, 1)],
+        vec![create_part("a", 100, 60..100, 2)],
+    ];
+    let create_assembly = || assemble(parts.clone(), SealOptions::default()).unwrap();
+    let assembly = create_assembly();
+    let queries: Vec<_> = assembly
+        .iter_queries()
+        .map(|(_, queries)| queries.to_vec())
+        .collect();
+    assert_eq!(
+        queries,
+        [
+            vec![(0, Extent::from(0..60)), (0, Extent::from(60..100))],
+            vec![]
+        ]
+    );
+
+    let content = assembly.finish(&[vec![[3; 32], [2; 32]], vec![]]).unwrap();
+    assert_eq!(content.manifest.get_segment_root(0), [3; 32]);
+    assert_eq!(content.placement.get_holders(1), [NodeId(0), NodeId(1)]);
+
+    let disagreement = create_assembly().finish(&[vec![[3; 32], [4; 32]], vec![]]);
+    assert_error(disagreement, "node-0 and node-1 disagree in bytes 60..100");
+    assert_error(create_assembly().finish(&[vec![], vec![]]), "wrong number");
+}
+
+#[test]
+fn assembly_reports_every_incomplete_file_and_unexpected_totals() {
+    let first = vec![
+        create_part("a", 9, 0..5, 0),
+        create_part("b", 9, 2..9, 0),
+        create_part("c", 9, 0..9, 0),
+    ];
+    let error = assemble(
+        vec![first, vec![create_part("c", 8, 0..8, 0)]],
+        SealOptions::default(),
+    );
+    assert_eq!(
+        error.err().unwrap().to_string(),
+        "file \"a\": missing tail: no part covers 4 of its 9 bytes, in bytes 5..9; \
+         file \"b\": gap: no part covers 2 of its 9 bytes, in bytes 0..2; \
+         file \"c\": its size is 9 bytes on node-0 but 8 bytes on node-1"
+    );
+
+    let parts = vec![vec![
+        create_part("a", 9, 0..9, 0),
+        create_part("empty", 0, 0..0, 0),
+    ]];
+    let options = SealOptions {
+        expected_file_count: Some(3),
+        expected_byte_count: Some(9),
+        ignore_lost_parts: false,
+    };
+    assert_eq!(
+        assemble(parts, options).err().unwrap().to_string(),
+        "it has 2 files, expected 3"
+    );
+    assert_error(assemble(Vec::new(), options), "no file");
+}

@@ -1,0 +1,127 @@
+//! Changed, truncated and repaired files, and damaged hashes.
+
+use super::*;
+
+fn get_damaged_cells(fixture: &Fixture) -> RangeSet {
+    fixture.store.request_announcement(None);
+    fixture.store.take_announcements().remove(0).damaged_cells
+}
+
+fn run_monitor(fixture: &Fixture) {
+    Monitor::new(fixture.store.clone()).run_step();
+}
+
+#[test]
+fn failed_proof_retires_exactly_the_changed_group() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    flip_byte(&fixture.path, 7 * GROUP_BYTES + 1);
+    assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(7..8));
+    assert_eq!(get_damaged_cells(&fixture), (7..8).into());
+}
+
+#[test]
+fn false_report_and_malformed_requests_retire_nothing() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    for leaves in [0..100, 2_000..u64::MAX, u64::MAX - 1..u64::MAX] {
+        let request = BlockRequest {
+            segment: 0,
+            leaves: leaves.into(),
+            anchors: Anchors::root(),
+        };
+        fixture.store.check_block(VERSION, &request);
+        fixture.store.read_block(VERSION, &request, &mut Vec::new());
+    }
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn truncated_file_serves_its_whole_groups() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    fs::write(
+        &fixture.path,
+        &fixture.content[..30 * GROUP_BYTES as usize + 5],
+    )
+    .unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(30..41));
+}
+
+#[test]
+fn monitor_retires_a_missing_file_and_restores_its_replacement() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+    fs::remove_file(&fixture.path).unwrap();
+    run_monitor(&fixture);
+    let fixture = fixture.restart();
+    assert_eq!(get_damaged_cells(&fixture), (0..41).into());
+
+    fs::write(&fixture.path, &fixture.content).unwrap();
+    run_monitor(&fixture);
+
+    assert_eq!(get_damaged_cells(&fixture), RangeSet::new());
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn every_damaged_hash_is_rebuilt_with_or_without_damaged_data() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    let trees_path = fixture.get_version_path("1.trees");
+    let trees = fs::read(&trees_path).unwrap();
+    for expected in [Vec::new(), get_groups(6..7)] {
+        // Group 6 cannot be told from its sibling once both its bytes and its hash are damaged.
+        for index in (0..trees.len() as u64 / 32).filter(|&index| index != 6) {
+            flip_byte(&trees_path, index * 32);
+            let request = BlockRequest {
+                segment: 0,
+                leaves: (0..1).into(),
+                anchors: Anchors::root(),
+            };
+            fixture.store.check_block(VERSION, &request);
+            assert_eq!(
+                fixture.find_missing_bytes(&sealed),
+                expected,
+                "hash {index}"
+            );
+            assert_eq!(fs::read(&trees_path).unwrap(), trees, "hash {index}");
+        }
+        flip_byte(&fixture.path, 6 * GROUP_BYTES);
+    }
+}
+
+#[test]
+fn missing_hash_files_are_rebuilt_from_the_data() {
+    let mut fixture = Fixture::new();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    fs::write(fixture.get_version_path("1.hashes"), "").unwrap();
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    fs::remove_file(fixture.get_version_path("1.trees")).unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn file_that_changed_at_a_cut_before_the_binding_is_served_after_its_repair() {
+    let mut fixture = Fixture::new();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+    let sealed = Sealed::new(
+        &fixture.content,
+        &[(0..99_999).into(), (0..FILE_BYTES).into()],
+    );
+    flip_byte(&fixture.path, 99_998);
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    assert_ne!(fixture.find_missing_bytes(&sealed), []);
+
+    flip_byte(&fixture.path, 99_998);
+    run_monitor(&fixture);
+
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn second_store_cannot_open_the_directory() {
+    let fixture = Fixture::new();
+    assert!(fixture.store.directory.is_node_running());
+    assert_error(
+        HolderStore::open(fixture.store.directory.clone(), NonZeroUsize::MIN),
+        "in use",
+    );
+}

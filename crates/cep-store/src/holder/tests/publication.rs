@@ -1,0 +1,228 @@
+//! Publication, replacement, the roots at cuts, and replicas.
+
+use rand::Rng;
+
+use super::*;
+
+#[test]
+fn segments_cut_from_a_part_have_the_roots_of_their_own_bytes() {
+    let mut random = StdRng::seed_from_u64(2);
+    for _ in 0..20 {
+        let mut create_pattern = || {
+            let offset = random.random_range(0..FILE_BYTES / 2);
+            let max_length: u64 = 100_000 >> random.random_range(0..12u32);
+            let length = random.random_range(1..=max_length);
+            let stride = length + random.random_range(1..50_000);
+            let count = random.random_range(1..=(FILE_BYTES - offset) / stride);
+            format!("{offset}:{length}:{stride}:{count}")
+        };
+        let patterns = [(); 3].map(|()| create_pattern());
+        let mut extents = patterns
+            .each_ref()
+            .map(|pattern| parse_extent(pattern))
+            .to_vec();
+        extents.push((0..FILE_BYTES).into());
+        let mut fixture = Fixture::new();
+        let sealed = Sealed::new(&fixture.content, &extents);
+        fixture.publish(&fixture.describe_source(&[])).unwrap();
+        fixture
+            .publish(&fixture.describe_source(&[&patterns[0]]))
+            .unwrap();
+
+        for (index, part) in fixture.list_parts().unwrap().iter().enumerate() {
+            let covered = sealed
+                .segments
+                .iter()
+                .filter(|segment| parts::covers(&part.extent, &segment.extent));
+            let (queries, expected): (Vec<_>, Vec<_>) = covered
+                .map(|segment| ((index as u32, segment.extent.clone()), segment.root))
+                .unzip();
+            assert_eq!(
+                fixture.writer.compute_roots(VERSION, &queries).unwrap(),
+                expected,
+                "{patterns:?}"
+            );
+        }
+        fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+        assert_eq!(
+            fixture.restart().find_missing_bytes(&sealed),
+            [],
+            "{patterns:?}"
+        );
+    }
+}
+
+#[test]
+fn part_at_an_offset_is_split_at_the_segment_limit() {
+    let mut fixture = Fixture::new();
+    let (offset, limit) = ((1 << 30) - 1_001, 1 << 30);
+    let mut source = fixture.describe_source(&["1:2001"]);
+    (source.offset, source.file_size) = (Some(offset), Some(1 << 40));
+
+    fixture.publish(&source).unwrap();
+
+    let parts = fixture.list_parts().unwrap();
+    let bounds: Vec<_> = parts.iter().map(|part| part.extent.bounds()).collect();
+    assert_eq!(bounds, [offset + 1..limit, limit..limit + 1_001]);
+    let row = Row::from_bytes(&bounds[1].clone().into(), &fixture.content[1_001..2_002]);
+    assert_eq!(
+        row.fold_to(MAX_LEVEL).hashes(),
+        [parts[1].root],
+        "{parts:?}"
+    );
+}
+
+#[test]
+fn later_publication_replaces_only_the_parts_that_it_covers() {
+    let mut fixture = Fixture::new();
+    let mut publish = |pattern| {
+        fixture
+            .publish(&fixture.describe_source(&[pattern]))
+            .unwrap();
+        let parts = fixture.list_parts().unwrap();
+        parts
+            .iter()
+            .map(|part| part.extent.bounds())
+            .collect::<Vec<_>>()
+    };
+    publish("0:100");
+    assert_eq!(publish("50:100"), [50..150, 0..100]);
+    assert_eq!(publish("0:100"), [0..100, 50..150]);
+    assert_eq!(publish("10:140"), [10..150, 0..100]);
+}
+
+#[test]
+fn directory_is_replaced_as_a_whole_and_excludes_the_data_directory() {
+    let mut fixture = Fixture::new();
+    let path = fixture.directory.path().to_owned();
+    fs::create_dir(path.join("b")).unwrap();
+    fs::write(path.join("b/empty"), "").unwrap();
+    let source = PublicationSource {
+        path,
+        file_name: Some("run/".into()),
+        ..Default::default()
+    };
+    let list_names = |fixture: &mut Fixture| {
+        fixture.publish(&source).unwrap();
+        fixture
+            .list_parts()
+            .unwrap()
+            .into_iter()
+            .map(|part| part.name)
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(list_names(&mut fixture), ["run/a", "run/b/empty"]);
+    fs::remove_file(&fixture.path).unwrap();
+    assert_eq!(list_names(&mut fixture), ["run/b/empty"]);
+}
+
+#[test]
+fn invalid_sources_are_refused_and_leave_no_file() {
+    let fixture = Fixture::new();
+    let check = |edit: fn(&mut PublicationSource), patterns: &[&str], fragment| {
+        let mut source = fixture.describe_source(patterns);
+        edit(&mut source);
+        assert_error(fixture.stage(&source), fragment);
+    };
+    check(|source| source.offset = Some(1), &[], "--file-size");
+    check(
+        |source| source.file_size = Some(5),
+        &[],
+        "exceeds file size 5",
+    );
+    check(|source| source.file_size = Some(u64::MAX), &[], "limit");
+    check(
+        |source| (source.offset, source.file_size) = (Some(u64::MAX), Some(9)),
+        &[],
+        "exceeds",
+    );
+    check(
+        |source| source.file_name = Some("../a".into()),
+        &[],
+        "invalid file name",
+    );
+    check(|source| source.path.set_file_name("absent"), &[], "absent");
+    check(
+        |source| source.path.set_file_name("node/versions"),
+        &[],
+        "no file",
+    );
+    check(
+        |source| source.path.set_file_name(""),
+        &["0:1"],
+        "must name its file",
+    );
+    check(|_| {}, &["655000:1000"], "range end 656000");
+    drop(fixture.stage(&fixture.describe_source(&[])).unwrap());
+    assert_eq!(
+        fixture
+            .directory
+            .path()
+            .join("node/incoming")
+            .read_dir()
+            .unwrap()
+            .count(),
+        0
+    );
+}
+
+#[test]
+fn seal_names_changed_groups_but_accepts_a_rewrite_of_the_same_bytes() {
+    let mut fixture = Fixture::new();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+
+    flip_byte(&fixture.path, 20_000);
+    assert_error(fixture.list_parts(), "16384..32768");
+    let query = [(0, Extent::from(0..17_000))];
+    assert_error(
+        fixture.writer.compute_roots(VERSION, &query),
+        "16384..32768",
+    );
+
+    flip_byte(&fixture.path, 20_000);
+    assert_eq!(fixture.list_parts().unwrap().len(), 1);
+}
+
+#[test]
+fn replica_must_equal_the_sealed_content() {
+    let mut fixture = Fixture::new();
+    let sealed = Sealed::new(
+        &fixture.content,
+        &[(0..1_000).into(), (1_000..FILE_BYTES).into()],
+    );
+    let add_replica = |fixture: &mut Fixture, edit: fn(&mut PublicationSource)| {
+        let mut source = fixture.describe_source(&[]);
+        edit(&mut source);
+        let staged = fixture.stage(&source).unwrap();
+        fixture.writer.add_replica(staged.id, &sealed.get_records())
+    };
+    assert_error(
+        add_replica(&mut fixture, |source| source.file_name = Some("b".into())),
+        "not one of",
+    );
+    assert_error(
+        add_replica(&mut fixture, |source| source.file_size = Some(1 << 20)),
+        "1048576 bytes",
+    );
+    flip_byte(&fixture.path, 999);
+    assert_error(
+        add_replica(&mut fixture, |_| {}),
+        "differs from the sealed content within bytes 0..1000",
+    );
+    assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..41));
+
+    flip_byte(&fixture.path, 999);
+    assert_eq!(add_replica(&mut fixture, |_| {}).unwrap(), (0..2).into());
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn removal_frees_the_hashes_and_keeps_the_published_file() {
+    let (mut fixture, sealed) = Fixture::create_sealed();
+
+    fixture.writer.remove_version(VERSION).unwrap();
+
+    assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..41));
+    assert_eq!(fixture.writer.list_versions().unwrap(), []);
+    assert_eq!(fs::read(&fixture.path).unwrap(), fixture.content);
+}
