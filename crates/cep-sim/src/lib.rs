@@ -1,4 +1,6 @@
 //! Seeded simulation of the state machines.
 
+pub mod faults;
+
 pub mod links;
 pub mod recovery_model;

@@ -1,0 +1,125 @@
+//! Deterministic simulation of a cluster under faults, with one checker per promise.
+//!
+//! A seed determines a dataset, its holders, the workers, link rates and a schedule of faults.
+//! The replicated tables, the leader, the planner and the worker state machine are the product's
+//! code. Their drivers are models: Raft is one committed log with terms, a store is a set of
+//! leaves, and a proof is a flag that says whether a block is corrupt. After the last fault every
+//! request must complete or be answered.
+
+mod checkers;
+mod dataset;
+mod holder;
+mod host;
+mod injection;
+mod lifecycle;
+mod network;
+mod receiver;
+mod schedule;
+mod scheduler;
+mod server;
+mod session;
+#[cfg(test)]
+mod tests;
+mod world;
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use world::World;
+
+/// A property that the simulation checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// A complete output has no corrupt leaf.
+    Integrity,
+    /// Every leader knows every acknowledged request, and its final state is the worker's outcome.
+    DurableRequests,
+    /// Exactly the requested leaves are stored, each once, or else reported as unavailable.
+    ExactCoverage,
+    /// A range whose holders are all unreachable is reported within 30 s.
+    BoundedSilence,
+    /// No range is reported as unavailable while it has a reachable, intact holder.
+    NoFalseUnavailability,
+    /// No durable leaf is pulled again.
+    NoResend,
+    /// After the last fault, requests make progress until they are complete or answered.
+    Liveness,
+    /// No state machine panics.
+    NoPanic,
+}
+
+/// A defect in one of the models, which shows that a checker can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InjectedBug {
+    /// A receiver stores blocks without verifying them.
+    SkipVerification,
+    /// A registration is acknowledged before it is replicated, so an election loses it.
+    AcknowledgeBeforeCommit,
+    /// A store drops the first leaf of a block and reports success.
+    DropLeaf,
+    /// A probe succeeds without an answer from the source.
+    FakeProbeReply,
+    /// A worker has no address for its holders, so it reports them without a probe.
+    ForgetHolderAddresses,
+    /// A restarted worker ignores its journal.
+    IgnoreJournal,
+    /// A worker does not send its state to a second leader.
+    SkipSnapshotAfterFailover,
+}
+
+/// The parameters of a run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub seed: u64,
+    pub bug: Option<InjectedBug>,
+    /// Whether every event is printed to standard error.
+    pub is_traced: bool,
+}
+
+/// The first broken promise of a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub seed: u64,
+    pub time: Duration,
+    pub promise: Promise,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, time, promise, detail } = self;
+        write!(formatter, "seed {seed} at {time:.3?}: {promise:?}: {detail}")
+    }
+}
+
+/// Something that a run exercises. The counts show that the seeds reach each mechanism.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Counter {
+    Events,
+    Faults,
+    Elections,
+    Completions,
+    UnavailableAnswers,
+    Abandonments,
+    Resumptions,
+    FailedProofs,
+    RelayedPulls,
+    DeferredPulls,
+    DirectPulls,
+    StagedPulls,
+}
+
+/// How often each [`Counter`] was incremented.
+pub type Counts = std::collections::BTreeMap<Counter, u64>;
+
+/// Runs one seed to its end or to its first violation.
+pub fn run_simulation(options: Options) -> Result<Counts, Violation> {
+    let mut world = World::new(options);
+    if let Err(payload) = catch_unwind(AssertUnwindSafe(|| world.run())) {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or_else(|| payload.downcast_ref::<&str>().copied());
+        world.report_violation(Promise::NoPanic, message.unwrap_or("unknown panic").to_owned());
+    }
+    world.violation.map_or(Ok(world.counts), Err)
+}

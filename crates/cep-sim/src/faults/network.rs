@@ -1,0 +1,265 @@
+//! The virtual clock, processes, timers, and connections that behave like TCP.
+//!
+//! A connection delivers in order. A partition or a pause delays its messages and loses none.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use cep_core::worker::{Delivery, PlannedPull};
+use cep_messages::session::{FromScheduler, ToScheduler};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::dataset::Leaves;
+use super::schedule::Fault;
+
+/// A machine. The holders come first, then the workers, then one scheduler per term.
+pub type HostId = usize;
+/// Never reused. A stage counts as a process of its holder's host.
+pub type ProcessId = usize;
+pub type ConnectionId = usize;
+
+/// The time of something that never happens.
+pub const NEVER: Duration = Duration::from_secs(1 << 40);
+
+#[derive(Debug)]
+pub enum Message {
+    ToScheduler(ToScheduler),
+    FromScheduler(FromScheduler),
+    ToSource(ToSource),
+    FromSource(FromSource),
+    Closed,
+}
+
+#[derive(Debug)]
+pub enum ToSource {
+    Pull(PlannedPull),
+    Probe,
+    /// A block with these leaves has failed verification.
+    Check(Leaves),
+}
+
+#[derive(Debug)]
+pub enum FromSource {
+    /// `corrupt` has the served leaves whose bytes are wrong.
+    Blocks { delivery: Delivery, corrupt: Leaves },
+    /// A part of a long response.
+    Fragment,
+    Deferred(u64),
+    ProbeReply { is_readable: bool },
+}
+
+/// A process has at most one pending timer of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Timer {
+    /// The timeout of its state machine.
+    Step,
+    /// Its session's heartbeat, and the search for the leader.
+    Session,
+    /// Its send queue.
+    Serve,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Message { connection: ConnectionId, from: ProcessId, to: ProcessId, message: Message },
+    Timer(ProcessId, Timer),
+    Start(HostId),
+    Fault(Fault),
+    /// The end of an election, or of a loss of the quorum within a term.
+    QuorumRestored,
+    /// The leader of this term notices that it has no quorum.
+    ContactTimeout(usize),
+    Check,
+}
+
+struct Connection {
+    ends: [ProcessId; 2],
+    is_open: [bool; 2],
+    /// The arrival time of the latest message from each end.
+    last_arrival: [Duration; 2],
+}
+
+struct Process {
+    host: HostId,
+    is_alive: bool,
+    connections: Vec<ConnectionId>,
+}
+
+/// Delays the messages from some hosts to others.
+struct Blockage {
+    from: Range<HostId>,
+    to: Range<HostId>,
+    until: Duration,
+}
+
+type EventKey = (Duration, u64);
+
+pub struct Network {
+    pub now: Duration,
+    rng: SmallRng,
+    max_latency: Duration,
+    events: BTreeMap<EventKey, Event>,
+    event_count: u64,
+    timers: BTreeMap<(ProcessId, Timer), EventKey>,
+    processes: Vec<Process>,
+    connections: Vec<Connection>,
+    blockages: Vec<Blockage>,
+    pause_ends: BTreeMap<HostId, Duration>,
+}
+
+impl Network {
+    pub fn new(rng: SmallRng, max_latency: Duration) -> Self {
+        Self {
+            now: Duration::ZERO,
+            rng,
+            max_latency,
+            events: BTreeMap::new(),
+            event_count: 0,
+            timers: BTreeMap::new(),
+            processes: Vec::new(),
+            connections: Vec::new(),
+            blockages: Vec::new(),
+            pause_ends: BTreeMap::new(),
+        }
+    }
+
+    pub fn schedule(&mut self, time: Duration, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time.max(self.now), self.event_count), event);
+    }
+
+    /// Makes `timer` fire at `time`, unless it is set to fire earlier.
+    pub fn set_timer(&mut self, process: ProcessId, timer: Timer, time: Duration) {
+        match self.timers.get(&(process, timer)) {
+            Some(key) if key.0 <= time => return,
+            Some(key) => drop(self.events.remove(key)),
+            None => {}
+        }
+        self.schedule(time, Event::Timer(process, timer));
+        self.timers.insert((process, timer), (time.max(self.now), self.event_count));
+    }
+
+    /// Advances the clock to the next event that can be delivered.
+    pub fn pop_event(&mut self) -> Option<Event> {
+        loop {
+            let ((time, sequence), event) = self.events.pop_first()?;
+            self.now = time;
+            let Some(ready_at) = self.get_delivery_time(&event) else { continue };
+            if ready_at > time {
+                // The sequence number keeps the order of the delayed messages.
+                self.events.insert((ready_at, sequence), event);
+                continue;
+            }
+            if let Event::Timer(process, timer) = event {
+                self.timers.remove(&(process, timer));
+            }
+            return Some(event);
+        }
+    }
+
+    /// Returns the earliest time at which `event` can be delivered, or `None` if it never can.
+    fn get_delivery_time(&self, event: &Event) -> Option<Duration> {
+        match *event {
+            Event::Message { connection, from, to, .. } => {
+                let connection = &self.connections[connection];
+                let (from_host, to_host) = (self.get_host(from), self.get_host(to));
+                let time = self.get_blockage_end(from_host, to_host).max(self.get_pause_end(to_host));
+                connection.is_open[usize::from(connection.ends[1] == to)].then_some(time)
+            }
+            Event::Timer(process, _) => self.is_alive(process).then(|| self.get_pause_end(self.get_host(process))),
+            _ => Some(self.now),
+        }
+    }
+
+    pub fn spawn_process(&mut self, host: HostId) -> ProcessId {
+        self.processes.push(Process { host, is_alive: true, connections: Vec::new() });
+        self.processes.len() - 1
+    }
+
+    pub fn kill_process(&mut self, process: ProcessId) {
+        self.processes[process].is_alive = false;
+        for connection in std::mem::take(&mut self.processes[process].connections) {
+            self.close(connection, process);
+        }
+    }
+
+    pub fn is_alive(&self, process: ProcessId) -> bool {
+        self.processes[process].is_alive
+    }
+
+    pub fn get_host(&self, process: ProcessId) -> HostId {
+        self.processes[process].host
+    }
+
+    /// Opens a connection. If `server` is dead, its host refuses.
+    pub fn connect(&mut self, client: ProcessId, server: ProcessId) -> ConnectionId {
+        let id = self.connections.len();
+        self.connections.push(Connection { ends: [client, server], is_open: [true; 2], last_arrival: [self.now; 2] });
+        self.processes[client].connections.push(id);
+        self.processes[server].connections.push(id);
+        if !self.is_alive(server) {
+            self.close(id, server);
+        }
+        id
+    }
+
+    /// Closes one end. It receives nothing more, and the other end receives [`Message::Closed`].
+    pub fn close(&mut self, id: ConnectionId, process: ProcessId) {
+        self.send(id, process, Message::Closed);
+        let connection = &mut self.connections[id];
+        connection.is_open[usize::from(connection.ends[1] == process)] = false;
+    }
+
+    /// Makes both ends of every connection of `process` receive [`Message::Closed`].
+    pub fn reset_connections(&mut self, process: ProcessId) {
+        for id in self.processes[process].connections.clone() {
+            for end in self.connections[id].ends {
+                self.send(id, end, Message::Closed);
+            }
+        }
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, from: ProcessId, message: Message) {
+        self.send_after(Duration::ZERO, connection, from, message);
+    }
+
+    /// Sends a message that takes `delay` in addition to the latency.
+    pub fn send_after(&mut self, delay: Duration, id: ConnectionId, from: ProcessId, message: Message) {
+        let connection = &mut self.connections[id];
+        let end = usize::from(connection.ends[1] == from);
+        if connection.is_open[end] {
+            let latency = self.max_latency.mul_f64(self.rng.random_range(0.1..1.0));
+            let arrival = connection.last_arrival[end].max(self.now + delay + latency);
+            connection.last_arrival[end] = arrival;
+            let to = connection.ends[1 - end];
+            self.schedule(arrival, Event::Message { connection: id, from, to, message });
+        }
+    }
+
+    pub fn block(&mut self, from: Range<HostId>, to: Range<HostId>, until: Duration) {
+        self.blockages.push(Blockage { from, to, until });
+    }
+
+    /// Blocks all traffic to and from `host`.
+    pub fn isolate(&mut self, host: HostId, until: Duration) {
+        self.block(host..host + 1, 0..HostId::MAX, until);
+        self.block(0..HostId::MAX, host..host + 1, until);
+    }
+
+    pub fn pause(&mut self, host: HostId, until: Duration) {
+        self.pause_ends.insert(host, self.get_pause_end(host).max(until));
+    }
+
+    /// Returns the end of the latest pause of `host`, which may be past.
+    pub fn get_pause_end(&self, host: HostId) -> Duration {
+        self.pause_ends.get(&host).copied().unwrap_or_default()
+    }
+
+    /// Returns the end of the latest blockage from `from` to `to`, which may be past.
+    pub fn get_blockage_end(&self, from: HostId, to: HostId) -> Duration {
+        let blockages = self.blockages.iter().filter(|blockage| blockage.from.contains(&from) && blockage.to.contains(&to));
+        blockages.map(|blockage| blockage.until).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,75 @@
+use super::*;
+
+/// The seeds of every test run. `cargo xtask sim` runs more.
+const SEEDS: std::ops::Range<u64> = 0..300;
+
+fn run_seed(seed: u64, bug: Option<InjectedBug>) -> Result<Counts, Violation> {
+    run_simulation(Options { seed, bug, is_traced: false })
+}
+
+fn assert_detected(bug: InjectedBug, promise: Promise) {
+    let is_detected = |seed| run_seed(seed, Some(bug)).is_err_and(|violation| violation.promise == promise);
+    assert!(SEEDS.into_iter().any(is_detected), "no seed in {SEEDS:?} reports {bug:?} as a violation of {promise:?}");
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_every_mechanism() {
+    let mut reached = std::collections::BTreeSet::new();
+    for seed in SEEDS {
+        reached.extend(run_seed(seed, None).unwrap_or_else(|violation| panic!("{violation}")).into_keys());
+    }
+    for counter in [
+        Counter::Completions,
+        Counter::UnavailableAnswers,
+        Counter::Abandonments,
+        Counter::Resumptions,
+        Counter::FailedProofs,
+        Counter::RelayedPulls,
+        Counter::DeferredPulls,
+        Counter::DirectPulls,
+    ] {
+        assert!(reached.contains(&counter), "no seed in {SEEDS:?} reaches {counter:?}");
+    }
+}
+
+#[test]
+fn seed_determines_the_run() {
+    for seed in 0..20 {
+        assert_eq!(run_seed(seed, None), run_seed(seed, None));
+    }
+}
+
+#[test]
+fn integrity_checker_detects_skipped_verification() {
+    assert_detected(InjectedBug::SkipVerification, Promise::Integrity);
+}
+
+#[test]
+fn durability_checker_detects_an_acknowledgement_before_the_commit() {
+    assert_detected(InjectedBug::AcknowledgeBeforeCommit, Promise::DurableRequests);
+}
+
+#[test]
+fn coverage_checker_detects_a_dropped_leaf() {
+    assert_detected(InjectedBug::DropLeaf, Promise::ExactCoverage);
+}
+
+#[test]
+fn silence_checker_detects_fake_probe_replies() {
+    assert_detected(InjectedBug::FakeProbeReply, Promise::BoundedSilence);
+}
+
+#[test]
+fn false_unavailability_checker_detects_a_report_without_a_probe() {
+    assert_detected(InjectedBug::ForgetHolderAddresses, Promise::NoFalseUnavailability);
+}
+
+#[test]
+fn resend_checker_detects_an_ignored_journal() {
+    assert_detected(InjectedBug::IgnoreJournal, Promise::NoResend);
+}
+
+#[test]
+fn liveness_checker_detects_a_missing_snapshot() {
+    assert_detected(InjectedBug::SkipSnapshotAfterFailover, Promise::Liveness);
+}
