@@ -5,6 +5,7 @@ mod blackbox;
 mod chaos;
 mod fleet;
 mod judge;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -22,12 +23,15 @@ enum Task {
     /// Run a workload on several machines.
     #[command(subcommand)]
     Fleet(fleet::Subcommand),
+    /// Run seeds of the deterministic fault simulation.
+    Sim(sim::Arguments),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
     let is_success = match Task::parse() {
         Task::Bench(benchmark) => bench::run_benchmark(benchmark).map(|()| true)?,
         Task::Chaos(arguments) => chaos::run_chaos(arguments)?,
+        Task::Sim(arguments) => sim::run_seeds(&arguments),
         Task::Fleet(subcommand) => fleet::run_subcommand(subcommand)?,
     };
     Ok(if is_success {

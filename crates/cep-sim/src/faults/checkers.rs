@@ -26,15 +26,30 @@ impl World {
     pub fn check_pull(&mut self, process: ProcessId, leaves: &Leaves) {
         let store = self.get_store(process);
         let repeated = leaves.intersect(&store.durable.subtract(&store.corrupt));
-        self.expect_empty(Promise::NoResend, process, "pulls the durable leaves", &repeated);
+        self.expect_empty(
+            Promise::NoResend,
+            process,
+            "pulls the durable leaves",
+            &repeated,
+        );
         let unrequested = leaves.subtract(&self.receivers[&process].query.leaves);
-        self.expect_empty(Promise::ExactCoverage, process, "pulls the unrequested leaves", &unrequested);
+        self.expect_empty(
+            Promise::ExactCoverage,
+            process,
+            "pulls the unrequested leaves",
+            &unrequested,
+        );
     }
 
     /// Checks verified leaves before they are stored.
     pub fn record_delivery(&mut self, process: ProcessId, leaves: &Leaves) {
         let repeated = leaves.intersect(&self.get_store(process).held);
-        self.expect_empty(Promise::ExactCoverage, process, "stores for the second time the leaves", &repeated);
+        self.expect_empty(
+            Promise::ExactCoverage,
+            process,
+            "stores for the second time the leaves",
+            &repeated,
+        );
         if !leaves.is_empty() && self.receivers[&process].run.is_some() {
             self.last_progress = self.network.now;
             self.record_supply(process, leaves);
@@ -45,25 +60,51 @@ impl World {
     pub fn record_supply(&mut self, process: ProcessId, leaves: &Leaves) {
         let now = self.network.now;
         if let Some(run) = &mut self.get_receiver(process).run {
-            run.supplied_at.extend(leaves.iter().map(|keys| ((keys.start >> 32) as SegmentId, now)));
+            run.supplied_at.extend(
+                leaves
+                    .iter()
+                    .map(|keys| ((keys.start >> 32) as SegmentId, now)),
+            );
         }
     }
 
     /// Checks the store of a worker that has declared `outcome`.
     pub fn check_outcome(&mut self, process: ProcessId, outcome: Outcome) {
         let corrupt = self.get_store(process).corrupt.clone();
-        let unavailable = if outcome == Outcome::Complete { Leaves::new() } else { self.list_unavailable(process) };
+        let unavailable = if outcome == Outcome::Complete {
+            Leaves::new()
+        } else {
+            self.list_unavailable(process)
+        };
         let missing = self.list_missing(process);
-        self.expect_empty(Promise::Integrity, process, "delivers the corrupt leaves", &corrupt);
-        self.expect_empty(Promise::ExactCoverage, process, "neither has nor reports the leaves", &missing.subtract(&unavailable));
+        self.expect_empty(
+            Promise::Integrity,
+            process,
+            "delivers the corrupt leaves",
+            &corrupt,
+        );
+        self.expect_empty(
+            Promise::ExactCoverage,
+            process,
+            "neither has nor reports the leaves",
+            &missing.subtract(&unavailable),
+        );
         self.check_unavailable(process, &unavailable);
     }
 
     /// Checks that the committed state has every acknowledged request.
     pub fn check_acknowledged_requests(&mut self) {
         for host in self.holder_count..self.hosts.len() {
-            if self.hosts[host].job.as_ref().is_some_and(|job| job.is_acknowledged) && self.get_request_state(host).is_none() {
-                self.report_violation(Promise::DurableRequests, format!("the log has lost the request of host {host}"));
+            if self.hosts[host]
+                .job
+                .as_ref()
+                .is_some_and(|job| job.is_acknowledged)
+                && self.get_request_state(host).is_none()
+            {
+                self.report_violation(
+                    Promise::DurableRequests,
+                    format!("the log has lost the request of host {host}"),
+                );
             }
         }
     }
@@ -71,8 +112,12 @@ impl World {
     /// Returns whether every request has a final outcome, or has lost its worker and was ended.
     pub fn has_ended(&self) -> bool {
         (self.holder_count..self.hosts.len()).all(|host| {
-            self.hosts[host].job.as_ref().is_some_and(|job| job.final_outcome.is_some())
-                || (self.hosts[host].is_lost && self.get_request_state(host) != Some(RequestState::Active))
+            self.hosts[host]
+                .job
+                .as_ref()
+                .is_some_and(|job| job.final_outcome.is_some())
+                || (self.hosts[host].is_lost
+                    && self.get_request_state(host) != Some(RequestState::Active))
         })
     }
 
@@ -80,14 +125,18 @@ impl World {
     pub fn check_final_states(&mut self) {
         self.check_acknowledged_requests();
         for host in self.holder_count..self.hosts.len() {
-            let Some(job) = &self.hosts[host].job else { continue };
+            let Some(job) = &self.hosts[host].job else {
+                continue;
+            };
             match (job.final_outcome, self.get_request_state(host)) {
                 (None, _)
                 | (Some(Outcome::Complete), Some(RequestState::Complete))
                 | (Some(Outcome::Unavailable), Some(RequestState::Unavailable)) => {}
                 (_, Some(RequestState::Cancelled)) if job.was_cancelled => {}
                 (outcome, state) => {
-                    let detail = format!("the request of host {host} has outcome {outcome:?} but state {state:?}");
+                    let detail = format!(
+                        "the request of host {host} has outcome {outcome:?} but state {state:?}"
+                    );
                     self.report_violation(Promise::DurableRequests, detail);
                 }
             }
@@ -103,7 +152,8 @@ impl World {
             }
         }
         self.check_liveness();
-        self.network.schedule(self.network.now + CHECK_INTERVAL, Event::Check);
+        self.network
+            .schedule(self.network.now + CHECK_INTERVAL, Event::Check);
     }
 
     /// Checks that the reported leaves are missing, and that no working holder has one.
@@ -112,15 +162,30 @@ impl World {
             return;
         }
         let needless = unavailable.subtract(&self.list_missing(process));
-        self.expect_empty(Promise::ExactCoverage, process, "reports the held or unrequested leaves", &needless);
+        self.expect_empty(
+            Promise::ExactCoverage,
+            process,
+            "reports the held or unrequested leaves",
+            &needless,
+        );
         let host = self.network.get_host(process);
         for holder in 0..self.holder_count {
-            let blockage_end = self.network.get_blockage_end(host, holder).max(self.network.get_blockage_end(holder, host));
-            let fine_since = blockage_end.max(self.hosts[holder].disturbed_until).max(self.network.get_pause_end(host));
+            let blockage_end = self
+                .network
+                .get_blockage_end(host, holder)
+                .max(self.network.get_blockage_end(holder, host));
+            let fine_since = blockage_end
+                .max(self.hosts[holder].disturbed_until)
+                .max(self.network.get_pause_end(host));
             if self.network.now >= fine_since + RECOVERY_LIMIT {
                 let store = &self.hosts[holder].store;
-                let available = store.held.intersect(unavailable).subtract(&extend_to_groups(&store.corrupt));
-                let claim = format!("reports as unavailable, although holder {holder} serves them, the leaves");
+                let available = store
+                    .held
+                    .intersect(unavailable)
+                    .subtract(&extend_to_groups(&store.corrupt));
+                let claim = format!(
+                    "reports as unavailable, although holder {holder} serves them, the leaves"
+                );
                 self.expect_empty(Promise::NoFalseUnavailability, process, &claim, &available);
             }
         }
@@ -130,45 +195,88 @@ impl World {
     fn check_silence(&mut self, process: ProcessId, unavailable: &Leaves) {
         let (now, host) = (self.network.now, self.network.get_host(process));
         let unreported = self.list_missing(process).subtract(unavailable);
-        let relays = self.receivers.keys().filter(|&&relay| self.is_working_relay(relay));
-        let relayed: Leaves = relays.flat_map(|&relay| self.get_store(relay).held.intersect(&unreported)).collect();
+        let relays = self
+            .receivers
+            .keys()
+            .filter(|&&relay| self.is_working_relay(relay));
+        let relayed: Leaves = relays
+            .flat_map(|&relay| self.get_store(relay).held.intersect(&unreported))
+            .collect();
         self.record_supply(process, &relayed);
         for segment in 0..self.dataset.manifest.segment_count() {
-            let Some(run) = &self.receivers[&process].run else { return };
-            let Some(acknowledged_at) = run.acknowledged_at else { return };
+            let Some(run) = &self.receivers[&process].run else {
+                return;
+            };
+            let Some(acknowledged_at) = run.acknowledged_at else {
+                return;
+            };
             let get_outage_start = |node: &cep_layout::NodeId| {
                 let outage = &self.hosts[node.0 as HostId].outage;
-                if outage.contains(&now) { outage.start } else { now }
+                if outage.contains(&now) {
+                    outage.start
+                } else {
+                    now
+                }
             };
-            let silent_since = (self.dataset.placement.get_holders(segment).iter().map(get_outage_start))
-                .chain(run.supplied_at.get(&segment).copied())
-                .fold(acknowledged_at.max(self.network.get_pause_end(host)), Duration::max);
+            let silent_since = (self
+                .dataset
+                .placement
+                .get_holders(segment)
+                .iter()
+                .map(get_outage_start))
+            .chain(run.supplied_at.get(&segment).copied())
+            .fold(
+                acknowledged_at.max(self.network.get_pause_end(host)),
+                Duration::max,
+            );
             if now >= silent_since + SILENCE_LIMIT {
-                let claim = format!("has had no source since {silent_since:.3?} and does not report the leaves");
-                self.expect_empty(Promise::BoundedSilence, process, &claim, &unreported.clip(get_segment_keys(segment)));
+                let claim = format!(
+                    "has had no source since {silent_since:.3?} and does not report the leaves"
+                );
+                self.expect_empty(
+                    Promise::BoundedSilence,
+                    process,
+                    &claim,
+                    &unreported.clip(get_segment_keys(segment)),
+                );
             }
         }
     }
 
     fn is_working_relay(&self, process: ProcessId) -> bool {
         let host = &self.hosts[self.network.get_host(process)];
-        !host.outage.contains(&self.network.now) && host.job.as_ref().is_none_or(|job| job.accepts_connections)
+        !host.outage.contains(&self.network.now)
+            && host.job.as_ref().is_none_or(|job| job.accepts_connections)
     }
 
     fn check_liveness(&mut self) {
-        let is_waiting = |host: &HostId| self.hosts[*host].job.as_ref().is_some_and(|job| job.final_outcome.is_none());
+        let is_waiting = |host: &HostId| {
+            self.hosts[*host]
+                .job
+                .as_ref()
+                .is_some_and(|job| job.final_outcome.is_none())
+        };
         let waiting: Vec<_> = (0..self.hosts.len()).filter(is_waiting).collect();
         let are_all_lost = waiting.iter().all(|&host| self.hosts[host].is_lost);
-        let limit = if are_all_lost { ABANDON_TIMEOUT + STALL_LIMIT } else { STALL_LIMIT };
+        let limit = if are_all_lost {
+            ABANDON_TIMEOUT + STALL_LIMIT
+        } else {
+            STALL_LIMIT
+        };
         let since = self.last_progress.max(self.faults_end_at);
         if self.network.now > since + limit {
-            let detail = format!("the requests of hosts {waiting:?} have made no progress since {since:.3?}");
+            let detail = format!(
+                "the requests of hosts {waiting:?} have made no progress since {since:.3?}"
+            );
             self.report_violation(Promise::Liveness, detail);
         }
     }
 
     fn list_missing(&self, process: ProcessId) -> Leaves {
-        self.receivers[&process].query.leaves.subtract(&self.get_store(process).held)
+        self.receivers[&process]
+            .query
+            .leaves
+            .subtract(&self.get_store(process).held)
     }
 
     fn list_unavailable(&self, process: ProcessId) -> Leaves {
@@ -180,13 +288,21 @@ impl World {
     }
 
     fn get_request_state(&self, host: HostId) -> Option<RequestState> {
-        self.cluster.state.requests.get(RequestId(host as u64)).map(|record| record.state)
+        self.cluster
+            .state
+            .requests
+            .get(RequestId(host as u64))
+            .map(|record| record.state)
     }
 
     /// Reports a violation unless `leaves` is empty. `claim` says what `process` does with them.
     fn expect_empty(&mut self, promise: Promise, process: ProcessId, claim: &str, leaves: &Leaves) {
         if let Some(run) = leaves.ranges().first() {
-            let (segment, first_leaf, host) = (run.start >> 32, run.start as u32, self.network.get_host(process));
+            let (segment, first_leaf, host) = (
+                run.start >> 32,
+                run.start as u32,
+                self.network.get_host(process),
+            );
             let detail = format!(
                 "host {host} process {process} {claim} from leaf {first_leaf} of segment {segment} on, {} in all",
                 leaves.count()

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use cep_layout::NodeId;
 use cep_messages::dispatch::{Holdings, StageCommand};
-use cep_messages::session::{HolderRegistration, HolderReport, Registration, Report, StageRegistration};
+use cep_messages::session::{
+    HolderRegistration, HolderReport, Registration, Report, StageRegistration,
+};
 
 use super::dataset::get_segment_keys;
 use super::host::get_address;
@@ -18,7 +20,11 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 impl World {
     pub fn start_holder(&mut self, process: ProcessId) {
         let host = self.network.get_host(process);
-        let registration = HolderRegistration { node: NodeId(host as u64), name: format!("node-{host}"), address: get_address(host) };
+        let registration = HolderRegistration {
+            node: NodeId(host as u64),
+            name: format!("node-{host}"),
+            address: get_address(host),
+        };
         self.open_session(process, Registration::Holder(registration));
         self.step_holder(process);
     }
@@ -26,10 +32,15 @@ impl World {
     pub fn announce_holdings(&mut self, process: ProcessId) {
         let host = self.network.get_host(process);
         let store = &self.hosts[host].store;
-        let segments = self.dataset.iter_placed_segments(host).filter(|&segment| store.held.overlaps(&get_segment_keys(segment)));
+        let segments = self
+            .dataset
+            .iter_placed_segments(host)
+            .filter(|&segment| store.held.overlaps(&get_segment_keys(segment)));
         let holdings = Holdings {
             version: VERSION,
-            segments: segments.map(|segment| u64::from(segment)..u64::from(segment) + 1).collect(),
+            segments: segments
+                .map(|segment| u64::from(segment)..u64::from(segment) + 1)
+                .collect(),
             damaged_cells: self.dataset.find_cells(&store.retired),
         };
         self.send_report(process, Report::Holder(HolderReport::Holdings(holdings)));
@@ -42,13 +53,16 @@ impl World {
         let host = &mut self.hosts[self.network.get_host(process)];
         let (load, is_readable) = (host.upload_load, host.is_readable(now));
         let reports = [
-            (std::mem::replace(&mut host.reported_load, load) != load).then_some(HolderReport::UploadLoad(load)),
-            (std::mem::replace(&mut host.reported_readable, is_readable) != is_readable).then_some(HolderReport::Readable(is_readable)),
+            (std::mem::replace(&mut host.reported_load, load) != load)
+                .then_some(HolderReport::UploadLoad(load)),
+            (std::mem::replace(&mut host.reported_readable, is_readable) != is_readable)
+                .then_some(HolderReport::Readable(is_readable)),
         ];
         for report in reports.into_iter().flatten() {
             self.send_report(process, Report::Holder(report));
         }
-        self.network.set_timer(process, Timer::Step, now + REPORT_INTERVAL);
+        self.network
+            .set_timer(process, Timer::Step, now + REPORT_INTERVAL);
     }
 
     pub fn handle_stage_command(&mut self, process: ProcessId, command: StageCommand) {
@@ -59,9 +73,21 @@ impl World {
         if let Some(stage) = existing {
             self.stop_process(stage);
         }
-        if let (StageCommand::Start { version, selection, .. }, Some(holder)) = (command, self.sessions[&process].peer) {
+        if let (
+            StageCommand::Start {
+                version, selection, ..
+            },
+            Some(holder),
+        ) = (command, self.sessions[&process].peer)
+        {
             let query = self.dataset.expand_selection(selection);
-            let registration = StageRegistration { holder, stage_id, version, selection: query.selection.clone(), address: get_address(host) };
+            let registration = StageRegistration {
+                holder,
+                stage_id,
+                version,
+                selection: query.selection.clone(),
+                address: get_address(host),
+            };
             let stage = self.network.spawn_process(host);
             self.start_receiver(stage, query, Registration::Stage(registration));
         }
@@ -69,7 +95,9 @@ impl World {
 
     /// Iterates over the running stages of `host`.
     pub fn iter_stages(&self, host: HostId) -> impl Iterator<Item = ProcessId> {
-        let is_stage_of_host = move |process: &ProcessId| host < self.holder_count && self.network.get_host(*process) == host;
+        let is_stage_of_host = move |process: &ProcessId| {
+            host < self.holder_count && self.network.get_host(*process) == host
+        };
         self.receivers.keys().copied().filter(is_stage_of_host)
     }
 }

@@ -98,7 +98,11 @@ impl Host {
 
 /// Extends `period` by `next` if they overlap, and otherwise replaces it.
 pub fn extend_period(period: &mut Range<Duration>, next: Range<Duration>) {
-    *period = if next.start <= period.end { period.start..period.end.max(next.end) } else { next };
+    *period = if next.start <= period.end {
+        period.start..period.end.max(next.end)
+    } else {
+        next
+    };
 }
 
 /// Returns the address of the range server of `host`. No socket is ever opened for it.

@@ -34,7 +34,9 @@ impl World {
                 self.network.block(left.clone(), right.clone(), until);
                 self.network.block(right, left, until);
             }
-            FaultKind::ConnectionReset(host) => self.network.reset_connections(self.hosts[host].process),
+            FaultKind::ConnectionReset(host) => {
+                self.network.reset_connections(self.hosts[host].process)
+            }
             FaultKind::WrongBytes(host) => {
                 let host = &mut self.hosts[host];
                 host.wrong_bytes_until = host.wrong_bytes_until.max(until);
@@ -48,8 +50,14 @@ impl World {
             }
             FaultKind::RepeatedCommands(host) => self.repeat_commands(host),
             FaultKind::Cancellation(host) => {
-                let command = RequestCommand::Cancel { owner: None, request: RequestId(host as u64) };
-                if let (Ok(_), Some(job)) = (self.commit_operator_command(command), &mut self.hosts[host].job) {
+                let command = RequestCommand::Cancel {
+                    owner: None,
+                    request: RequestId(host as u64),
+                };
+                if let (Ok(_), Some(job)) = (
+                    self.commit_operator_command(command),
+                    &mut self.hosts[host].job,
+                ) {
                     job.was_cancelled = true;
                 }
             }
@@ -67,7 +75,11 @@ impl World {
         }
         self.hosts[host].record_outage(now..until);
         self.hosts[host].is_lost = until >= NEVER;
-        if self.hosts[host].job.as_ref().is_none_or(|job| job.final_outcome.is_none()) {
+        if self.hosts[host]
+            .job
+            .as_ref()
+            .is_none_or(|job| job.final_outcome.is_none())
+        {
             self.network.schedule(until, Event::Start(host));
         }
         let store = &mut self.hosts[host].store;
@@ -76,7 +88,10 @@ impl World {
             DiskFault::None => {}
             DiskFault::PowerLoss => self.network.isolate(host, until),
             DiskFault::Rollback if host < self.holder_count => {
-                *store = Store { held: self.dataset.get_placed_leaves(host), ..Store::default() };
+                *store = Store {
+                    held: self.dataset.get_placed_leaves(host),
+                    ..Store::default()
+                };
             }
             DiskFault::Rollback => {
                 let durable = store.durable.clone();
@@ -89,30 +104,47 @@ impl World {
 
     fn corrupt_disk(&mut self, host: HostId) {
         let store = self.hosts[host].store.clone();
-        let leaves = self.sample_leaves(if host < self.holder_count { &store.held } else { &store.durable });
+        let leaves = self.sample_leaves(if host < self.holder_count {
+            &store.held
+        } else {
+            &store.durable
+        });
         self.hosts[host].store.corrupt = store.corrupt.union(&leaves);
     }
 
     /// The store of an unfinished worker finds some of its leaves damaged.
     fn retire_worker_leaves(&mut self, host: HostId) {
-        let Some(process) = self.find_pulling_worker(host) else { return };
+        let Some(process) = self.find_pulling_worker(host) else {
+            return;
+        };
         let leaves = self.sample_leaves(&self.hosts[host].store.held.clone());
         let store = &mut self.hosts[host].store;
-        (store.held, store.durable) = (store.held.subtract(&leaves), store.durable.subtract(&leaves));
+        (store.held, store.durable) = (
+            store.held.subtract(&leaves),
+            store.durable.subtract(&leaves),
+        );
         store.corrupt = store.corrupt.subtract(&leaves);
         self.record_supply(process, &leaves);
         let receiver = self.get_receiver(process);
         for segment in receiver.layout.segments() {
-            receiver.worker.handle_lost(segment.id, &select_segment_leaves(segment.id, &leaves));
+            receiver
+                .worker
+                .handle_lost(segment.id, &select_segment_leaves(segment.id, &leaves));
         }
         self.step_receiver(process);
     }
 
     fn repeat_commands(&mut self, host: HostId) {
-        let Some(process) = self.find_pulling_worker(host) else { return };
+        let Some(process) = self.find_pulling_worker(host) else {
+            return;
+        };
         let (now, current_term) = (self.network.now, self.cluster.get_term());
         let receiver = self.get_receiver(process);
-        for (_, command) in receiver.commands.iter().filter(|(term, _)| *term < current_term) {
+        for (_, command) in receiver
+            .commands
+            .iter()
+            .filter(|(term, _)| *term < current_term)
+        {
             receiver.worker.handle_command(now, command.clone());
         }
         self.step_receiver(process);
@@ -122,7 +154,8 @@ impl World {
     pub fn find_pulling_worker(&self, host: HostId) -> Option<ProcessId> {
         let process = self.hosts[host].process;
         let run = self.receivers.get(&process)?.run.as_ref()?;
-        (run.outcome.is_none() && self.network.get_pause_end(host) <= self.network.now).then_some(process)
+        (run.outcome.is_none() && self.network.get_pause_end(host) <= self.network.now)
+            .then_some(process)
     }
 
     /// Returns up to 200 of `leaves`, from a random one on.

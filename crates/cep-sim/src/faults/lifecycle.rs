@@ -65,7 +65,9 @@ impl World {
         }
         let receiver = self.get_receiver(process);
         for segment in receiver.layout.segments() {
-            receiver.worker.add_unverified(segment.id, &select_segment_leaves(segment.id, &unverified));
+            receiver
+                .worker
+                .add_unverified(segment.id, &select_segment_leaves(segment.id, &unverified));
         }
         receiver.run = Some(Run {
             started_at: now,
@@ -91,25 +93,41 @@ impl World {
     /// Syncs a worker's store and verifies one resumed segment, if these are due.
     pub fn advance_store(&mut self, process: ProcessId) {
         let now = self.network.now;
-        let receiver = self.receivers.get_mut(&process).expect("the process is a live receiver");
+        let receiver = self
+            .receivers
+            .get_mut(&process)
+            .expect("the process is a live receiver");
         let Some(run) = &mut receiver.run else { return };
         let store = &mut self.hosts[self.network.get_host(process)].store;
         if now >= run.next_sync_at {
             run.next_sync_at = now + SYNC_INTERVAL;
             store.durable = store.durable.union(&store.held);
         }
-        if let Some(bounds) = run.unverified.bounds().filter(|_| now >= run.next_verification_at) {
+        if let Some(bounds) = run
+            .unverified
+            .bounds()
+            .filter(|_| now >= run.next_verification_at)
+        {
             run.next_verification_at = now + VERIFICATION_DURATION;
             let segment = (bounds.start >> 32) as SegmentId;
             let leaves = run.unverified.clip(get_segment_keys(segment));
             run.unverified.remove(get_segment_keys(segment));
-            let (intact, damaged) = (leaves.subtract(&store.corrupt), leaves.intersect(&store.corrupt));
+            let (intact, damaged) = (
+                leaves.subtract(&store.corrupt),
+                leaves.intersect(&store.corrupt),
+            );
             store.held = store.held.union(&intact);
             store.durable = store.durable.subtract(&damaged);
             store.corrupt = store.corrupt.subtract(&damaged);
             let selected_bytes = count_selected_bytes(&receiver.layout, &intact);
-            receiver.worker.handle_verified(segment, &select_segment_leaves(segment, &intact), selected_bytes);
-            receiver.worker.handle_lost(segment, &select_segment_leaves(segment, &damaged));
+            receiver.worker.handle_verified(
+                segment,
+                &select_segment_leaves(segment, &intact),
+                selected_bytes,
+            );
+            receiver
+                .worker
+                .handle_lost(segment, &select_segment_leaves(segment, &damaged));
         }
     }
 
@@ -145,7 +163,9 @@ impl World {
         let run = self.get_run(process);
         run.exit_at = run.exit_at.min(now + linger);
         match run.outcome {
-            Some(Outcome::Unavailable) if run.started_at < faults_end_at => self.rerun_worker(process, faults_end_at),
+            Some(Outcome::Unavailable) if run.started_at < faults_end_at => {
+                self.rerun_worker(process, faults_end_at)
+            }
             outcome => {
                 self.get_job(process).final_outcome = outcome;
                 if outcome == Some(Outcome::Unavailable) {
@@ -161,16 +181,25 @@ impl World {
 
     fn rerun_worker(&mut self, process: ProcessId, time: Duration) {
         if self.get_job(process).final_outcome.is_none() {
-            self.network.schedule(time.max(self.network.now) + RERUN_DELAY, Event::Start(self.network.get_host(process)));
+            self.network.schedule(
+                time.max(self.network.now) + RERUN_DELAY,
+                Event::Start(self.network.get_host(process)),
+            );
         }
         self.stop_process(process);
     }
 
     fn get_job(&mut self, process: ProcessId) -> &mut Job {
-        self.hosts[self.network.get_host(process)].job.as_mut().expect("the process is a worker")
+        self.hosts[self.network.get_host(process)]
+            .job
+            .as_mut()
+            .expect("the process is a worker")
     }
 
     fn get_run(&mut self, process: ProcessId) -> &mut Run {
-        self.get_receiver(process).run.as_mut().expect("the process is a worker")
+        self.get_receiver(process)
+            .run
+            .as_mut()
+            .expect("the process is a worker")
     }
 }

@@ -88,8 +88,16 @@ pub struct Violation {
 
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, time, promise, detail } = self;
-        write!(formatter, "seed {seed} at {time:.3?}: {promise:?}: {detail}")
+        let Self {
+            seed,
+            time,
+            promise,
+            detail,
+        } = self;
+        write!(
+            formatter,
+            "seed {seed} at {time:.3?}: {promise:?}: {detail}"
+        )
     }
 }
 
@@ -119,7 +127,10 @@ pub fn run_simulation(options: Options) -> Result<Counts, Violation> {
     if let Err(payload) = catch_unwind(AssertUnwindSafe(|| world.run())) {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         let message = message.or_else(|| payload.downcast_ref::<&str>().copied());
-        world.report_violation(Promise::NoPanic, message.unwrap_or("unknown panic").to_owned());
+        world.report_violation(
+            Promise::NoPanic,
+            message.unwrap_or("unknown panic").to_owned(),
+        );
     }
     world.violation.map_or(Ok(world.counts), Err)
 }

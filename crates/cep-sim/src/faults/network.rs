@@ -43,11 +43,16 @@ pub enum ToSource {
 #[derive(Debug)]
 pub enum FromSource {
     /// `corrupt` has the served leaves whose bytes are wrong.
-    Blocks { delivery: Delivery, corrupt: Leaves },
+    Blocks {
+        delivery: Delivery,
+        corrupt: Leaves,
+    },
     /// A part of a long response.
     Fragment,
     Deferred(u64),
-    ProbeReply { is_readable: bool },
+    ProbeReply {
+        is_readable: bool,
+    },
 }
 
 /// A process has at most one pending timer of each kind.
@@ -63,7 +68,12 @@ pub enum Timer {
 
 #[derive(Debug)]
 pub enum Event {
-    Message { connection: ConnectionId, from: ProcessId, to: ProcessId, message: Message },
+    Message {
+        connection: ConnectionId,
+        from: ProcessId,
+        to: ProcessId,
+        message: Message,
+    },
     Timer(ProcessId, Timer),
     Start(HostId),
     Fault(Fault),
@@ -127,7 +137,8 @@ impl Network {
 
     pub fn schedule(&mut self, time: Duration, event: Event) {
         self.event_count += 1;
-        self.events.insert((time.max(self.now), self.event_count), event);
+        self.events
+            .insert((time.max(self.now), self.event_count), event);
     }
 
     /// Makes `timer` fire at `time`, unless it is set to fire earlier.
@@ -138,7 +149,8 @@ impl Network {
             None => {}
         }
         self.schedule(time, Event::Timer(process, timer));
-        self.timers.insert((process, timer), (time.max(self.now), self.event_count));
+        self.timers
+            .insert((process, timer), (time.max(self.now), self.event_count));
     }
 
     /// Advances the clock to the next event that can be delivered.
@@ -146,7 +158,9 @@ impl Network {
         loop {
             let ((time, sequence), event) = self.events.pop_first()?;
             self.now = time;
-            let Some(ready_at) = self.get_delivery_time(&event) else { continue };
+            let Some(ready_at) = self.get_delivery_time(&event) else {
+                continue;
+            };
             if ready_at > time {
                 // The sequence number keeps the order of the delayed messages.
                 self.events.insert((ready_at, sequence), event);
@@ -162,19 +176,32 @@ impl Network {
     /// Returns the earliest time at which `event` can be delivered, or `None` if it never can.
     fn get_delivery_time(&self, event: &Event) -> Option<Duration> {
         match *event {
-            Event::Message { connection, from, to, .. } => {
+            Event::Message {
+                connection,
+                from,
+                to,
+                ..
+            } => {
                 let connection = &self.connections[connection];
                 let (from_host, to_host) = (self.get_host(from), self.get_host(to));
-                let time = self.get_blockage_end(from_host, to_host).max(self.get_pause_end(to_host));
+                let time = self
+                    .get_blockage_end(from_host, to_host)
+                    .max(self.get_pause_end(to_host));
                 connection.is_open[usize::from(connection.ends[1] == to)].then_some(time)
             }
-            Event::Timer(process, _) => self.is_alive(process).then(|| self.get_pause_end(self.get_host(process))),
+            Event::Timer(process, _) => self
+                .is_alive(process)
+                .then(|| self.get_pause_end(self.get_host(process))),
             _ => Some(self.now),
         }
     }
 
     pub fn spawn_process(&mut self, host: HostId) -> ProcessId {
-        self.processes.push(Process { host, is_alive: true, connections: Vec::new() });
+        self.processes.push(Process {
+            host,
+            is_alive: true,
+            connections: Vec::new(),
+        });
         self.processes.len() - 1
     }
 
@@ -196,7 +223,11 @@ impl Network {
     /// Opens a connection. If `server` is dead, its host refuses.
     pub fn connect(&mut self, client: ProcessId, server: ProcessId) -> ConnectionId {
         let id = self.connections.len();
-        self.connections.push(Connection { ends: [client, server], is_open: [true; 2], last_arrival: [self.now; 2] });
+        self.connections.push(Connection {
+            ends: [client, server],
+            is_open: [true; 2],
+            last_arrival: [self.now; 2],
+        });
         self.processes[client].connections.push(id);
         self.processes[server].connections.push(id);
         if !self.is_alive(server) {
@@ -226,7 +257,13 @@ impl Network {
     }
 
     /// Sends a message that takes `delay` in addition to the latency.
-    pub fn send_after(&mut self, delay: Duration, id: ConnectionId, from: ProcessId, message: Message) {
+    pub fn send_after(
+        &mut self,
+        delay: Duration,
+        id: ConnectionId,
+        from: ProcessId,
+        message: Message,
+    ) {
         let connection = &mut self.connections[id];
         let end = usize::from(connection.ends[1] == from);
         if connection.is_open[end] {
@@ -234,7 +271,15 @@ impl Network {
             let arrival = connection.last_arrival[end].max(self.now + delay + latency);
             connection.last_arrival[end] = arrival;
             let to = connection.ends[1 - end];
-            self.schedule(arrival, Event::Message { connection: id, from, to, message });
+            self.schedule(
+                arrival,
+                Event::Message {
+                    connection: id,
+                    from,
+                    to,
+                    message,
+                },
+            );
         }
     }
 
@@ -249,7 +294,8 @@ impl Network {
     }
 
     pub fn pause(&mut self, host: HostId, until: Duration) {
-        self.pause_ends.insert(host, self.get_pause_end(host).max(until));
+        self.pause_ends
+            .insert(host, self.get_pause_end(host).max(until));
     }
 
     /// Returns the end of the latest pause of `host`, which may be past.
@@ -259,7 +305,13 @@ impl Network {
 
     /// Returns the end of the latest blockage from `from` to `to`, which may be past.
     pub fn get_blockage_end(&self, from: HostId, to: HostId) -> Duration {
-        let blockages = self.blockages.iter().filter(|blockage| blockage.from.contains(&from) && blockage.to.contains(&to));
-        blockages.map(|blockage| blockage.until).max().unwrap_or_default()
+        let blockages = self
+            .blockages
+            .iter()
+            .filter(|blockage| blockage.from.contains(&from) && blockage.to.contains(&to));
+        blockages
+            .map(|blockage| blockage.until)
+            .max()
+            .unwrap_or_default()
     }
 }

@@ -40,13 +40,35 @@ pub struct Receiver {
 impl World {
     pub fn start_receiver(&mut self, process: ProcessId, query: Query, registration: Registration) {
         let now = self.network.now;
-        let info = self.cluster.state.catalog.get_sealed(VERSION).expect("the version is sealed").info.clone();
-        let records = self.dataset.manifest.list_records(&self.dataset.placement, &query.selection, RecordCursor::default(), usize::MAX);
-        let layout = RequestLayout::new(info, Selection::clone(&query.selection), records.files, records.segments);
+        let info = self
+            .cluster
+            .state
+            .catalog
+            .get_sealed(VERSION)
+            .expect("the version is sealed")
+            .info
+            .clone();
+        let records = self.dataset.manifest.list_records(
+            &self.dataset.placement,
+            &query.selection,
+            RecordCursor::default(),
+            usize::MAX,
+        );
+        let layout = RequestLayout::new(
+            info,
+            Selection::clone(&query.selection),
+            records.files,
+            records.segments,
+        );
         let layout = Arc::new(layout.expect("the records match the selection"));
         let mut worker = Worker::new(now, layout.clone(), None);
-        let known_holders = (0..self.holder_count).filter(|_| !self.has_bug(InjectedBug::ForgetHolderAddresses));
-        worker.set_holders(now, layout.segments(), known_holders.map(|holder| (NodeId(holder as u64), get_address(holder))));
+        let known_holders =
+            (0..self.holder_count).filter(|_| !self.has_bug(InjectedBug::ForgetHolderAddresses));
+        worker.set_holders(
+            now,
+            layout.segments(),
+            known_holders.map(|holder| (NodeId(holder as u64), get_address(holder))),
+        );
         let receiver = Receiver {
             worker,
             layout,
@@ -64,17 +86,27 @@ impl World {
     }
 
     pub fn get_receiver(&mut self, process: ProcessId) -> &mut Receiver {
-        self.receivers.get_mut(&process).expect("the process is a live receiver")
+        self.receivers
+            .get_mut(&process)
+            .expect("the process is a live receiver")
     }
 
     pub fn get_store(&self, process: ProcessId) -> &Store {
         let receiver = &self.receivers[&process];
-        if receiver.run.is_some() { &self.hosts[self.network.get_host(process)].store } else { &receiver.stage_store }
+        if receiver.run.is_some() {
+            &self.hosts[self.network.get_host(process)].store
+        } else {
+            &receiver.stage_store
+        }
     }
 
     fn get_store_mut(&mut self, process: ProcessId) -> &mut Store {
         let host = self.network.get_host(process);
-        if host < self.holder_count { &mut self.get_receiver(process).stage_store } else { &mut self.hosts[host].store }
+        if host < self.holder_count {
+            &mut self.get_receiver(process).stage_store
+        } else {
+            &mut self.hosts[host].store
+        }
     }
 
     pub fn handle_receiver_attached(&mut self, process: ProcessId, is_first: bool) {
@@ -84,7 +116,12 @@ impl World {
         if is_first || !self.has_bug(InjectedBug::SkipSnapshotAfterFailover) {
             self.get_receiver(process).worker.handle_attached();
         } else {
-            self.send_report(process, Report::Worker(cep_messages::dispatch::WorkerReport::Snapshot(Default::default())));
+            self.send_report(
+                process,
+                Report::Worker(cep_messages::dispatch::WorkerReport::Snapshot(
+                    Default::default(),
+                )),
+            );
         }
         self.step_receiver(process);
     }
@@ -102,17 +139,24 @@ impl World {
     /// Executes the actions of the state machine, and advances the process.
     pub fn step_receiver(&mut self, process: ProcessId) {
         let (now, host) = (self.network.now, self.network.get_host(process));
-        if self.receivers[&process].run.as_ref().is_some_and(Run::has_stopped_pulling) {
+        if self.receivers[&process]
+            .run
+            .as_ref()
+            .is_some_and(Run::has_stopped_pulling)
+        {
             return;
         }
         let upload_load = self.hosts[host].upload_load;
-        self.get_receiver(process).worker.set_upload_load(upload_load);
+        self.get_receiver(process)
+            .worker
+            .set_upload_load(upload_load);
         self.advance_store(process);
         while let Some(action) = self.get_receiver(process).worker.poll_action(now) {
             self.execute_action(process, action);
         }
         let receiver = &self.receivers[&process];
-        self.network.set_timer(process, Timer::Step, receiver.worker.poll_timeout());
+        self.network
+            .set_timer(process, Timer::Step, receiver.worker.poll_timeout());
         match receiver.run {
             Some(_) => self.advance_run(process),
             None if now >= receiver.served_at + STAGE_IDLE_TIMEOUT => self.stop_process(process),
@@ -128,12 +172,16 @@ impl World {
                 if pull.rank.is_none() {
                     self.increment(Counter::DirectPulls);
                 }
-                self.get_receiver(process).pulls.insert(pull.id, pull.clone());
+                self.get_receiver(process)
+                    .pulls
+                    .insert(pull.id, pull.clone());
                 self.send_to_source(process, pull.address, ToSource::Pull(pull));
             }
             Action::Probe(address) if self.has_bug(InjectedBug::FakeProbeReply) => {
                 let now = self.network.now;
-                self.get_receiver(process).worker.handle_probe_reply(now, address, true);
+                self.get_receiver(process)
+                    .worker
+                    .handle_probe_reply(now, address, true);
             }
             Action::Probe(address) => self.send_to_source(process, address, ToSource::Probe),
             Action::Disconnect(address) => self.disconnect_source(process, address),
@@ -144,10 +192,17 @@ impl World {
     }
 
     fn send_to_source(&mut self, process: ProcessId, address: SocketAddr, request: ToSource) {
-        let sources = &mut self.receivers.get_mut(&process).expect("the process is a live receiver").sources;
+        let sources = &mut self
+            .receivers
+            .get_mut(&process)
+            .expect("the process is a live receiver")
+            .sources;
         let server = self.hosts[find_host(address)].process;
-        let connection = *sources.entry(address).or_insert_with(|| self.network.connect(process, server));
-        self.network.send(connection, process, Message::ToSource(request));
+        let connection = *sources
+            .entry(address)
+            .or_insert_with(|| self.network.connect(process, server));
+        self.network
+            .send(connection, process, Message::ToSource(request));
     }
 
     fn disconnect_source(&mut self, process: ProcessId, address: SocketAddr) {
@@ -166,49 +221,80 @@ impl World {
 
     fn find_source(&self, process: ProcessId, connection: ConnectionId) -> Option<SocketAddr> {
         let mut sources = self.receivers.get(&process)?.sources.iter();
-        sources.find(|(_, open)| **open == connection).map(|(address, _)| *address)
+        sources
+            .find(|(_, open)| **open == connection)
+            .map(|(address, _)| *address)
     }
 
     /// Does nothing unless `connection` leads to a source of `process`.
     pub fn handle_source_closure(&mut self, process: ProcessId, connection: ConnectionId) {
         if let Some(address) = self.find_source(process, connection) {
             self.disconnect_source(process, address);
-            self.get_receiver(process).worker.handle_source_failure(address);
+            self.get_receiver(process)
+                .worker
+                .handle_source_failure(address);
             self.step_receiver(process);
         }
     }
 
-    pub fn handle_source_response(&mut self, process: ProcessId, connection: ConnectionId, response: FromSource) {
-        let address = self.find_source(process, connection).expect("a closed connection delivers nothing");
-        let (now, verifies) = (self.network.now, !self.has_bug(InjectedBug::SkipVerification));
+    pub fn handle_source_response(
+        &mut self,
+        process: ProcessId,
+        connection: ConnectionId,
+        response: FromSource,
+    ) {
+        let address = self
+            .find_source(process, connection)
+            .expect("a closed connection delivers nothing");
+        let (now, verifies) = (
+            self.network.now,
+            !self.has_bug(InjectedBug::SkipVerification),
+        );
         let worker = &mut self.get_receiver(process).worker;
         match response {
             FromSource::Fragment => worker.handle_activity(now, address),
             FromSource::Deferred(id) => worker.handle_deferred(now, id),
-            FromSource::ProbeReply { is_readable } => worker.handle_probe_reply(now, address, is_readable),
+            FromSource::ProbeReply { is_readable } => {
+                worker.handle_probe_reply(now, address, is_readable)
+            }
             FromSource::Blocks { corrupt, .. } if verifies && !corrupt.is_empty() => {
                 self.increment(Counter::FailedProofs);
                 self.send_to_source(process, address, ToSource::Check(corrupt));
                 return self.handle_source_closure(process, connection);
             }
-            FromSource::Blocks { delivery, corrupt } => self.store_delivery(process, delivery, &corrupt),
+            FromSource::Blocks { delivery, corrupt } => {
+                self.store_delivery(process, delivery, &corrupt)
+            }
         }
         self.step_receiver(process);
     }
 
     fn store_delivery(&mut self, process: ProcessId, mut delivery: Delivery, corrupt: &Leaves) {
         let now = self.network.now;
-        let pull = self.get_receiver(process).pulls.remove(&delivery.id).expect("a source answers each pull once");
-        let list_served = |(block, outcome): (&cep_core::worker::ClaimedBlock, &BlockOutcome)| match outcome {
-            BlockOutcome::Complete => join_leaves(block.segment, &block.leaves),
-            BlockOutcome::Partial { served, .. } => join_leaves(block.segment, served),
-        };
-        let mut served: Leaves = pull.blocks.iter().zip(&delivery.outcomes).flat_map(list_served).collect();
+        let pull = self
+            .get_receiver(process)
+            .pulls
+            .remove(&delivery.id)
+            .expect("a source answers each pull once");
+        let list_served =
+            |(block, outcome): (&cep_core::worker::ClaimedBlock, &BlockOutcome)| match outcome {
+                BlockOutcome::Complete => join_leaves(block.segment, &block.leaves),
+                BlockOutcome::Partial { served, .. } => join_leaves(block.segment, served),
+            };
+        let mut served: Leaves = pull
+            .blocks
+            .iter()
+            .zip(&delivery.outcomes)
+            .flat_map(list_served)
+            .collect();
         self.record_delivery(process, &served);
         let receiver = self.get_receiver(process);
         delivery.selected_bytes = count_selected_bytes(&receiver.layout, &served);
         receiver.worker.handle_delivery(now, &delivery);
-        if let Some(bounds) = served.bounds().filter(|_| self.has_bug(InjectedBug::DropLeaf)) {
+        if let Some(bounds) = served
+            .bounds()
+            .filter(|_| self.has_bug(InjectedBug::DropLeaf))
+        {
             served.remove(bounds.start..bounds.start + 1);
         }
         let store = self.get_store_mut(process);
@@ -221,11 +307,21 @@ impl World {
 pub fn count_selected_bytes(layout: &RequestLayout, leaves: &Leaves) -> u64 {
     let count_in_segment = |segment| {
         let runs = select_segment_leaves(segment, leaves).into_iter();
-        runs.map(|run| layout.count_selected_bytes(segment, run.start * LEAF_BYTES..run.end * LEAF_BYTES)).sum::<u64>()
+        runs.map(|run| {
+            layout.count_selected_bytes(segment, run.start * LEAF_BYTES..run.end * LEAF_BYTES)
+        })
+        .sum::<u64>()
     };
-    layout.segments().iter().map(|segment| count_in_segment(segment.id)).sum()
+    layout
+        .segments()
+        .iter()
+        .map(|segment| count_in_segment(segment.id))
+        .sum()
 }
 
 fn list_pull_leaves(pull: &PlannedPull) -> Leaves {
-    pull.blocks.iter().flat_map(|block| join_leaves(block.segment, &block.leaves)).collect()
+    pull.blocks
+        .iter()
+        .flat_map(|block| join_leaves(block.segment, &block.leaves))
+        .collect()
 }

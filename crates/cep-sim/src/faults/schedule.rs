@@ -72,15 +72,33 @@ pub fn sample_log_uniform(rng: &mut SmallRng, range: Range<f64>) -> f64 {
 /// Returns a fault for the given holders and workers. The schedulers follow the workers.
 pub fn generate_fault(rng: &mut SmallRng, holders: Range<HostId>, workers: Range<HostId>) -> Fault {
     let mut duration = generate_duration(rng);
-    let (holder, worker) = (rng.random_range(holders.clone()), rng.random_range(workers.clone()));
+    let (holder, worker) = (
+        rng.random_range(holders.clone()),
+        rng.random_range(workers.clone()),
+    );
     let host = if rng.random() { holder } else { worker };
     let other_host = rng.random_range(0..workers.end);
-    let groups = [holder..holder + 1, other_host..other_host + 1, holders, workers.clone(), workers.end..HostId::MAX];
+    let groups = [
+        holder..holder + 1,
+        other_host..other_host + 1,
+        holders,
+        workers.clone(),
+        workers.end..HostId::MAX,
+    ];
     let other_hosts = groups[rng.random_range(0..groups.len())].clone();
-    let disk_faults = [DiskFault::None, DiskFault::PowerLoss, DiskFault::Rollback, DiskFault::Corruption, DiskFault::Erasure];
+    let disk_faults = [
+        DiskFault::None,
+        DiskFault::PowerLoss,
+        DiskFault::Rollback,
+        DiskFault::Corruption,
+        DiskFault::Erasure,
+    ];
     let kind = match rng.random_range(0..100) {
         0..20 => FaultKind::Leader(generate_leader_fault(rng)),
-        20..44 => FaultKind::Crash(host, *disk_faults.choose(rng).expect("the list is not empty")),
+        20..44 => FaultKind::Crash(
+            host,
+            *disk_faults.choose(rng).expect("the list is not empty"),
+        ),
         44..49 => {
             duration = NEVER;
             // A lost worker makes the run last until its request is abandoned.
@@ -104,7 +122,11 @@ pub fn generate_fault(rng: &mut SmallRng, holders: Range<HostId>, workers: Range
 
 /// Returns a duration on either side of every timeout of the product.
 fn generate_duration(rng: &mut SmallRng) -> Duration {
-    let seconds = if rng.random_bool(0.3) { rng.random_range(15.0..50.0) } else { sample_log_uniform(rng, 0.05..15.0) };
+    let seconds = if rng.random_bool(0.3) {
+        rng.random_range(15.0..50.0)
+    } else {
+        sample_log_uniform(rng, 0.05..15.0)
+    };
     Duration::from_secs_f64(seconds)
 }
 

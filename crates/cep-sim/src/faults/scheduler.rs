@@ -54,23 +54,50 @@ impl Cluster {
     /// Returns a cluster without a leader whose log has sealed `dataset`.
     pub fn new(dataset: &Dataset) -> Self {
         let mut state = ClusterState::default();
-        let content = SealedContent { manifest: dataset.manifest.clone(), placement: dataset.placement.clone() };
+        let content = SealedContent {
+            manifest: dataset.manifest.clone(),
+            placement: dataset.placement.clone(),
+        };
         let (version, attempt) = (VERSION, TaskId::default());
         let commands = [
-            CatalogCommand::Open { name: "ocean@v1".parse().expect("the name is valid") },
-            CatalogCommand::AddManifestChunk { version, attempt, index: 0, bytes: cep_messages::encode(&content) },
-            CatalogCommand::CommitSeal { version, attempt, revision: 1, digest: dataset.manifest.digest() },
+            CatalogCommand::Open {
+                name: "ocean@v1".parse().expect("the name is valid"),
+            },
+            CatalogCommand::AddManifestChunk {
+                version,
+                attempt,
+                index: 0,
+                bytes: cep_messages::encode(&content),
+            },
+            CatalogCommand::CommitSeal {
+                version,
+                attempt,
+                revision: 1,
+                digest: dataset.manifest.digest(),
+            },
         ];
         let log_index = commands.len() as u64;
         for (index, command) in (1..).zip(commands) {
-            state.apply(index, Command::Catalog(command)).expect("the seal is valid");
+            state
+                .apply(index, Command::Catalog(command))
+                .expect("the seal is valid");
         }
-        Self { state, log_index, terms: Vec::new(), has_quorum: false, keeps_term: false, previous_state: None }
+        Self {
+            state,
+            log_index,
+            terms: Vec::new(),
+            has_quorum: false,
+            keeps_term: false,
+            previous_state: None,
+        }
     }
 
     /// Returns the process of the leader that can commit, if there is one.
     pub fn get_leader_process(&self) -> Option<ProcessId> {
-        self.terms.last().filter(|_| self.has_quorum).map(|term| term.process)
+        self.terms
+            .last()
+            .filter(|_| self.has_quorum)
+            .map(|term| term.process)
     }
 
     pub fn get_term(&self) -> u64 {
@@ -87,15 +114,23 @@ impl World {
     /// Starts a new term. Its leader restores the state from a snapshot.
     pub fn elect_leader(&mut self) {
         let cluster = &mut self.cluster;
-        let snapshot = cep_messages::encode(cluster.previous_state.as_ref().unwrap_or(&cluster.state));
+        let snapshot =
+            cep_messages::encode(cluster.previous_state.as_ref().unwrap_or(&cluster.state));
         let state = cep_messages::decode(&snapshot).expect("a snapshot can be decoded");
         let stale_state = std::mem::replace(&mut cluster.state, state);
         if let Some(term) = cluster.terms.last_mut() {
             term.stale_state = Some(stale_state);
         }
-        let process = self.network.spawn_process(self.hosts.len() + cluster.terms.len());
+        let process = self
+            .network
+            .spawn_process(self.hosts.len() + cluster.terms.len());
         let leader = Leader::new(self.network.now, cluster.get_term() + 1);
-        cluster.terms.push(Term { process, leader, is_serving: true, stale_state: None });
+        cluster.terms.push(Term {
+            process,
+            leader,
+            is_serving: true,
+            stale_state: None,
+        });
         cluster.has_quorum = true;
         self.step_leader(self.cluster.terms.len() - 1);
         self.increment(Counter::Elections);
@@ -104,7 +139,9 @@ impl World {
 
     /// Takes the quorum from the current leader, if there is one, for `duration`.
     pub fn fail_leader(&mut self, fault: LeaderFault, duration: Duration) {
-        let Some(process) = self.cluster.get_leader_process() else { return };
+        let Some(process) = self.cluster.get_leader_process() else {
+            return;
+        };
         let (now, host) = (self.network.now, self.network.get_host(process));
         let mut timeout = CONTACT_TIMEOUT;
         match fault {
@@ -118,13 +155,18 @@ impl World {
         }
         self.cluster.has_quorum = false;
         self.cluster.keeps_term = matches!(fault, LeaderFault::TemporaryLossOfQuorum);
-        self.network.schedule(now + timeout, Event::ContactTimeout(self.cluster.terms.len() - 1));
+        self.network.schedule(
+            now + timeout,
+            Event::ContactTimeout(self.cluster.terms.len() - 1),
+        );
         self.network.schedule(now + duration, Event::QuorumRestored);
     }
 
     pub fn handle_contact_timeout(&mut self, term_index: usize) {
         if !self.can_commit(term_index) {
-            self.cluster.terms[term_index].leader.handle_quorum_loss(self.network.now);
+            self.cluster.terms[term_index]
+                .leader
+                .handle_quorum_loss(self.network.now);
             self.flush_leader_outputs(term_index);
             self.cluster.terms[term_index].is_serving = false;
         }
@@ -134,14 +176,18 @@ impl World {
     pub fn restore_quorum(&mut self) {
         if self.cluster.keeps_term {
             let term_index = self.cluster.terms.len() - 1;
-            (self.cluster.has_quorum, self.cluster.terms[term_index].is_serving) = (true, true);
+            (
+                self.cluster.has_quorum,
+                self.cluster.terms[term_index].is_serving,
+            ) = (true, true);
             self.step_leader(term_index);
         } else {
             self.elect_leader();
         }
         for &process in self.sessions.keys() {
             let delay = Duration::from_millis(self.rng.random_range(0..200));
-            self.network.set_timer(process, Timer::Session, self.network.now + delay);
+            self.network
+                .set_timer(process, Timer::Session, self.network.now + delay);
         }
     }
 
@@ -153,7 +199,12 @@ impl World {
         result
     }
 
-    pub fn handle_scheduler_input(&mut self, term_index: usize, connection: ConnectionId, message: Message) {
+    pub fn handle_scheduler_input(
+        &mut self,
+        term_index: usize,
+        connection: ConnectionId,
+        message: Message,
+    ) {
         let (now, id) = (self.network.now, leader::ConnectionId(connection as u64));
         let term = &mut self.cluster.terms[term_index];
         let process = term.process;
@@ -163,46 +214,103 @@ impl World {
                 self.flush_leader_outputs(term_index);
                 // A crash during the commit loses the reply, as the delay of the message does here.
                 let delay = Duration::from_millis(self.rng.random_range(0..20));
-                self.network.send_after(delay, connection, process, Message::FromScheduler(FromScheduler::Reply { id, result }));
+                self.network.send_after(
+                    delay,
+                    connection,
+                    process,
+                    Message::FromScheduler(FromScheduler::Reply { id, result }),
+                );
             }
-            Message::ToScheduler(ToScheduler::Report(report)) => term.leader.handle_report(now, id, report),
+            Message::ToScheduler(ToScheduler::Report(report)) => {
+                term.leader.handle_report(now, id, report)
+            }
             _ => term.leader.handle_disconnect(now, id),
         }
         // Events that arrive during this delay form a batch.
-        self.network.set_timer(process, Timer::Step, now + STEP_DURATION);
+        self.network
+            .set_timer(process, Timer::Step, now + STEP_DURATION);
     }
 
     pub fn step_leader(&mut self, term_index: usize) {
         let (now, term) = (self.network.now, &mut self.cluster.terms[term_index]);
-        if !term.is_serving || !self.network.is_alive(term.process) || self.network.get_pause_end(self.hosts.len() + term_index) > now {
+        if !term.is_serving
+            || !self.network.is_alive(term.process)
+            || self.network.get_pause_end(self.hosts.len() + term_index) > now
+        {
             return;
         }
-        term.leader.synchronize(now, term.stale_state.as_ref().unwrap_or(&self.cluster.state));
-        let timeout = if term.leader.run_step(now) { now } else { term.leader.poll_timeout() };
-        self.network.set_timer(term.process, Timer::Step, timeout.max(now + STEP_DURATION));
+        term.leader.synchronize(
+            now,
+            term.stale_state.as_ref().unwrap_or(&self.cluster.state),
+        );
+        let timeout = if term.leader.run_step(now) {
+            now
+        } else {
+            term.leader.poll_timeout()
+        };
+        self.network
+            .set_timer(term.process, Timer::Step, timeout.max(now + STEP_DURATION));
         self.flush_leader_outputs(term_index);
     }
 
-    fn execute_call(&mut self, term_index: usize, connection: ConnectionId, call: Call) -> Result<Reply, CallError> {
+    fn execute_call(
+        &mut self,
+        term_index: usize,
+        connection: ConnectionId,
+        call: Call,
+    ) -> Result<Reply, CallError> {
         let owner = OWNER.to_owned();
         let attachment = match call {
-            _ if !self.cluster.terms[term_index].is_serving => return Err(describe_missing_quorum()),
-            Call::Register { instance, registration } => {
+            _ if !self.cluster.terms[term_index].is_serving => {
+                return Err(describe_missing_quorum());
+            }
+            Call::Register {
+                instance,
+                registration,
+            } => {
                 let subject = registration.get_subject();
                 let applied = match registration {
-                    Registration::Stage(stage) => return self.attach(term_index, connection, Attachment::Stage(stage)),
-                    Registration::Holder(registration) => self.commit(term_index, Command::RegisterNode { owner, instance, registration })?,
+                    Registration::Stage(stage) => {
+                        return self.attach(term_index, connection, Attachment::Stage(stage));
+                    }
+                    Registration::Holder(registration) => self.commit(
+                        term_index,
+                        Command::RegisterNode {
+                            owner,
+                            instance,
+                            registration,
+                        },
+                    )?,
                     Registration::Worker(registration) => {
-                        let command = RequestCommand::Register { owner, instance, registration, requested_bytes: 0 };
+                        let command = RequestCommand::Register {
+                            owner,
+                            instance,
+                            registration,
+                            requested_bytes: 0,
+                        };
                         self.commit_request_command(term_index, command)?
                     }
                 };
-                let Applied::Registered(peer) = applied else { unreachable!("a registration was applied as {applied:?}") };
+                let Applied::Registered(peer) = applied else {
+                    unreachable!("a registration was applied as {applied:?}")
+                };
                 Attachment::Registered { subject, peer }
             }
             Call::Reattach { subject, peer } => Attachment::Registered { subject, peer },
-            Call::Finish { request, peer, outcome } => {
-                self.commit_request_command(term_index, RequestCommand::Finish { owner, request, peer, outcome })?;
+            Call::Finish {
+                request,
+                peer,
+                outcome,
+            } => {
+                self.commit_request_command(
+                    term_index,
+                    RequestCommand::Finish {
+                        owner,
+                        request,
+                        peer,
+                        outcome,
+                    },
+                )?;
                 return Ok(Reply::Finished);
             }
             Call::Catalog(_) | Call::Admin(_) => unreachable!("no simulated peer makes {call:?}"),
@@ -210,10 +318,21 @@ impl World {
         self.attach(term_index, connection, attachment)
     }
 
-    fn attach(&mut self, term_index: usize, connection: ConnectionId, attachment: Attachment) -> Result<Reply, CallError> {
+    fn attach(
+        &mut self,
+        term_index: usize,
+        connection: ConnectionId,
+        attachment: Attachment,
+    ) -> Result<Reply, CallError> {
         let term = &mut self.cluster.terms[term_index];
         let state = term.stale_state.as_ref().unwrap_or(&self.cluster.state);
-        term.leader.handle_attach(self.network.now, state, leader::ConnectionId(connection as u64), OWNER, attachment)
+        term.leader.handle_attach(
+            self.network.now,
+            state,
+            leader::ConnectionId(connection as u64),
+            OWNER,
+            attachment,
+        )
     }
 
     fn flush_leader_outputs(&mut self, term_index: usize) {
@@ -221,7 +340,11 @@ impl World {
         while let Some(output) = self.cluster.terms[term_index].leader.poll_output() {
             match output {
                 Output::Notice(connection, notice) => {
-                    self.network.send(connection.0 as ConnectionId, process, Message::FromScheduler(FromScheduler::Notice(notice)));
+                    self.network.send(
+                        connection.0 as ConnectionId,
+                        process,
+                        Message::FromScheduler(FromScheduler::Notice(notice)),
+                    );
                 }
                 Output::Propose(command) => {
                     if self.commit_request_command(term_index, command).is_ok() {
@@ -236,8 +359,18 @@ impl World {
         self.cluster.has_quorum && term_index + 1 == self.cluster.terms.len()
     }
 
-    fn commit_request_command(&mut self, term_index: usize, command: RequestCommand) -> CommandResult {
-        self.commit(term_index, Command::Request { time: self.network.now.as_secs(), command })
+    fn commit_request_command(
+        &mut self,
+        term_index: usize,
+        command: RequestCommand,
+    ) -> CommandResult {
+        self.commit(
+            term_index,
+            Command::Request {
+                time: self.network.now.as_secs(),
+                command,
+            },
+        )
     }
 
     fn commit(&mut self, term_index: usize, command: Command) -> CommandResult {

@@ -10,7 +10,9 @@ use cep_proof::Anchors;
 use super::Counter;
 use super::dataset::{Leaves, extend_to_groups, join_leaves, select_segment_leaves};
 use super::host::Store;
-use super::network::{ConnectionId, FromSource, HostId, Message, NEVER, ProcessId, Timer, ToSource};
+use super::network::{
+    ConnectionId, FromSource, HostId, Message, NEVER, ProcessId, Timer, ToSource,
+};
 use super::world::World;
 
 /// The size of a response without its leaves.
@@ -32,13 +34,21 @@ pub struct QueuedPull {
 }
 
 impl World {
-    pub fn handle_source_request(&mut self, process: ProcessId, connection: ConnectionId, request: ToSource) {
+    pub fn handle_source_request(
+        &mut self,
+        process: ProcessId,
+        connection: ConnectionId,
+        request: ToSource,
+    ) {
         let (now, host) = (self.network.now, self.network.get_host(process));
         match request {
             ToSource::Pull(pull) => self.enqueue_pull(process, connection, pull),
             ToSource::Probe => {
-                let reply = FromSource::ProbeReply { is_readable: self.hosts[host].is_readable(now) };
-                self.network.send(connection, process, Message::FromSource(reply));
+                let reply = FromSource::ProbeReply {
+                    is_readable: self.hosts[host].is_readable(now),
+                };
+                self.network
+                    .send(connection, process, Message::FromSource(reply));
             }
             ToSource::Check(leaves) => {
                 let store = &mut self.hosts[host].store;
@@ -53,17 +63,39 @@ impl World {
 
     fn enqueue_pull(&mut self, process: ProcessId, connection: ConnectionId, pull: PlannedPull) {
         let (now, host) = (self.network.now, self.network.get_host(process));
-        let stage = self.iter_stages(host).find(|stage| pull.source.is_some() && self.sessions[stage].peer == pull.source);
+        let stage = self
+            .iter_stages(host)
+            .find(|stage| pull.source.is_some() && self.sessions[stage].peer == pull.source);
         let relay = stage.or((host >= self.holder_count).then_some(process));
-        let blocks = pull.blocks.iter().map(|block| BlockRequest { segment: block.segment, leaves: block.leaves.clone(), anchors: Anchors::root() });
+        let blocks = pull.blocks.iter().map(|block| BlockRequest {
+            segment: block.segment,
+            leaves: block.leaves.clone(),
+            anchors: Anchors::root(),
+        });
         let blocks = blocks.collect();
-        let queued = QueuedPull { connection, pull, blocks, relay, arrived_at: now, unassigned_since: None, ready_at: NEVER };
+        let queued = QueuedPull {
+            connection,
+            pull,
+            blocks,
+            relay,
+            arrived_at: now,
+            unassigned_since: None,
+            ready_at: NEVER,
+        };
         if self.get_relay_state(&queued, &queued.blocks) != RelayState::Ready {
-            self.network.send(connection, process, Message::FromSource(FromSource::Deferred(queued.pull.id)));
+            self.network.send(
+                connection,
+                process,
+                Message::FromSource(FromSource::Deferred(queued.pull.id)),
+            );
             self.increment(Counter::DeferredPulls);
         }
         if relay.is_some() {
-            self.increment(if stage.is_some() { Counter::StagedPulls } else { Counter::RelayedPulls });
+            self.increment(if stage.is_some() {
+                Counter::StagedPulls
+            } else {
+                Counter::RelayedPulls
+            });
         }
         self.hosts[host].send_queue.push(queued);
         self.run_send_queue(host);
@@ -75,35 +107,57 @@ impl World {
         let mut queue = std::mem::take(&mut self.hosts[host].send_queue);
         for queued in queue.iter_mut().filter(|queued| queued.ready_at > now) {
             let deadline = queued.arrived_at + MAX_DEFERRAL;
-            (queued.ready_at, queued.unassigned_since) = match self.get_relay_state(queued, &queued.blocks) {
-                RelayState::Ready => (now, None),
-                RelayState::Receiving => (deadline, None),
-                RelayState::Unassigned => {
-                    let since = queued.unassigned_since.unwrap_or(now);
-                    (deadline.min(since + UNASSIGNED_GRACE), Some(since))
-                }
-            };
+            (queued.ready_at, queued.unassigned_since) =
+                match self.get_relay_state(queued, &queued.blocks) {
+                    RelayState::Ready => (now, None),
+                    RelayState::Receiving => (deadline, None),
+                    RelayState::Unassigned => {
+                        let since = queued.unassigned_since.unwrap_or(now);
+                        (deadline.min(since + UNASSIGNED_GRACE), Some(since))
+                    }
+                };
         }
-        let get_free_time = |world: &Self| world.hosts[host].uplink_free_at.max(world.hosts[host].disk_blockage.end);
-        let ready = queue.iter().enumerate().filter(|(_, queued)| queued.ready_at <= now);
-        if let Some((index, _)) = ready.min_by_key(|(_, queued)| queued.pull.priority).filter(|_| get_free_time(self) <= now) {
+        let get_free_time = |world: &Self| {
+            world.hosts[host]
+                .uplink_free_at
+                .max(world.hosts[host].disk_blockage.end)
+        };
+        let ready = queue
+            .iter()
+            .enumerate()
+            .filter(|(_, queued)| queued.ready_at <= now);
+        if let Some((index, _)) = ready
+            .min_by_key(|(_, queued)| queued.pull.priority)
+            .filter(|_| get_free_time(self) <= now)
+        {
             self.answer_pull(host, &queue.remove(index));
         }
         if let Some(ready_at) = queue.iter().map(|queued| queued.ready_at).min() {
-            self.network.set_timer(self.hosts[host].process, Timer::Serve, ready_at.max(get_free_time(self)));
+            self.network.set_timer(
+                self.hosts[host].process,
+                Timer::Serve,
+                ready_at.max(get_free_time(self)),
+            );
         }
         self.hosts[host].send_queue = queue;
     }
 
     fn get_relay_state(&self, queued: &QueuedPull, blocks: &[BlockRequest]) -> RelayState {
-        match (queued.relay.and_then(|relay| self.receivers.get(&relay)), queued.pull.rank) {
+        match (
+            queued.relay.and_then(|relay| self.receivers.get(&relay)),
+            queued.pull.rank,
+        ) {
             (Some(receiver), Some(rank)) => receiver.worker.get_relay_state(rank, blocks),
             _ => RelayState::Ready,
         }
     }
 
     /// Returns the outcomes of the blocks of `queued`, the served leaves, and the corrupt ones.
-    fn read_blocks(&self, host: HostId, queued: &QueuedPull) -> (Vec<BlockOutcome>, Leaves, Leaves) {
+    fn read_blocks(
+        &self,
+        host: HostId,
+        queued: &QueuedPull,
+    ) -> (Vec<BlockOutcome>, Leaves, Leaves) {
         let ended_stage = Store::default();
         let store = match queued.relay {
             Some(relay) if !self.receivers.contains_key(&relay) => &ended_stage,
@@ -122,18 +176,28 @@ impl World {
                 RelayState::Ready => Absence::NotHeld,
                 _ => Absence::Unready,
             };
-            BlockOutcome::Partial { served: select_segment_leaves(block.segment, &served), reason }
+            BlockOutcome::Partial {
+                served: select_segment_leaves(block.segment, &served),
+                reason,
+            }
         };
         let outcomes = queued.blocks.iter().map(read_block).collect();
         let is_wrong = self.network.now < self.hosts[host].wrong_bytes_until;
-        let corrupt = if is_wrong { all_served.clone() } else { all_served.intersect(&store.corrupt) };
+        let corrupt = if is_wrong {
+            all_served.clone()
+        } else {
+            all_served.intersect(&store.corrupt)
+        };
         (outcomes, all_served, corrupt)
     }
 
     fn answer_pull(&mut self, host: HostId, queued: &QueuedPull) {
         let now = self.network.now;
         let (outcomes, served, corrupt) = self.read_blocks(host, queued);
-        if let Some(receiver) = queued.relay.and_then(|relay| self.receivers.get_mut(&relay)) {
+        if let Some(receiver) = queued
+            .relay
+            .and_then(|relay| self.receivers.get_mut(&relay))
+        {
             receiver.served_at = now;
         }
         let host = &mut self.hosts[host];
@@ -143,9 +207,25 @@ impl World {
         host.upload_load.sent_bytes += wire_bytes;
         host.upload_load.busy_ms += duration.as_millis() as u64;
         for index in 1..=duration.div_duration_f64(FRAGMENT_INTERVAL) as u32 {
-            self.network.send_after(index * FRAGMENT_INTERVAL, queued.connection, host.process, Message::FromSource(FromSource::Fragment));
+            self.network.send_after(
+                index * FRAGMENT_INTERVAL,
+                queued.connection,
+                host.process,
+                Message::FromSource(FromSource::Fragment),
+            );
         }
-        let delivery = Delivery { id: queued.pull.id, outcomes, selected_bytes: 0, wire_bytes, source_wait: now - queued.arrived_at };
-        self.network.send_after(duration, queued.connection, host.process, Message::FromSource(FromSource::Blocks { delivery, corrupt }));
+        let delivery = Delivery {
+            id: queued.pull.id,
+            outcomes,
+            selected_bytes: 0,
+            wire_bytes,
+            source_wait: now - queued.arrived_at,
+        };
+        self.network.send_after(
+            duration,
+            queued.connection,
+            host.process,
+            Message::FromSource(FromSource::Blocks { delivery, corrupt }),
+        );
     }
 }

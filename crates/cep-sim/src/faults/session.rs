@@ -40,7 +40,8 @@ impl World {
             outcome: None,
         };
         self.sessions.insert(process, session);
-        self.network.set_timer(process, Timer::Session, self.network.now);
+        self.network
+            .set_timer(process, Timer::Session, self.network.now);
     }
 
     /// Connects to the current leader if necessary, and sends a heartbeat if one is due.
@@ -56,7 +57,11 @@ impl World {
         if self.network.now >= self.sessions[&process].sent_at + HEARTBEAT_INTERVAL {
             self.send_to_leader(process, ToScheduler::Report(Report::Heartbeat));
         }
-        self.network.set_timer(process, Timer::Session, self.sessions[&process].sent_at + HEARTBEAT_INTERVAL);
+        self.network.set_timer(
+            process,
+            Timer::Session,
+            self.sessions[&process].sent_at + HEARTBEAT_INTERVAL,
+        );
     }
 
     /// Sends `report` if the session is attached.
@@ -75,9 +80,15 @@ impl World {
         let session = self.get_session(process);
         match message {
             FromScheduler::Reply { result, .. } => self.handle_reply(process, result),
-            FromScheduler::Notice(Notice::Worker(command)) if session.is_attached => self.handle_worker_command(process, command),
-            FromScheduler::Notice(Notice::Holder(command)) if session.is_attached => self.handle_stage_command(process, command),
-            FromScheduler::Notice(Notice::Closed(CloseReason::Cancelled)) => self.handle_cancellation(process),
+            FromScheduler::Notice(Notice::Worker(command)) if session.is_attached => {
+                self.handle_worker_command(process, command)
+            }
+            FromScheduler::Notice(Notice::Holder(command)) if session.is_attached => {
+                self.handle_stage_command(process, command)
+            }
+            FromScheduler::Notice(Notice::Closed(CloseReason::Cancelled)) => {
+                self.handle_cancellation(process)
+            }
             FromScheduler::Notice(Notice::Closed(_)) if session.is_attached => {
                 self.detach_session(process);
                 self.request_attachment(process);
@@ -88,7 +99,10 @@ impl World {
 
     /// Does nothing unless `connection` is the session's.
     pub fn handle_session_closure(&mut self, process: ProcessId, connection: ConnectionId) {
-        if self.sessions[&process].link.is_some_and(|(linked, _)| linked == connection) {
+        if self.sessions[&process]
+            .link
+            .is_some_and(|(linked, _)| linked == connection)
+        {
             self.reconnect_later(process);
         }
     }
@@ -120,29 +134,63 @@ impl World {
     fn request_attachment(&mut self, process: ProcessId) {
         let session = &self.sessions[&process];
         let call = match session.peer {
-            Some(peer) if session.can_reattach => Call::Reattach { subject: session.registration.get_subject(), peer },
-            _ => Call::Register { instance: InstanceId(process as u64), registration: session.registration.clone() },
+            Some(peer) if session.can_reattach => Call::Reattach {
+                subject: session.registration.get_subject(),
+                peer,
+            },
+            _ => Call::Register {
+                instance: InstanceId(process as u64),
+                registration: session.registration.clone(),
+            },
         };
-        self.send_to_leader(process, ToScheduler::Call { id: ATTACH_CALL_ID, call });
+        self.send_to_leader(
+            process,
+            ToScheduler::Call {
+                id: ATTACH_CALL_ID,
+                call,
+            },
+        );
     }
 
     fn send_outcome(&mut self, process: ProcessId) {
-        let Some(session) = self.sessions.get(&process).filter(|session| session.is_attached) else { return };
-        if let (Subject::Request(request), Some(peer), Some(outcome)) = (session.registration.get_subject(), session.peer, session.outcome) {
-            self.send_to_leader(process, ToScheduler::Call { id: FINISH_CALL_ID, call: Call::Finish { request, peer, outcome } });
+        let Some(session) = self
+            .sessions
+            .get(&process)
+            .filter(|session| session.is_attached)
+        else {
+            return;
+        };
+        if let (Subject::Request(request), Some(peer), Some(outcome)) = (
+            session.registration.get_subject(),
+            session.peer,
+            session.outcome,
+        ) {
+            self.send_to_leader(
+                process,
+                ToScheduler::Call {
+                    id: FINISH_CALL_ID,
+                    call: Call::Finish {
+                        request,
+                        peer,
+                        outcome,
+                    },
+                },
+            );
         }
     }
 
     fn send_to_leader(&mut self, process: ProcessId, message: ToScheduler) {
         self.get_session(process).sent_at = self.network.now;
         if let Some((connection, _)) = self.sessions[&process].link {
-            self.network.send(connection, process, Message::ToScheduler(message));
+            self.network
+                .send(connection, process, Message::ToScheduler(message));
         }
     }
 
     fn reconnect_later(&mut self, process: ProcessId) {
         self.close_link(process);
-        self.network.set_timer(process, Timer::Session, self.network.now + RECONNECT_DELAY);
+        self.network
+            .set_timer(process, Timer::Session, self.network.now + RECONNECT_DELAY);
     }
 
     fn close_link(&mut self, process: ProcessId) {
@@ -160,6 +208,8 @@ impl World {
     }
 
     fn get_session(&mut self, process: ProcessId) -> &mut SessionClient {
-        self.sessions.get_mut(&process).expect("every live peer has a session")
+        self.sessions
+            .get_mut(&process)
+            .expect("every live peer has a session")
     }
 }

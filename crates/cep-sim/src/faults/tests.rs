@@ -4,19 +4,31 @@ use super::*;
 const SEEDS: std::ops::Range<u64> = 0..300;
 
 fn run_seed(seed: u64, bug: Option<InjectedBug>) -> Result<Counts, Violation> {
-    run_simulation(Options { seed, bug, is_traced: false })
+    run_simulation(Options {
+        seed,
+        bug,
+        is_traced: false,
+    })
 }
 
 fn assert_detected(bug: InjectedBug, promise: Promise) {
-    let is_detected = |seed| run_seed(seed, Some(bug)).is_err_and(|violation| violation.promise == promise);
-    assert!(SEEDS.into_iter().any(is_detected), "no seed in {SEEDS:?} reports {bug:?} as a violation of {promise:?}");
+    let is_detected =
+        |seed| run_seed(seed, Some(bug)).is_err_and(|violation| violation.promise == promise);
+    assert!(
+        SEEDS.into_iter().any(is_detected),
+        "no seed in {SEEDS:?} reports {bug:?} as a violation of {promise:?}"
+    );
 }
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_every_mechanism() {
     let mut reached = std::collections::BTreeSet::new();
     for seed in SEEDS {
-        reached.extend(run_seed(seed, None).unwrap_or_else(|violation| panic!("{violation}")).into_keys());
+        reached.extend(
+            run_seed(seed, None)
+                .unwrap_or_else(|violation| panic!("{violation}"))
+                .into_keys(),
+        );
     }
     for counter in [
         Counter::Completions,
@@ -28,7 +40,10 @@ fn fixed_seeds_keep_every_promise_and_reach_every_mechanism() {
         Counter::DeferredPulls,
         Counter::DirectPulls,
     ] {
-        assert!(reached.contains(&counter), "no seed in {SEEDS:?} reaches {counter:?}");
+        assert!(
+            reached.contains(&counter),
+            "no seed in {SEEDS:?} reaches {counter:?}"
+        );
     }
 }
 
@@ -46,7 +61,10 @@ fn integrity_checker_detects_skipped_verification() {
 
 #[test]
 fn durability_checker_detects_an_acknowledgement_before_the_commit() {
-    assert_detected(InjectedBug::AcknowledgeBeforeCommit, Promise::DurableRequests);
+    assert_detected(
+        InjectedBug::AcknowledgeBeforeCommit,
+        Promise::DurableRequests,
+    );
 }
 
 #[test]
@@ -61,7 +79,10 @@ fn silence_checker_detects_fake_probe_replies() {
 
 #[test]
 fn false_unavailability_checker_detects_a_report_without_a_probe() {
-    assert_detected(InjectedBug::ForgetHolderAddresses, Promise::NoFalseUnavailability);
+    assert_detected(
+        InjectedBug::ForgetHolderAddresses,
+        Promise::NoFalseUnavailability,
+    );
 }
 
 #[test]

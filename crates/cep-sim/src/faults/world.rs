@@ -44,7 +44,8 @@ impl World {
         // A hotspot has many workers on the same bytes behind slow uplinks, which leads to staging.
         let is_hotspot = rng.random_bool(0.15);
         let holder_count = rng.random_range(if is_hotspot { 4..=8 } else { 1..=5 });
-        let dataset = Dataset::generate(&mut rng, if is_hotspot { 1 } else { holder_count }, 400_000);
+        let dataset =
+            Dataset::generate(&mut rng, if is_hotspot { 1 } else { holder_count }, 400_000);
         let max_latency = Duration::from_secs_f64(sample_log_uniform(&mut rng, 0.0005..0.05));
         let mut world = Self {
             options,
@@ -82,25 +83,42 @@ impl World {
     fn add_holders(&mut self) {
         for holder in 0..self.holder_count {
             let upload_bytes_per_s = sample_log_uniform(&mut self.rng, 2e4..1e6);
-            self.add_host(upload_bytes_per_s, Duration::ZERO).store.held = self.dataset.get_placed_leaves(holder);
+            self.add_host(upload_bytes_per_s, Duration::ZERO).store.held =
+                self.dataset.get_placed_leaves(holder);
         }
     }
 
     fn add_workers(&mut self, is_hotspot: bool, window: Duration) {
         let shared_query = self.dataset.generate_query(&mut self.rng);
-        let arrival_window = if self.rng.random() { window } else { window / 100 };
-        for _ in 0..self.rng.random_range(if is_hotspot { 10..=24 } else { 1..=8 }) {
+        let arrival_window = if self.rng.random() {
+            window
+        } else {
+            window / 100
+        };
+        for _ in 0..self
+            .rng
+            .random_range(if is_hotspot { 10..=24 } else { 1..=8 })
+        {
             let rng = &mut self.rng;
             let is_shared = rng.random_bool(if is_hotspot { 0.9 } else { 0.4 });
             let job = Job {
-                query: if is_shared { shared_query.clone() } else { self.dataset.generate_query(rng) },
+                query: if is_shared {
+                    shared_query.clone()
+                } else {
+                    self.dataset.generate_query(rng)
+                },
                 accepts_connections: rng.random_bool(0.9),
-                linger: Duration::from_secs(if rng.random() { 0 } else { rng.random_range(1..30) }),
+                linger: Duration::from_secs(if rng.random() {
+                    0
+                } else {
+                    rng.random_range(1..30)
+                }),
                 is_acknowledged: false,
                 was_cancelled: false,
                 final_outcome: None,
             };
-            let upload_bytes_per_s = sample_log_uniform(rng, if is_hotspot { 1e4..4e4 } else { 2e4..1e6 });
+            let upload_bytes_per_s =
+                sample_log_uniform(rng, if is_hotspot { 1e4..4e4 } else { 2e4..1e6 });
             let start_time = SETUP_TIME + arrival_window.mul_f64(rng.random());
             self.add_host(upload_bytes_per_s, start_time).job = Some(job);
         }
@@ -109,7 +127,11 @@ impl World {
     fn schedule_faults(&mut self, window: Duration) {
         self.faults_end_at = SETUP_TIME + window;
         for _ in 0..self.rng.random_range(1..=14) {
-            let fault = generate_fault(&mut self.rng, 0..self.holder_count, self.holder_count..self.hosts.len());
+            let fault = generate_fault(
+                &mut self.rng,
+                0..self.holder_count,
+                self.holder_count..self.hosts.len(),
+            );
             let time = SETUP_TIME + window.mul_f64(self.rng.random());
             if fault.duration < NEVER {
                 self.faults_end_at = self.faults_end_at.max(time + fault.duration);
@@ -120,15 +142,29 @@ impl World {
 
     /// Runs until every request has ended, or a promise is broken.
     pub fn run(&mut self) {
-        while self.violation.is_none() && let Some(event) = self.network.pop_event() {
+        while self.violation.is_none()
+            && let Some(event) = self.network.pop_event()
+        {
             if self.options.is_traced {
-                eprintln!("{:>10.4} {}", self.network.now.as_secs_f64(), self.describe_event(&event));
+                eprintln!(
+                    "{:>10.4} {}",
+                    self.network.now.as_secs_f64(),
+                    self.describe_event(&event)
+                );
             }
             if self.increment(Counter::Events) > MAX_EVENT_COUNT {
-                self.report_violation(Promise::Liveness, format!("no end after {MAX_EVENT_COUNT} events"));
+                self.report_violation(
+                    Promise::Liveness,
+                    format!("no end after {MAX_EVENT_COUNT} events"),
+                );
             }
             match event {
-                Event::Message { connection, to, message, .. } => self.handle_message(to, connection, message),
+                Event::Message {
+                    connection,
+                    to,
+                    message,
+                    ..
+                } => self.handle_message(to, connection, message),
                 Event::Timer(process, timer) => self.handle_timer(process, timer),
                 Event::Start(host) => self.start_host(host),
                 Event::Fault(fault) => self.inject_fault(fault),
@@ -145,16 +181,26 @@ impl World {
             self.network.close(connection, process);
         }
         match (message, self.find_term(process)) {
-            (message, Some(term_index)) => self.handle_scheduler_input(term_index, connection, message),
+            (message, Some(term_index)) => {
+                self.handle_scheduler_input(term_index, connection, message)
+            }
             (Message::FromScheduler(message), _) => self.handle_session_input(process, message),
-            (Message::ToSource(request), _) => self.handle_source_request(process, connection, request),
-            (Message::FromSource(response), _) => self.handle_source_response(process, connection, response),
+            (Message::ToSource(request), _) => {
+                self.handle_source_request(process, connection, request)
+            }
+            (Message::FromSource(response), _) => {
+                self.handle_source_response(process, connection, response)
+            }
             (Message::Closed, _) => {
-                self.hosts[self.network.get_host(process)].send_queue.retain(|queued| queued.connection != connection);
+                self.hosts[self.network.get_host(process)]
+                    .send_queue
+                    .retain(|queued| queued.connection != connection);
                 self.handle_session_closure(process, connection);
                 self.handle_source_closure(process, connection);
             }
-            (Message::ToScheduler(message), None) => unreachable!("a peer has received {message:?}"),
+            (Message::ToScheduler(message), None) => {
+                unreachable!("a peer has received {message:?}")
+            }
         }
     }
 
@@ -163,7 +209,9 @@ impl World {
             (_, Some(term_index)) => self.step_leader(term_index),
             (Timer::Session, _) => self.step_session(process),
             (Timer::Serve, _) => self.run_send_queue(self.network.get_host(process)),
-            (Timer::Step, _) if self.receivers.contains_key(&process) => self.step_receiver(process),
+            (Timer::Step, _) if self.receivers.contains_key(&process) => {
+                self.step_receiver(process)
+            }
             (Timer::Step, _) => self.step_holder(process),
         }
     }
@@ -174,7 +222,11 @@ impl World {
         }
         let process = self.network.spawn_process(host);
         self.hosts[host].process = process;
-        if host < self.holder_count { self.start_holder(process) } else { self.start_worker(process) }
+        if host < self.holder_count {
+            self.start_holder(process)
+        } else {
+            self.start_worker(process)
+        }
     }
 
     /// Ends `process` and closes its connections.
@@ -190,12 +242,21 @@ impl World {
     }
 
     fn describe_event(&self, event: &Event) -> String {
-        let describe_process = |process| format!("host {} process {process}", self.network.get_host(process));
+        let describe_process =
+            |process| format!("host {} process {process}", self.network.get_host(process));
         match event {
-            Event::Message { from, to, message, .. } => {
-                format!("{} -> {}: {message:?}", describe_process(*from), describe_process(*to))
+            Event::Message {
+                from, to, message, ..
+            } => {
+                format!(
+                    "{} -> {}: {message:?}",
+                    describe_process(*from),
+                    describe_process(*to)
+                )
             }
-            Event::Timer(process, timer) => format!("{}: timer {timer:?}", describe_process(*process)),
+            Event::Timer(process, timer) => {
+                format!("{}: timer {timer:?}", describe_process(*process))
+            }
             event => format!("{event:?}"),
         }
     }
@@ -214,6 +275,11 @@ impl World {
     /// Records a violation, unless there was an earlier one.
     pub fn report_violation(&mut self, promise: Promise, detail: String) {
         let (seed, time) = (self.options.seed, self.network.now);
-        self.violation.get_or_insert(Violation { seed, time, promise, detail });
+        self.violation.get_or_insert(Violation {
+            seed,
+            time,
+            promise,
+            detail,
+        });
     }
 }
