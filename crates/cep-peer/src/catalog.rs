@@ -19,6 +19,7 @@ macro_rules! call_catalog {
         }
     };
 }
+pub(crate) use call_catalog;
 
 pub(crate) fn describe_unexpected_reply() -> Error {
     Error::other("the scheduler's reply does not match the catalog call")

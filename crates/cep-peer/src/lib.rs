@@ -2,6 +2,7 @@
 
 pub mod catalog;
 mod error;
+pub mod node;
 mod options;
 mod publish;
 mod scheduler_client;

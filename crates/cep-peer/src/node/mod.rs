@@ -3,7 +3,7 @@
 mod session;
 mod tasks;
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -14,6 +14,7 @@ use cep_messages::session::HolderRegistration;
 use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
 use rustix::process::{Resource, getrlimit};
+use tokio::net::TcpListener;
 
 use crate::server::{RangeServer, bind_listener};
 use crate::stage::Stages;
@@ -37,7 +38,9 @@ pub struct NodeOptions {
 
 /// Runs a holder until the future is dropped, or until the schedulers reject it.
 pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
-    config.require_role(Role::Node).map_err(Error::other)?;
+    config
+        .require_role(Role::Node, "running a node")
+        .map_err(Error::invalid)?;
     let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let directory = NodeDirectory::new(&options.data_directory);
     let store = open_store(directory.clone()).await?;
