@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::Extent;
+
 /// The limit of the ranges that one message lists.
 const MAX_FORMATTED_RANGE_COUNT: usize = 8;
 
@@ -12,4 +14,11 @@ pub fn format_ranges(ranges: impl IntoIterator<Item = Range<u64>>) -> String {
     let listed: Vec<_> = listed.map(|range| format!("{range:?}")).collect();
     let suffix = ranges.next().map_or("", |_| " and more");
     format!("bytes {}{suffix}", listed.join(", "))
+}
+
+impl Extent {
+    /// Formats the first few runs as [`format_ranges`] does.
+    pub fn format_runs(&self) -> String {
+        format_ranges(self.iter_runs(self.bounds()))
+    }
 }

@@ -114,7 +114,7 @@ impl Assembly {
                         "file {name:?}: the replicas on {} and {} disagree in {}",
                         self.get_inventory(first).label,
                         self.get_inventory(other).label,
-                        format_ranges(segment.extent.iter_runs(segment.extent.bounds())),
+                        segment.extent.format_runs(),
                     ));
                 }
                 (segment.extent.clone(), root)

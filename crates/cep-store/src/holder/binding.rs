@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 
-use cep_layout::{
-    CellId, Extent, FileRecord, Hash, SegmentId, SegmentRecord, VersionInfo, format_ranges,
-};
+use cep_layout::{CellId, Extent, FileRecord, Hash, SegmentId, SegmentRecord, VersionInfo};
 use cep_proof::Row;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -132,11 +130,6 @@ impl BoundSegment {
 
     pub(super) fn get_tree(&self) -> StoredTree {
         StoredTree::new(&self.extent, self.tree_offset)
-    }
-
-    /// Formats the segment's bytes for a message.
-    pub(super) fn format_extent(&self) -> String {
-        format_ranges(self.extent.iter_runs(self.extent.bounds()))
     }
 
     /// Takes the group hashes from the part, or from the file if the part's are damaged.

@@ -117,7 +117,7 @@ impl HeldSegment {
             tracing::warn!(path = ?self.trees_path, "cannot repair hashes: {error}");
             return groups;
         }
-        tracing::info!(path = ?bound.source.path, "rebuilt the hashes of {}", bound.format_extent());
+        tracing::info!(path = ?bound.source.path, "rebuilt the hashes of {}", bound.extent.format_runs());
         let damaged = actual[0]
             .iter()
             .filter(|(node, hash)| trusted.get(&node.index) != Some(hash));
@@ -140,7 +140,11 @@ impl HeldSegment {
     fn log_damage(&self, damaged_groups: &RangeSet) {
         let path = &self.bound.source.path;
         if damaged_groups.is_empty() {
-            tracing::info!(?path, "{} are intact again", self.bound.format_extent());
+            tracing::info!(
+                ?path,
+                "{} are intact again",
+                self.bound.extent.format_runs()
+            );
         } else {
             let ranges = format_groups(&self.bound.extent, damaged_groups);
             tracing::warn!(

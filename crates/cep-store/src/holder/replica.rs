@@ -1,6 +1,6 @@
 //! The conditions under which a publication becomes a replica of a sealed version.
 
-use cep_layout::{Extent, format_ranges};
+use cep_layout::{Extent, FileId, LayoutError};
 
 use super::binding::{Binding, SealedRecords};
 use super::error::HolderError;
@@ -23,13 +23,16 @@ pub(super) fn check_layout(table: &PartTable, records: &SealedRecords) -> Result
             return refuse(&format!("has {actual} bytes, expected {expected}"));
         }
         let segments = assignments.get(&index).into_iter().flatten();
-        let extents = segments.map(|segment| &segment.extent);
-        if extents.clone().map(Extent::byte_count).sum::<u64>() < part.extent.byte_count() {
-            let rest = extents
-                .into_iter()
-                .try_fold(part.extent.clone(), |rest, extent| rest.subtract(extent))?;
-            let ranges = format_ranges(rest.iter_runs(rest.bounds()));
-            return refuse(&format!("has only a fraction of a segment, in {ranges}"));
+        if segments
+            .map(|segment| segment.extent.byte_count())
+            .sum::<u64>()
+            < part.extent.byte_count()
+        {
+            return refuse(&describe_fraction(
+                &part.extent,
+                records.files[file].id,
+                records,
+            )?);
         }
     }
     Ok(())
@@ -47,9 +50,32 @@ pub(super) fn check_content(binding: &Binding, records: &SealedRecords) -> Resul
     let name = record.map_or("", |record| records.get_file_name(record));
     let reason = format!(
         "differs from the sealed content within {}",
-        segment.format_extent()
+        segment.extent.format_runs()
     );
     Err(describe_refusal(records, name, &reason))
+}
+
+/// Names the first segment of which `part` has only some bytes.
+fn describe_fraction(
+    part: &Extent,
+    file: FileId,
+    records: &SealedRecords,
+) -> Result<String, LayoutError> {
+    for segment in records
+        .segments
+        .iter()
+        .filter(|segment| segment.file == file)
+    {
+        let overlap = part.intersect(&segment.extent)?;
+        if (1..segment.extent.byte_count()).contains(&overlap.byte_count()) {
+            return Ok(format!(
+                "has only {} of the segment at {}; a replica consists of whole segments",
+                overlap.format_runs(),
+                segment.extent.format_runs()
+            ));
+        }
+    }
+    Ok("has bytes outside its segments".to_owned())
 }
 
 fn describe_refusal(records: &SealedRecords, file_name: &str, reason: &str) -> HolderError {
