@@ -1,14 +1,20 @@
 //! The `bench` subcommands.
 
 mod metadata;
+mod publish;
 mod roofline;
 mod schedule;
+mod serve;
 
 use clap::Subcommand;
 
 /// The available benchmarks.
 #[derive(Subcommand)]
 pub enum Benchmark {
+    /// Time publication and seal on a local cluster.
+    Publish(publish::Arguments),
+    /// Measure a holder's CPU cost of reading blocks and building proofs.
+    Serve,
     /// Measure the CPU cost of each stage of the receive path.
     Roofline(roofline::Arguments),
     /// Run the planner on testbed workloads in a model of link rates.
@@ -20,6 +26,8 @@ pub enum Benchmark {
 /// Runs `benchmark` and prints its results.
 pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
     match benchmark {
+        Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
+        Benchmark::Serve => serve::run_benchmark(),
         Benchmark::Roofline(arguments) => roofline::run_benchmark(&arguments),
         Benchmark::Schedule(arguments) => schedule::run_benchmark(&arguments),
         Benchmark::Metadata(arguments) => metadata::run_benchmark(&arguments),

@@ -54,7 +54,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
 }
 
 /// Returns this thread's CPU seconds per GB for `BLOCK_COUNT` calls of `step`.
-fn measure_cpu(step_bytes: usize, step: impl FnMut(usize) -> Result<()>) -> Result<f64> {
+pub(super) fn measure_cpu(step_bytes: usize, step: impl FnMut(usize) -> Result<()>) -> Result<f64> {
     let get_cpu_s = || {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
