@@ -1,0 +1,164 @@
+//! Options and value syntax that several subcommands share.
+
+use std::io::Read;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use cep_layout::{MAX_SELECTION_FILE_BYTES, NamedPattern, parse_size};
+use cep_peer::{PeerOptions, SchedulerClient};
+use cep_transport::Config;
+
+use crate::exit::build_invalid_error;
+
+/// The longest accepted duration. Adding a much larger one to a point in time could overflow.
+const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
+/// The option that names the cluster.
+#[derive(clap::Args)]
+pub struct ConfigArguments {
+    /// Configuration file: the scheduler addresses and one credential
+    #[arg(
+        long,
+        global = true,
+        env = "CEP_CONFIG",
+        value_name = "FILE",
+        display_order = 900
+    )]
+    config: Option<PathBuf>,
+}
+
+impl ConfigArguments {
+    /// Returns the path of the configuration file.
+    pub fn get_path(&self) -> Result<&Path> {
+        self.config.as_deref().ok_or_else(|| {
+            build_invalid_error(
+                "no cluster is configured: pass --config FILE or set CEP_CONFIG \
+                 (`cep cluster up DIR` writes DIR/cluster.toml)",
+            )
+        })
+    }
+
+    /// Reads the configuration file.
+    pub fn load(&self) -> Result<Config> {
+        Config::load(self.get_path()?).map_err(build_invalid_error)
+    }
+
+    /// Returns a client of the configured schedulers. It requires a runtime.
+    pub fn create_client(&self) -> Result<SchedulerClient> {
+        Ok(SchedulerClient::new(&self.load()?)?)
+    }
+}
+
+/// The network options of `cep node` and `cep get`.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Peer options")]
+pub struct PeerArguments {
+    /// Serve other peers at IP or IP:PORT [default: a free port]
+    #[arg(long, env = "CEP_LISTEN", value_name = "ADDRESS", value_parser = parse_address)]
+    listen: Option<SocketAddr>,
+    /// Tell other peers to connect to IP or IP:PORT [default: the local address of the connection
+    /// to the scheduler]
+    #[arg(long, env = "CEP_ADVERTISE", value_name = "ADDRESS", value_parser = parse_address)]
+    advertise: Option<SocketAddr>,
+    /// Send at most RATE bytes per second, for example 50MB
+    #[arg(long, env = "CEP_UPLOAD_LIMIT", value_name = "RATE", value_parser = parse_rate)]
+    upload_limit: Option<u64>,
+    /// Receive at most RATE bytes per second
+    #[arg(long, env = "CEP_DOWNLOAD_LIMIT", value_name = "RATE", value_parser = parse_rate)]
+    download_limit: Option<u64>,
+}
+
+impl PeerArguments {
+    pub fn to_options(&self) -> PeerOptions {
+        PeerOptions {
+            listen: self.listen,
+            advertise: self.advertise,
+            upload_limit: self.upload_limit,
+            download_limit: self.download_limit,
+        }
+    }
+}
+
+/// Parses `IP:PORT`, or `IP` with port 0, or `HOST:PORT` by resolving the host.
+pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
+    if let Ok(host) = text.parse::<IpAddr>() {
+        return Ok(SocketAddr::new(host, 0));
+    }
+    let mut addresses = std::net::ToSocketAddrs::to_socket_addrs(text)
+        .map_err(|error| format!("expected IP, IP:PORT or HOST:PORT: {error}"))?;
+    addresses
+        .next()
+        .ok_or_else(|| format!("{text} resolves to no address"))
+}
+
+/// Parses a positive size per second, such as `50MB` or `50MB/s`.
+pub fn parse_rate(text: &str) -> Result<u64, String> {
+    match parse_size(text.strip_suffix("/s").unwrap_or(text)) {
+        Ok(0) => Err("a rate must be at least 1 byte per second".to_owned()),
+        result => result.map_err(|error| error.to_string()),
+    }
+}
+
+/// Parses a duration such as `30s`, `1.5h` or `2m 30s`. A bare number counts seconds.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    match cep_layout::parse_duration(text) {
+        Ok(duration) if duration > MAX_DURATION => Err("the limit is 100 years".to_owned()),
+        result => result.map_err(|error| error.to_string()),
+    }
+}
+
+/// Reads the JSON or CSV selection file at `path`, where `-` stands for stdin.
+pub fn read_selection_file(path: &Path) -> Result<Vec<NamedPattern>> {
+    let describe = |cause: &dyn std::fmt::Display| {
+        build_invalid_error(format_args!("selection file {}: {cause}", path.display()))
+    };
+    let reader: Box<dyn Read> = if path == Path::new("-") {
+        Box::new(std::io::stdin())
+    } else {
+        Box::new(std::fs::File::open(path).map_err(|error| describe(&error))?)
+    };
+    let mut content = Vec::new();
+    // One byte more than the limit lets the parser report the excess.
+    let mut reader = reader.take(MAX_SELECTION_FILE_BYTES as u64 + 1);
+    reader
+        .read_to_end(&mut content)
+        .map_err(|error| describe(&error))?;
+    cep_layout::parse_selection_file(&content).map_err(|error| describe(&error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn durations_accept_suffixes_and_bare_seconds() {
+        for (text, milliseconds) in [("0", 0), ("2.5", 2_500), ("250ms", 250), ("1.5m", 90_000)] {
+            assert_eq!(
+                parse_duration(text),
+                Ok(Duration::from_millis(milliseconds))
+            );
+        }
+        for text in ["", "-1", "nan", "inf", "1e18", "500000y", "soon"] {
+            assert!(parse_duration(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn rates_are_positive_sizes() {
+        assert_eq!(parse_rate("2MB"), Ok(2_000_000));
+        assert_eq!(parse_rate("2MiB/s"), Ok(2 << 20));
+        assert!(parse_rate("0").is_err());
+    }
+
+    #[test]
+    fn address_without_port_selects_port_zero() {
+        assert_eq!(parse_address("::1"), Ok("[::1]:0".parse().unwrap()));
+        assert_eq!(
+            parse_address("127.0.0.1:70"),
+            Ok("127.0.0.1:70".parse().unwrap())
+        );
+        assert!(parse_address("127.0.0.1:70000").is_err());
+    }
+}

@@ -1,0 +1,26 @@
+//! `cep completions`.
+
+use anyhow::Result;
+use clap::CommandFactory;
+
+use crate::terminal::print_line;
+
+/// Print the completion script for a shell
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  source <(cep completions bash)")]
+pub struct Arguments {
+    /// The shell that will load the script
+    shell: clap_complete::Shell,
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(
+        arguments.shell,
+        &mut super::Cli::command(),
+        "cep",
+        &mut script,
+    );
+    print_line(String::from_utf8(script)?.trim_end());
+    Ok(())
+}

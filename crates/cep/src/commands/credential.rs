@@ -1,0 +1,65 @@
+//! `cep credential`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use cep_transport::Role;
+use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
+
+use crate::arguments::{ConfigArguments, parse_duration};
+use crate::exit::build_invalid_error;
+use crate::terminal::print_line;
+
+/// Manage credentials
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Write a configuration file with a new credential, and print its path
+    ///
+    /// The configuration given with --config must be a scheduler's or a publisher's, in the
+    /// directory that contains authority.key.
+    Issue {
+        /// scheduler, node, publisher or reader
+        #[arg(long)]
+        role: Role,
+        /// The credential's owner; requests belong to this name
+        #[arg(long)]
+        name: String,
+        /// Time until the credential expires [default: 10 years]
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        valid_for: Option<Duration>,
+        /// The new file [default: ROLE-NAME.toml beside the configuration]
+        #[arg(long, short, value_name = "FILE")]
+        output: Option<PathBuf>,
+        /// Replace an existing file, to renew a credential
+        #[arg(long)]
+        overwrite: bool,
+    },
+}
+
+pub fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    let Arguments::Issue {
+        role,
+        name,
+        valid_for,
+        output,
+        overwrite,
+    } = arguments;
+    let config_path = config.get_path()?;
+    let issued = issue_credential(
+        config_path,
+        role,
+        &name,
+        valid_for.unwrap_or(DEFAULT_VALIDITY),
+    )?;
+    let path = output.unwrap_or_else(|| config_path.with_file_name(format!("{role}-{name}.toml")));
+    if !overwrite && path.exists() {
+        return Err(build_invalid_error(format_args!(
+            "{} exists; pass --overwrite to replace it",
+            path.display()
+        )));
+    }
+    issued.save(&path)?;
+    print_line(path.display());
+    Ok(())
+}

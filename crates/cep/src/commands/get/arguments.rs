@@ -1,0 +1,122 @@
+//! The options of `cep get`.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use cep_layout::{NamedPattern, Pattern, VersionName};
+use cep_peer::{Destination, GetRequest, Query};
+
+use crate::arguments::{PeerArguments, parse_duration, read_selection_file};
+
+const DETAILS: &str = "\
+With ranges, the output is their union, packed in ascending order of file name and offset. Without
+ranges it is the file itself, or a directory tree for several files or a directory.
+
+Examples:
+  cep get ocean@v1 --output ocean
+  cep get ocean@v1 thetao.bin --range 354716:640:2880:120:1036800:26 --output basin.bin
+  cep get ocean@v1 --selection chunks.csv --output chunks.bin --wait-for-version -- ./analyze
+
+Exit status: 0 complete, 1 other error, 2 invalid request, 3 some ranges unavailable, 4 retry later.
+With COMMAND and a complete output, it is the status of COMMAND.";
+
+/// Download files or byte ranges of a version, and verify every byte
+///
+/// The output appears atomically when it is complete. Running the same command again resumes, or
+/// verifies a complete output. The state for that is in OUTPUT.cep.
+#[derive(clap::Args)]
+#[command(after_help = DETAILS)]
+pub struct Arguments {
+    /// The sealed version
+    #[arg(value_name = "NAME@VERSION")]
+    pub version: VersionName,
+    /// Files or directories of the version [default: all]
+    #[arg(value_name = "FILE")]
+    files: Vec<String>,
+    /// LENGTH bytes at OFFSET of each FILE; every STRIDE:COUNT repeats what precedes it
+    #[arg(long = "range", value_name = "OFFSET:LENGTH[:STRIDE:COUNT]...")]
+    ranges: Vec<Pattern>,
+    /// JSON or CSV file whose rows are [file,] offset, length[, stride, count]...; `-` reads stdin
+    #[arg(long, value_name = "FILE")]
+    selection: Option<PathBuf>,
+    /// The file or directory to create
+    #[arg(long, short, value_name = "PATH", required_unless_present = "dry_run")]
+    pub output: Option<PathBuf>,
+    /// Replace an existing output, and the state of another request
+    #[arg(long)]
+    overwrite: bool,
+    /// Print one JSON object per line: events, then a summary
+    #[arg(long)]
+    pub json: bool,
+    /// Keep relaying to other workers for this long after the output has appeared
+    #[arg(long, value_name = "DURATION", default_value = "0", value_parser = parse_duration)]
+    pub linger: Duration,
+    #[command(flatten)]
+    pub batch: BatchArguments,
+    #[command(flatten)]
+    peer: PeerArguments,
+    /// Accept no inbound connection, and relay nothing
+    #[arg(long, env = "CEP_NO_RELAY", value_parser = clap::builder::FalseyValueParser::new())]
+    no_relay: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Batch job options")]
+pub struct BatchArguments {
+    /// Wait until the version is sealed and the cluster answers, instead of failing
+    #[arg(long)]
+    pub wait_for_version: bool,
+    /// Save the state and exit with 4 if the output is not complete after this time
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub timeout: Option<Duration>,
+    /// Only report the size of the request and the ranges without a live holder
+    #[arg(long)]
+    pub dry_run: bool,
+    /// If ranges are unavailable, write the others and their index; the status is still 3
+    #[arg(long)]
+    allow_partial: bool,
+    /// Write OUTPUT.index.json, which maps a packed output back to files and offsets
+    #[arg(long)]
+    index: bool,
+    /// Run COMMAND when the output is complete, and relay until it ends; CEP_OUTPUT has the path
+    #[arg(last = true, value_name = "COMMAND", help_heading = "Arguments")]
+    pub command: Vec<OsString>,
+}
+
+impl Arguments {
+    /// Returns the requested bytes, after reading the selection file.
+    pub async fn load_query(&self) -> Result<Query> {
+        let mut patterns = match self.selection.clone() {
+            // Reading stdin can block, and signals must still be handled.
+            Some(path) => tokio::task::spawn_blocking(move || read_selection_file(&path)).await??,
+            None => Vec::new(),
+        };
+        let ranges = self.ranges.iter().cloned();
+        patterns.extend(ranges.map(|pattern| NamedPattern {
+            file: None,
+            pattern,
+        }));
+        Ok(Query {
+            version: self.version.clone(),
+            paths: self.files.clone(),
+            patterns,
+        })
+    }
+
+    /// Returns the transfer of `query` to `path`.
+    pub fn build_request(&self, query: Query, path: PathBuf) -> GetRequest {
+        GetRequest {
+            query,
+            destination: Destination::Path {
+                path,
+                overwrite: self.overwrite,
+                allow_partial: self.batch.allow_partial,
+                has_index: self.batch.index,
+            },
+            peer: self.peer.to_options(),
+            is_relay: !self.no_relay,
+        }
+    }
+}

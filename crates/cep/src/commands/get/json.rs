@@ -1,0 +1,96 @@
+//! The lines of `cep get --json`.
+
+use std::path::Path;
+
+use cep_peer::{ErrorKind, Summary, UnavailableRange};
+use cep_store::files::{append_suffix, write_atomically};
+use serde::Serialize;
+
+use crate::terminal::{print_diagnostic, print_json};
+
+/// The most entries of `unavailable` in one line.
+pub const MAX_UNAVAILABLE_ENTRIES: usize = 100_000;
+
+/// An event if it has `event`, and the summary if it has `state`.
+#[derive(Serialize)]
+struct Line<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    event: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<&'a str>,
+    request_id: Option<String>,
+    requested_bytes: u64,
+    received_bytes: u64,
+    resumed_bytes: u64,
+    relayed_bytes: u64,
+    durable_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unavailable: Option<&'a [UnavailableRange]>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unavailable_path: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+impl<'a> Line<'a> {
+    fn new(summary: &'a Summary, has_unavailable: bool) -> Self {
+        let listed_count = summary.unavailable.len().min(MAX_UNAVAILABLE_ENTRIES);
+        Self {
+            event: None,
+            state: None,
+            request_id: summary.request_id.map(|id| id.to_string()),
+            requested_bytes: summary.requested_bytes,
+            received_bytes: summary.received_bytes,
+            resumed_bytes: summary.resumed_bytes,
+            relayed_bytes: summary.relayed_bytes,
+            durable_bytes: summary.durable_bytes,
+            unavailable: has_unavailable.then(|| &summary.unavailable[..listed_count]),
+            unavailable_path: None,
+            error: summary.error.as_ref().map(ToString::to_string),
+        }
+    }
+}
+
+/// Prints the line of `event`.
+pub fn print_event(event: &str, summary: &Summary) {
+    print_json(&Line {
+        event: Some(event),
+        ..Line::new(summary, event == "unavailable")
+    });
+}
+
+/// Prints the last line. A list that is too long goes to the state directory of `output`.
+pub fn print_summary(summary: &Summary, output: Option<&Path>) {
+    let state = match summary.error.as_ref().map(cep_peer::Error::kind) {
+        None => "complete",
+        Some(ErrorKind::Unavailable) => "unavailable",
+        Some(ErrorKind::Invalid | ErrorKind::NotFound) => "invalid",
+        Some(ErrorKind::Retry) => "retry",
+        Some(ErrorKind::Cancelled) => "cancelled",
+        Some(ErrorKind::Other) => "error",
+    };
+    let unavailable_path = output
+        .filter(|_| summary.unavailable.len() > MAX_UNAVAILABLE_ENTRIES)
+        .and_then(|output| save_unavailable(&summary.unavailable, output));
+    print_json(&Line {
+        state: Some(state),
+        unavailable_path,
+        ..Line::new(summary, true)
+    });
+}
+
+/// Writes `ranges` as a JSON array, and returns the absolute path of that file.
+fn save_unavailable(ranges: &[UnavailableRange], output: &Path) -> Option<String> {
+    // Collecting the components drops a trailing slash.
+    let output: std::path::PathBuf = std::path::absolute(output).ok()?.components().collect();
+    let path = append_suffix(&output, ".cep").join("unavailable.json");
+    let content = serde_json::to_vec(ranges).expect("a range has only strings and numbers");
+    if let Err(error) = write_atomically(&path, &content) {
+        print_diagnostic(format_args!(
+            "warning: cannot write {}: {error}",
+            path.display()
+        ));
+        return None;
+    }
+    Some(path.to_string_lossy().into_owned())
+}

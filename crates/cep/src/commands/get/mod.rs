@@ -1,0 +1,182 @@
+//! `cep get`: drives one [`Transfer`], reports it, and handles signals, timeouts and lingering.
+
+mod arguments;
+mod command;
+mod dry_run;
+mod json;
+mod reporter;
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use anyhow::Result;
+use cep_layout::VersionName;
+use cep_peer::{Error, ErrorKind, SchedulerClient, Summary, Transfer, TransferEvent};
+use tokio::time::{Instant, sleep, sleep_until};
+
+pub use self::arguments::Arguments;
+use self::reporter::Reporter;
+use crate::arguments::ConfigArguments;
+use crate::exit;
+use crate::process::{Termination, get_signal_name};
+
+/// The mean interval at which `--wait-for-version` asks for the version.
+const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
+    let mut termination = Termination::listen()?;
+    let reporter = Reporter::new(&arguments);
+    let mut transfer = None;
+    let result = tokio::select! {
+        result = download(&arguments, config, &reporter, &mut transfer) => Ok(result),
+        error = wait_for_interruption(&mut termination, arguments.batch.timeout) => Err(error),
+        never = reporter.repeat_progress() => match never {},
+    };
+    let is_interrupted = result.is_err();
+    let summary = match result {
+        Ok(Ok(summary)) => summary,
+        Ok(Err(error)) => summarize_error(exit::convert_error(&error)),
+        Err(interruption) => interrupt(transfer.take(), interruption).await,
+    };
+    reporter.print_summary(&summary);
+    let result = match summary.error {
+        Some(error) => Err(error.into()),
+        // The output was completed during the shutdown, but the command must not start any more.
+        None if is_interrupted && !arguments.batch.command.is_empty() => {
+            Err(Error::retry("the output is complete, but COMMAND was not started").into())
+        }
+        None if transfer.is_none() => Ok(exit::SUCCESS),
+        None => relay(&arguments, &mut termination).await,
+    };
+    if let Some(transfer) = transfer {
+        // A signal ends the wait for the leader to record the outcome; the output is durable.
+        tokio::select! {
+            _ = transfer.shutdown() => {}
+            _ = termination.wait() => {}
+        }
+    }
+    result
+}
+
+/// Prints the summary line if `arguments`, which do not parse, ask for `get --json`.
+pub fn report_usage_error(arguments: &[OsString], error: &clap::Error) {
+    let has_argument = |expected: &str| {
+        let mut own_arguments = arguments.iter().take_while(|argument| *argument != "--");
+        own_arguments.any(|argument| argument == expected)
+    };
+    if has_argument("get") && has_argument("--json") {
+        let text = error.to_string();
+        let message = text
+            .split("\n\n")
+            .next()
+            .unwrap_or_default()
+            .trim_start_matches("error: ");
+        json::print_summary(&summarize_error(Error::invalid(message)), None);
+    }
+}
+
+/// Runs the request to its end. The caller owns the transfer, so that it can cancel this future
+/// and still save the state.
+async fn download(
+    arguments: &Arguments,
+    config: &ConfigArguments,
+    reporter: &Reporter,
+    transfer: &mut Option<Transfer>,
+) -> Result<Summary> {
+    let config = config.load()?;
+    let query = arguments.load_query().await?;
+    if arguments.batch.wait_for_version {
+        wait_for_version(&SchedulerClient::new(&config)?, &query.version, reporter).await?;
+    }
+    let Some(output) = arguments
+        .output
+        .clone()
+        .filter(|_| !arguments.batch.dry_run)
+    else {
+        return Ok(dry_run::assess_query(&config, &query).await?);
+    };
+    let transfer = transfer.insert(Transfer::start(
+        &config,
+        arguments.build_request(query, output),
+    ));
+    loop {
+        match transfer.next_event().await {
+            TransferEvent::Acknowledged(summary) => reporter.print_acknowledgement(summary),
+            TransferEvent::Progress(summary) => reporter.print_progress(summary),
+            TransferEvent::Unavailable(summary) => reporter.print_unavailable(&summary),
+            TransferEvent::Finished(summary) => return Ok(summary),
+        }
+    }
+}
+
+async fn wait_for_version(
+    client: &SchedulerClient,
+    version: &VersionName,
+    reporter: &Reporter,
+) -> Result<(), Error> {
+    let mut is_announced = false;
+    loop {
+        match cep_peer::catalog::resolve(client, version, &[]).await {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Retry) => {
+                if !std::mem::replace(&mut is_announced, true) {
+                    reporter.print_notice(format_args!("waiting: {error}"));
+                }
+            }
+            result => return result.map(drop),
+        }
+        // The jitter spreads the tasks of a job array, which all start at once.
+        sleep(VERSION_POLL_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+    }
+}
+
+/// Waits for a termination signal or the end of `timeout`, and describes it.
+async fn wait_for_interruption(termination: &mut Termination, timeout: Option<Duration>) -> Error {
+    let cause = tokio::select! {
+        signal = termination.wait() => format!("interrupted by {}", get_signal_name(signal)),
+        () = sleep(timeout.unwrap_or_default()), if timeout.is_some() => {
+            format!("not complete within --timeout {:?}", timeout.unwrap_or_default())
+        }
+    };
+    Error::retry(format_args!("{cause}; run the same command to resume"))
+}
+
+/// Stops `transfer` and makes its data durable. It may have ended for another reason meanwhile.
+async fn interrupt(transfer: Option<Transfer>, interruption: Error) -> Summary {
+    let Some(transfer) = transfer else {
+        return summarize_error(interruption);
+    };
+    let mut summary = transfer.shutdown().await;
+    if let Some(error) = summary
+        .error
+        .as_mut()
+        .filter(|error| error.kind() == ErrorKind::Retry)
+    {
+        *error = interruption;
+    }
+    summary
+}
+
+fn summarize_error(error: Error) -> Summary {
+    Summary {
+        error: Some(error),
+        ..Summary::default()
+    }
+}
+
+/// Keeps the process alive during COMMAND and `--linger`, and returns the exit status.
+async fn relay(arguments: &Arguments, termination: &mut Termination) -> Result<u8> {
+    let linger_deadline = Instant::now() + arguments.linger;
+    let status = match (arguments.batch.command.split_first(), &arguments.output) {
+        (Some((program, program_arguments)), Some(output)) => {
+            command::run_command(program, program_arguments, output, termination).await?
+        }
+        _ => exit::SUCCESS,
+    };
+    if !arguments.linger.is_zero() && !termination.has_fired() {
+        tokio::select! {
+            () = sleep_until(linger_deadline) => {}
+            _ = termination.wait() => {}
+        }
+    }
+    Ok(status)
+}

@@ -1,0 +1,144 @@
+//! Shows the events of a transfer as JSON lines, or as a progress bar and text on stderr.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use cep_peer::{Summary, UnavailableRange};
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::time::Instant;
+
+use super::{Arguments, json};
+use crate::terminal::{format_bytes, is_stdout_writable, print_diagnostic, print_line};
+
+/// The longest time between two progress lines.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_millis(800);
+/// The most unavailable ranges in the text form.
+const MAX_LISTED_RANGES: usize = 20;
+const BAR_TEMPLATE: &str =
+    "{wide_bar} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} ETA {eta}";
+
+pub struct Reporter {
+    /// `None` with `--json`. It draws only if stderr is a terminal.
+    bar: Option<ProgressBar>,
+    /// `None` in a dry run.
+    output: Option<PathBuf>,
+    started_at: Instant,
+    /// The last reported progress, and when it was reported.
+    latest: RefCell<(Summary, Instant)>,
+}
+
+impl Reporter {
+    pub fn new(arguments: &Arguments) -> Self {
+        let create_bar = || {
+            let style = ProgressStyle::with_template(BAR_TEMPLATE).expect("the template is valid");
+            ProgressBar::no_length().with_style(style)
+        };
+        Self {
+            bar: (!arguments.json).then(create_bar),
+            output: arguments
+                .output
+                .clone()
+                .filter(|_| !arguments.batch.dry_run),
+            started_at: Instant::now(),
+            latest: RefCell::new((Summary::default(), Instant::now())),
+        }
+    }
+
+    /// Repeats the last progress whenever the transfer is silent, as it is before the
+    /// acknowledgement and during the final fsync.
+    pub async fn repeat_progress(&self) -> Infallible {
+        loop {
+            let (summary, reported_at) = self.latest.borrow().clone();
+            let deadline = reported_at + MAX_PROGRESS_INTERVAL;
+            if Instant::now() >= deadline {
+                self.print_progress(summary);
+            } else {
+                tokio::time::sleep_until(deadline).await;
+            }
+        }
+    }
+
+    pub fn print_acknowledgement(&self, summary: Summary) {
+        if self.bar.is_none() {
+            json::print_event("acknowledged", &summary);
+        }
+        self.latest.borrow_mut().0 = summary;
+    }
+
+    pub fn print_progress(&self, summary: Summary) {
+        match &self.bar {
+            Some(bar) if summary.request_id.is_some() => bar.update(|state| {
+                state.set_len(summary.requested_bytes);
+                state.set_pos(summary.resumed_bytes + summary.received_bytes);
+            }),
+            // Blocking on a pipe that nobody reads would stall the transfer.
+            None if is_stdout_writable() => json::print_event("progress", &summary),
+            _ => {}
+        }
+        self.latest.replace((summary, Instant::now()));
+    }
+
+    pub fn print_unavailable(&self, summary: &Summary) {
+        if self.bar.is_none() {
+            json::print_event("unavailable", summary);
+        } else if summary.unavailable.is_empty() {
+            self.print_notice("all ranges are available again");
+        } else {
+            let byte_count: u64 = summary.unavailable.iter().map(|range| range.length).sum();
+            self.print_notice(format_args!("warning: {byte_count} bytes are unavailable"));
+        }
+    }
+
+    /// Prints a line on stderr, above the progress bar.
+    pub fn print_notice(&self, notice: impl Display) {
+        match &self.bar {
+            Some(bar) => bar.suspend(|| print_diagnostic(notice)),
+            None => print_diagnostic(notice),
+        }
+    }
+
+    /// Prints the last line. The caller reports `summary.error` on stderr.
+    pub fn print_summary(&self, summary: &Summary) {
+        let Some(bar) = &self.bar else {
+            return json::print_summary(summary, self.output.as_deref());
+        };
+        bar.finish_and_clear();
+        print_ranges(&summary.unavailable);
+        match (&summary.error, &self.output) {
+            (Some(_), _) => {}
+            (None, None) => print_line(format_args!(
+                "The request has {} bytes ({}), all on live nodes.",
+                summary.requested_bytes,
+                format_bytes(summary.requested_bytes)
+            )),
+            (None, Some(output)) => print_diagnostic(format_args!(
+                "{}: {} verified in {:.2} s ({} received, {} resumed)",
+                output.display(),
+                format_bytes(summary.requested_bytes),
+                self.started_at.elapsed().as_secs_f64(),
+                format_bytes(summary.received_bytes),
+                format_bytes(summary.resumed_bytes)
+            )),
+        }
+    }
+}
+
+fn print_ranges(ranges: &[UnavailableRange]) {
+    for UnavailableRange {
+        file,
+        offset,
+        length,
+        reason,
+    } in ranges.iter().take(MAX_LISTED_RANGES)
+    {
+        print_diagnostic(format_args!(
+            "unavailable: {file:?} {offset}:{length} ({reason})"
+        ));
+    }
+    if ranges.len() > MAX_LISTED_RANGES {
+        print_diagnostic("unavailable: further ranges, which --json lists");
+    }
+}

@@ -1,0 +1,104 @@
+//! `cep ls`.
+
+use anyhow::Result;
+use cep_layout::VersionName;
+use cep_messages::catalog::VersionSummary;
+use cep_peer::{SchedulerClient, catalog};
+use serde_json::json;
+
+use crate::arguments::ConfigArguments;
+use crate::terminal::{format_digest, format_table, print_json, print_line};
+
+/// List the versions, or the files of one version
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The sealed version whose files to list
+    #[arg(value_name = "NAME@VERSION")]
+    version: Option<VersionName>,
+    /// List only the files below this directory of the version
+    path: Option<String>,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    let client = config.create_client()?;
+    match arguments.version {
+        Some(name) => {
+            list_files(
+                &client,
+                &name,
+                &arguments.path.unwrap_or_default(),
+                arguments.json,
+            )
+            .await
+        }
+        None => list_versions(&client, arguments.json).await,
+    }
+}
+
+async fn list_versions(client: &SchedulerClient, is_json: bool) -> Result<()> {
+    let versions = catalog::list_versions(client).await?;
+    if is_json {
+        print_json(&versions.iter().map(convert_to_json).collect::<Vec<_>>());
+    } else {
+        let header = ["VERSION", "STATE", "FILES", "BYTES", "DIGEST"];
+        print_line(format_table(header, versions.iter().map(convert_to_row)));
+    }
+    Ok(())
+}
+
+fn convert_to_json(version: &VersionSummary) -> serde_json::Value {
+    let sealed = version.sealed.as_ref();
+    json!({
+        "name": version.name.to_string(),
+        "state": if sealed.is_some() { "sealed" } else { "open" },
+        "file_count": sealed.map(|info| info.file_count),
+        "byte_count": sealed.map(|info| info.byte_count),
+        "digest": sealed.map(|info| format_digest(&info.digest)),
+    })
+}
+
+fn convert_to_row(version: &VersionSummary) -> [String; 5] {
+    let name = version.name.to_string();
+    match &version.sealed {
+        Some(info) => [
+            name,
+            "sealed".to_owned(),
+            info.file_count.to_string(),
+            info.byte_count.to_string(),
+            format_digest(&info.digest),
+        ],
+        None => [&name, "open", "-", "-", "-"].map(str::to_owned),
+    }
+}
+
+async fn list_files(
+    client: &SchedulerClient,
+    name: &VersionName,
+    path: &str,
+    is_json: bool,
+) -> Result<()> {
+    #[derive(serde::Serialize)]
+    struct File {
+        file: String,
+        length: u64,
+    }
+
+    let version = catalog::resolve(client, name, &[]).await?.version;
+    let entries = catalog::list_directory(client, version.id, path, true).await?;
+    let files = (entries.into_iter()).filter_map(|entry| {
+        Some(File {
+            length: entry.length?,
+            file: entry.path,
+        })
+    });
+    if is_json {
+        print_json(&files.collect::<Vec<_>>());
+    } else {
+        let rows = files.map(|file| [file.length.to_string(), file.file]);
+        print_line(format_table(["BYTES", "FILE"], rows));
+    }
+    Ok(())
+}

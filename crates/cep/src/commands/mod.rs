@@ -1,0 +1,107 @@
+//! The subcommands. Each module has the `Arguments` of one, and its `run` function.
+
+mod cancel;
+mod cluster;
+mod completions;
+mod credential;
+mod demo;
+pub mod get;
+mod init;
+mod ls;
+mod node;
+mod publish;
+mod requests;
+mod rm;
+mod scheduler;
+mod seal;
+mod status;
+mod verify;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tracing::level_filters::LevelFilter;
+
+use crate::arguments::ConfigArguments;
+use crate::launcher::Launcher;
+use crate::process::{self, run_client, run_server};
+
+const EPILOGUE: &str = "\
+Sizes accept suffixes (64MiB; MB is 10^6), and so do durations (30s). A rate is a size per second.
+CEP_LOG sets the log level, for example CEP_LOG=debug.
+
+Exit status: 0 complete, 1 other error, 2 invalid request, 3 some ranges unavailable, 4 retry later.";
+
+/// Moves verified byte ranges of immutable datasets from many holders to many workers
+#[derive(Parser)]
+#[command(name = "cep", bin_name = "cep", version, after_help = EPILOGUE)]
+pub struct Cli {
+    #[command(flatten)]
+    config: ConfigArguments,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Get(get::Arguments),
+    Ls(ls::Arguments),
+    Verify(verify::Arguments),
+    Publish(publish::Arguments),
+    Seal(seal::Arguments),
+    Rm(rm::Arguments),
+    Status(status::Arguments),
+    Requests(requests::Arguments),
+    Cancel(cancel::Arguments),
+    Init(init::Arguments),
+    #[command(subcommand)]
+    Credential(credential::Arguments),
+    Scheduler(scheduler::Arguments),
+    Node(node::Arguments),
+    #[command(subcommand)]
+    Cluster(cluster::Arguments),
+    Demo(demo::Arguments),
+    Completions(completions::Arguments),
+}
+
+impl Cli {
+    /// Runs the subcommand and returns its exit status.
+    pub fn run(self, launcher: &Launcher) -> Result<u8> {
+        let config = &self.config;
+        let is_server = matches!(self.command, Command::Scheduler(_) | Command::Node(_));
+        process::initialize_logging(if is_server {
+            LevelFilter::INFO
+        } else {
+            LevelFilter::WARN
+        });
+        process::apply_parent_binding()?;
+        match self.command {
+            Command::Get(arguments) => return run_client(get::run(arguments, config)),
+            Command::Ls(arguments) => run_client(ls::run(arguments, config)),
+            Command::Verify(arguments) => verify::run(&arguments),
+            Command::Publish(arguments) => run_client(publish::run(arguments, config)),
+            Command::Seal(arguments) => run_client(seal::run(arguments, config)),
+            Command::Rm(arguments) => run_client(rm::run(arguments, config)),
+            Command::Status(arguments) => run_client(status::run(arguments, config)),
+            Command::Requests(arguments) => run_client(requests::run(arguments, config)),
+            Command::Cancel(arguments) => run_client(cancel::run(arguments, config)),
+            Command::Init(arguments) => init::run(&arguments),
+            Command::Credential(arguments) => credential::run(arguments, config),
+            Command::Scheduler(arguments) => run_server(scheduler::run(arguments, config)),
+            Command::Node(arguments) => run_server(node::run(arguments, config)),
+            Command::Cluster(arguments) => run_client(cluster::run(arguments, launcher)),
+            Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),
+            Command::Completions(arguments) => completions::run(&arguments),
+        }?;
+        Ok(crate::exit::SUCCESS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn definitions_are_consistent() {
+        super::Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,30 @@
+//! `cep node`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cep_peer::node::NodeOptions;
+
+use crate::arguments::{ConfigArguments, PeerArguments};
+
+/// Run a holder in the foreground: serve the files that are published on this host
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Directory for the node's identity and the hashes of its files
+    #[arg(long = "data", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The node's name in `cep status` [default: the host name]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    peer: PeerArguments,
+}
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    let options = NodeOptions {
+        data_directory: arguments.data_directory,
+        name: arguments.name,
+        peer: arguments.peer.to_options(),
+    };
+    Ok(cep_peer::node::run(&config.load()?, options).await?)
+}

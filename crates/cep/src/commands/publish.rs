@@ -1,0 +1,76 @@
+//! `cep publish`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cep_layout::{VersionName, parse_size};
+use cep_peer::PublishOptions;
+use cep_transport::Role;
+
+use crate::arguments::{ConfigArguments, read_selection_file};
+use crate::terminal::print_line;
+
+const EXAMPLES: &str = "\
+Examples:
+  cep publish ocean@v1 /scratch/run42 --node /var/lib/cep-node
+  cep publish ocean@v1 rank7.bin --node /var/lib/cep-node --as thetao.bin --offset 7GiB --file-size 64GiB";
+
+/// Add a directory, a file or a part of a file to a version, without copying it
+///
+/// Run it on the host of a running node. It returns when the part is durable. Publishing a part
+/// again replaces it. After `cep seal`, identical bytes add a replica and other bytes are refused.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// The version, which the first publication creates
+    #[arg(value_name = "NAME@VERSION")]
+    version: VersionName,
+    /// A file, or a directory whose content goes to the version's root
+    path: PathBuf,
+    /// Data directory of the node that will serve PATH
+    #[arg(long = "node", value_name = "NODE_DIR")]
+    node_directory: PathBuf,
+    /// Name of PATH in the version
+    #[arg(long = "as", value_name = "FILE")]
+    file_name: Option<String>,
+    /// Offset of PATH's first byte in the whole file
+    #[arg(long, value_name = "N", value_parser = parse_size, requires = "file_size")]
+    offset: Option<u64>,
+    /// Size of the whole file, so that `cep seal` notices a missing tail
+    #[arg(long, value_name = "N", value_parser = parse_size)]
+    file_size: Option<u64>,
+    /// JSON or CSV file with the ranges of PATH that are valid; `-` reads stdin
+    #[arg(long, value_name = "FILE")]
+    selection: Option<PathBuf>,
+}
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    // Checked here because the scheduler would refuse only after all of PATH has been hashed.
+    config.load()?.require_role(Role::Publisher, "publishing")?;
+    let options = PublishOptions {
+        name: arguments.version.clone(),
+        path: arguments.path,
+        node_directory: arguments.node_directory,
+        file_name: arguments.file_name,
+        offset: arguments.offset,
+        file_size: arguments.file_size,
+        selection: arguments
+            .selection
+            .as_deref()
+            .map(read_selection_file)
+            .transpose()?,
+    };
+    let summary = cep_peer::publish(&config.create_client()?, options).await?;
+    print_line(format_args!(
+        "{} {}: {} files, {} bytes",
+        if summary.is_replica {
+            "Added a replica to"
+        } else {
+            "Published to"
+        },
+        arguments.version,
+        summary.file_count,
+        summary.byte_count
+    ));
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! `cep requests`.
+
+use anyhow::Result;
+use cep_messages::admin::RequestStatus;
+use serde_json::{Value, json};
+
+use crate::arguments::ConfigArguments;
+use crate::terminal::{format_bytes, format_table, print_json, print_line};
+
+/// List active and recently ended requests
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    let requests = config.create_client()?.list_requests().await?;
+    if arguments.json {
+        print_json(&requests.iter().map(convert_to_json).collect::<Vec<_>>());
+    } else {
+        print_line(format_requests(&requests));
+    }
+    Ok(())
+}
+
+/// Returns the JSON form of a request, whose ID is spelled as in `cep get --json`.
+pub fn convert_to_json(request: &RequestStatus) -> Value {
+    json!({
+        "request_id": request.id.to_string(),
+        "owner": request.owner,
+        "version": request.version,
+        "state": request.state,
+        "requested_bytes": request.requested_bytes,
+        "registered_at": request.registered_at,
+        "ended_at": request.ended_at,
+        "held_bytes": request.progress.map(|progress| progress.held_bytes),
+    "bytes_per_second": request.progress.map(|progress| progress.download_bytes_per_s),
+        "bottleneck": request.progress.map(|progress| progress.bottleneck.to_string()),
+    })
+}
+
+/// Returns a table of `requests` that says what each active one waits for.
+pub fn format_requests(requests: &[RequestStatus]) -> String {
+    let convert_to_row = |request: &RequestStatus| {
+        let progress =
+            request
+                .progress
+                .zip(request.get_done_percent())
+                .map(|(progress, percent)| {
+                    let rate = format_bytes(progress.download_bytes_per_s);
+                    format!("{percent}% at {rate}/s; {}", progress.bottleneck)
+                });
+        [
+            request.id.to_string(),
+            request.owner.clone(),
+            request.version.clone(),
+            format_bytes(request.requested_bytes),
+            request.state.to_string(),
+            progress.unwrap_or_default(),
+        ]
+    };
+    let header = ["REQUEST", "OWNER", "VERSION", "SIZE", "STATE", "PROGRESS"];
+    format_table(header, requests.iter().map(convert_to_row))
+}

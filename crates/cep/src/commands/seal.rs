@@ -1,0 +1,47 @@
+//! `cep seal`.
+
+use anyhow::Result;
+use cep_layout::{VersionName, parse_size};
+use cep_messages::catalog::SealOptions;
+
+use crate::arguments::ConfigArguments;
+use crate::terminal::{format_digest, print_line};
+
+/// Check that a version's parts are complete and consistent, and make it readable and immutable
+///
+/// Prints the file count, the bytes and the digest. On a gap, a missing tail or replicas that
+/// disagree it names the ranges, and the version stays open.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The version to seal
+    #[arg(value_name = "NAME@VERSION")]
+    version: VersionName,
+    /// Fail unless the version has exactly N files
+    #[arg(long, value_name = "N")]
+    expect_files: Option<u64>,
+    /// Fail unless the file sizes add up to exactly N
+    #[arg(long, value_name = "N", value_parser = parse_size)]
+    expect_bytes: Option<u64>,
+    /// Leave out the parts of unreachable nodes instead of failing. Files that only they hold are
+    /// then absent, so combine this with --expect-files
+    #[arg(long)]
+    ignore_lost_parts: bool,
+}
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    let options = SealOptions {
+        expected_file_count: arguments.expect_files,
+        expected_byte_count: arguments.expect_bytes,
+        ignore_lost_parts: arguments.ignore_lost_parts,
+    };
+    let client = config.create_client()?;
+    let version = cep_peer::catalog::seal(&client, &arguments.version, options).await?;
+    print_line(format_args!(
+        "Sealed {}: {} files, {} bytes, digest {}",
+        version.name,
+        version.file_count,
+        version.byte_count,
+        format_digest(&version.digest)
+    ));
+    Ok(())
+}

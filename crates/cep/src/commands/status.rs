@@ -1,0 +1,191 @@
+//! `cep status`.
+
+use anyhow::Result;
+use cep_messages::admin::{NodeStatus, Overview, ReplicaState, VersionStatus};
+use cep_peer::{ClusterStatus, ReplicaEntry};
+use serde_json::{Value, json};
+
+use super::requests;
+use crate::arguments::ConfigArguments;
+use crate::terminal::{format_bytes, format_table, print_json, print_line};
+
+/// The number of active requests in the text form.
+const MAX_LISTED_REQUESTS: usize = 20;
+
+/// Show the schedulers, the nodes, endangered bytes, and what slow requests wait for
+///
+/// Answers within 2 seconds, also when there is no leader.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    let status = cep_peer::get_cluster_status(&config.load()?).await?;
+    if arguments.json {
+        print_json(&convert_to_json(&status));
+    } else {
+        print_line(format_status(&status));
+    }
+    Ok(())
+}
+
+fn convert_to_json(status: &ClusterStatus) -> Value {
+    let empty = Overview::default();
+    let overview = status.overview.as_ref().unwrap_or(&empty);
+    let schedulers = status.replicas.iter().map(|replica| {
+        let status = replica.status.as_ref();
+        json!({
+            "name": replica.name,
+            "address": replica.address,
+            "state": get_replica_state(replica),
+            "term": status.map(|status| status.term),
+            "applied_index": status.map(|status| status.applied_index),
+            "awaited_replicas": status.map(|status| &status.awaited_replicas),
+            "error": replica.error,
+        })
+    });
+    let nodes = overview.nodes.iter().map(|node| {
+        json!({
+            "id": node.id.to_string(),
+            "name": node.name,
+            "address": node.address,
+            "is_alive": node.is_alive,
+            "load": node.load,
+        })
+    });
+    let versions = overview.versions.iter().map(|version| {
+        json!({
+            "name": version.name,
+            "byte_count": version.byte_count,
+            "active_request_count": version.active_request_count,
+            "single_copy_bytes": version.availability.map(|bytes| bytes.single_copy_bytes),
+            "unavailable_bytes": version.availability.map(|bytes| bytes.unavailable_bytes),
+        })
+    });
+    let request_counts = overview
+        .request_counts
+        .iter()
+        .map(|(state, count)| (state.to_string(), *count));
+    json!({
+        "leader": status.leader,
+        "schedulers": Value::from_iter(schedulers),
+        "nodes": Value::from_iter(nodes),
+        "versions": Value::from_iter(versions),
+        "request_counts": Value::from_iter(request_counts),
+        "oldest_requests": Value::from_iter(overview.oldest_requests.iter().map(requests::convert_to_json)),
+    })
+}
+
+fn format_status(status: &ClusterStatus) -> String {
+    let header = ["SCHEDULER", "ADDRESS", "STATE", "TERM", "NOTE"];
+    let mut sections = vec![
+        format!("Leader: {}", status.leader.as_deref().unwrap_or("none")),
+        format_table(header, status.replicas.iter().map(format_replica)),
+    ];
+    sections.extend(describe_override(status));
+    if let Some(overview) = &status.overview {
+        let header = ["NODE", "ADDRESS", "STATE", "RECEIVERS", "RATE", "SENT"];
+        sections.push(format_table(header, overview.nodes.iter().map(format_node)));
+        let header = ["VERSION", "SIZE", "ONE COPY", "NO COPY", "ACTIVE REQUESTS"];
+        sections.push(format_table(
+            header,
+            overview.versions.iter().map(format_version),
+        ));
+        sections.push(format_request_section(overview));
+    }
+    sections.join("\n\n")
+}
+
+/// Names the command that ends a recovery which waits for unreachable replicas.
+fn describe_override(status: &ClusterStatus) -> Option<String> {
+    let is_awaited = |name: &String| {
+        let mut answers = status
+            .replicas
+            .iter()
+            .filter_map(|replica| replica.status.as_ref());
+        answers.any(|answer| answer.awaited_replicas.contains(name))
+    };
+    let options: String = (status.replicas.iter())
+        .filter(|replica| replica.status.is_none() && is_awaited(&replica.name))
+        .map(|replica| format!(" --without {}", replica.name))
+        .collect();
+    (!options.is_empty()).then(|| {
+        format!(
+            "Start the awaited replicas. If they are lost for good, this command overrides the \
+             wait. It can lose\nacknowledged requests and publications that only they hold:\n  \
+             cep recover{options} --config scheduler.toml"
+        )
+    })
+}
+
+fn get_replica_state(replica: &ReplicaEntry) -> &'static str {
+    replica
+        .status
+        .as_ref()
+        .map_or("unreachable", |status| status.state.as_str())
+}
+
+fn format_replica(replica: &ReplicaEntry) -> [String; 5] {
+    let note = match &replica.status {
+        Some(status) if status.state == ReplicaState::Recovering => {
+            format!("waits for {}", status.awaited_replicas.join(", "))
+        }
+        _ => replica.error.clone().unwrap_or_default(),
+    };
+    [
+        replica.name.clone(),
+        replica.address.clone(),
+        get_replica_state(replica).to_owned(),
+        replica
+            .status
+            .as_ref()
+            .map(|status| status.term.to_string())
+            .unwrap_or_default(),
+        note,
+    ]
+}
+
+fn format_node(node: &NodeStatus) -> [String; 6] {
+    let [receiver_count, rate, sent] = node.load.map_or_else(Default::default, |load| {
+        [
+            load.receiver_count.to_string(),
+            format!("{}/s", format_bytes(load.upload_bytes_per_s)),
+            format_bytes(load.sent_bytes),
+        ]
+    });
+    let state = node.describe_liveness();
+    [
+        node.name.clone(),
+        node.address.to_string(),
+        state.to_owned(),
+        receiver_count,
+        rate,
+        sent,
+    ]
+}
+
+fn format_version(version: &VersionStatus) -> [String; 5] {
+    let [single_copy, unavailable] = match version.availability {
+        Some(bytes) => [bytes.single_copy_bytes, bytes.unavailable_bytes].map(format_bytes),
+        None => ["unknown"; 2].map(str::to_owned),
+    };
+    [
+        version.name.clone(),
+        format_bytes(version.byte_count),
+        single_copy,
+        unavailable,
+        version.active_request_count.to_string(),
+    ]
+}
+
+fn format_request_section(overview: &Overview) -> String {
+    let mut section = format!("Requests: {}", overview.describe_request_counts());
+    if let Some(oldest) = overview.oldest_requests.chunks(MAX_LISTED_REQUESTS).next() {
+        section += ". The oldest active ones:\n";
+        section += &requests::format_requests(oldest);
+    }
+    section
+}

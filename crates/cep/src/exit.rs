@@ -1,0 +1,50 @@
+//! Exit statuses, and the status of each error.
+
+use cep_peer::ErrorKind;
+use cep_transport::ConfigError;
+
+use crate::terminal::{escape_controls, print_diagnostic};
+
+pub const SUCCESS: u8 = 0;
+pub const ERROR: u8 = 1;
+pub const INVALID: u8 = 2;
+pub const UNAVAILABLE: u8 = 3;
+pub const RETRY: u8 = 4;
+
+/// Returns an error that leads to the status [`INVALID`].
+pub fn build_invalid_error(message: impl std::fmt::Display) -> anyhow::Error {
+    cep_peer::Error::invalid(message).into()
+}
+
+/// Returns `error` with its class, and with its causes in the message.
+pub fn convert_error(error: &anyhow::Error) -> cep_peer::Error {
+    let is_invalid = match error.downcast_ref::<ConfigError>() {
+        Some(error) => !matches!(error, ConfigError::Io { .. } | ConfigError::Certificate(_)),
+        None => error
+            .downcast_ref()
+            .is_some_and(cep_scheduler::Error::is_invalid),
+    };
+    let default_kind = if is_invalid {
+        ErrorKind::Invalid
+    } else {
+        ErrorKind::Other
+    };
+    let kind = error
+        .downcast_ref()
+        .map_or(default_kind, cep_peer::Error::kind);
+    cep_peer::Error::new(kind, format_args!("{error:#}"))
+}
+
+/// Prints `error` with its causes, and returns its exit status.
+pub fn report_error(error: &anyhow::Error) -> u8 {
+    let error = convert_error(error);
+    let message = error.to_string();
+    let lines: Vec<_> = message.lines().map(escape_controls).collect();
+    print_diagnostic(format_args!("error: {}", lines.join("\n")));
+    match error.kind() {
+        ErrorKind::Invalid | ErrorKind::NotFound => INVALID,
+        ErrorKind::Unavailable => UNAVAILABLE,
+        ErrorKind::Retry => RETRY,
+        ErrorKind::Cancelled | ErrorKind::Other => ERROR,
+    }
+}

@@ -1,0 +1,33 @@
+//! Starts further `cep` processes, for the local cluster and the demo.
+
+use std::ffi::OsString;
+use std::io;
+use std::process::Command;
+
+/// The way to start another instance of the running command.
+#[derive(Clone, Debug)]
+pub enum Launcher {
+    /// The running executable is `cep` itself.
+    CurrentExecutable,
+    /// The command is embedded in another program, as in `python -m cep`.
+    Embedded {
+        /// The executable, for example the Python interpreter.
+        program: OsString,
+        /// The arguments that precede those of `cep`.
+        arguments: Vec<OsString>,
+    },
+}
+
+impl Launcher {
+    /// Returns a command that runs `cep` with the arguments that the caller appends.
+    pub(crate) fn build_command(&self) -> io::Result<Command> {
+        match self {
+            Self::CurrentExecutable => Ok(Command::new(std::env::current_exe()?)),
+            Self::Embedded { program, arguments } => {
+                let mut command = Command::new(program);
+                command.args(arguments);
+                Ok(command)
+            }
+        }
+    }
+}

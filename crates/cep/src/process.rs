@@ -1,0 +1,150 @@
+//! Process-wide setup: logging, signals, descriptor limits and runtimes.
+
+use std::io::{self, IsTerminal};
+use std::process::Command;
+
+use anyhow::{Context as _, Result};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{self, SignalKind};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::terminal::print_diagnostic;
+
+/// Selects what is logged, for example `debug` or `info,cep_peer=trace`.
+const LOG_VARIABLE: &str = "CEP_LOG";
+/// Holds the PID of a parent whose exit must end this process.
+const PARENT_VARIABLE: &str = "CEP_EXIT_WITH_PARENT";
+
+/// Logs to stderr at `default_level`, unless `CEP_LOG` says otherwise.
+pub fn initialize_logging(default_level: LevelFilter) {
+    // openraft logs every failed call to a stopped replica as an error.
+    let default = Targets::new()
+        .with_default(default_level)
+        .with_target("openraft", LevelFilter::OFF);
+    let filter = match std::env::var(LOG_VARIABLE) {
+        Ok(text) if !text.is_empty() => text.parse().unwrap_or_else(|error| {
+            print_diagnostic(format_args!(
+                "warning: ignoring {LOG_VARIABLE}={text:?}: {error}"
+            ));
+            default
+        }),
+        _ => default,
+    };
+    let output = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false);
+    // An embedding program may have installed its own subscriber.
+    let _ = tracing_subscriber::registry()
+        .with(output)
+        .with(filter)
+        .try_init();
+}
+
+/// Makes the `cep` process that `command` starts exit with this one, even after SIGKILL.
+///
+/// The kernel tracks the spawning thread, so spawn `command` from the main thread.
+pub fn bind_to_parent(command: &mut Command) {
+    command.env(PARENT_VARIABLE, std::process::id().to_string());
+}
+
+/// Carries out the parent's call of [`bind_to_parent`], if there was one.
+pub fn apply_parent_binding() -> Result<()> {
+    let Ok(expected) = std::env::var(PARENT_VARIABLE) else {
+        return Ok(());
+    };
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    let parent = Pid::as_raw(rustix::process::getppid());
+    anyhow::ensure!(
+        parent.to_string() == expected,
+        "parent process {expected} has exited"
+    );
+    Ok(())
+}
+
+/// Runs `client` on a runtime without worker threads, which is the cheapest to start.
+pub fn run_client<T>(client: impl Future<Output = Result<T>>) -> Result<T> {
+    run_to_completion(Builder::new_current_thread(), client)
+}
+
+/// Runs `server` on a multi-threaded runtime until it fails or the process is asked to terminate.
+pub fn run_server(server: impl Future<Output = Result<()>>) -> Result<()> {
+    raise_descriptor_limit();
+    run_to_completion(Builder::new_multi_thread(), async {
+        let mut termination = Termination::listen()?;
+        tokio::select! {
+            result = server => result,
+            signal = termination.wait() => {
+                tracing::info!("exiting on {}", get_signal_name(signal));
+                Ok(())
+            }
+        }
+    })
+}
+
+fn run_to_completion<T>(mut builder: Builder, task: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = builder
+        .enable_all()
+        .build()
+        .context("cannot create the runtime")?;
+    let result = runtime.block_on(task);
+    // Everything acknowledged is durable, so a thread that is blocked on I/O need not finish.
+    runtime.shutdown_background();
+    result
+}
+
+fn raise_descriptor_limit() {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let limit = Rlimit {
+        current: maximum,
+        maximum,
+    };
+    if let Err(error) = rustix::process::setrlimit(Resource::Nofile, limit) {
+        tracing::warn!("cannot raise the descriptor limit to {maximum:?}: {error}");
+    }
+}
+
+/// Receives SIGTERM and SIGINT, which no longer end the process once this exists.
+pub struct Termination {
+    terminate: unix::Signal,
+    interrupt: unix::Signal,
+    has_fired: bool,
+}
+
+impl Termination {
+    pub fn listen() -> Result<Self> {
+        let listen = |kind| unix::signal(kind).context("cannot install a signal handler");
+        Ok(Self {
+            terminate: listen(SignalKind::terminate())?,
+            interrupt: listen(SignalKind::interrupt())?,
+            has_fired: false,
+        })
+    }
+
+    /// Waits for the next signal. This method is cancel safe.
+    pub async fn wait(&mut self) -> Signal {
+        let signal = tokio::select! {
+            _ = self.terminate.recv() => Signal::TERM,
+            _ = self.interrupt.recv() => Signal::INT,
+        };
+        self.has_fired = true;
+        signal
+    }
+
+    /// Returns whether [`Self::wait`] has returned a signal.
+    pub fn has_fired(&self) -> bool {
+        self.has_fired
+    }
+}
+
+/// Returns the name of a signal from [`Termination::wait`].
+pub fn get_signal_name(signal: Signal) -> &'static str {
+    if signal == Signal::INT {
+        "SIGINT"
+    } else {
+        "SIGTERM"
+    }
+}

@@ -1,0 +1,99 @@
+//! Output to stdout and stderr.
+//!
+//! `println!` panics when the reader of a pipe has exited. A transfer must outlive its log reader,
+//! so these functions discard what cannot be written.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::Serialize;
+
+/// Writes one line to stdout.
+pub fn print_line(line: impl Display) {
+    write_line(io::stdout(), line);
+}
+
+/// Writes one line to stderr.
+pub fn print_diagnostic(line: impl Display) {
+    write_line(io::stderr(), line);
+}
+
+/// Writes `value` to stdout as one line of JSON.
+pub fn print_json(value: &impl Serialize) {
+    print_line(serde_json::to_string(value).expect("output types have string keys"));
+}
+
+/// Returns whether a short write to stdout would not block, as it does on a full pipe.
+pub fn is_stdout_writable() -> bool {
+    let stdout = io::stdout();
+    let mut descriptors = [PollFd::new(&stdout, PollFlags::OUT)];
+    poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+}
+
+/// Uses a single write, so that lines of processes that share a log do not interleave.
+fn write_line(mut stream: impl Write, line: impl Display) {
+    let _ = stream.write_all(format!("{line}\n").as_bytes());
+}
+
+/// Escapes control characters, so that a name chosen by another user cannot control the terminal.
+pub fn escape_controls(text: &str) -> Cow<'_, str> {
+    if !text.contains(char::is_control) {
+        return Cow::Borrowed(text);
+    }
+    let mut escaped = String::new();
+    for character in text.chars() {
+        if character.is_control() {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    Cow::Owned(escaped)
+}
+
+/// Formats a size with a decimal prefix, for example `1.50 MB`.
+pub fn format_bytes(byte_count: u64) -> String {
+    indicatif::DecimalBytes(byte_count).to_string()
+}
+
+/// Formats a digest in hexadecimal.
+pub fn format_digest(digest: &cep_layout::Hash) -> String {
+    digest.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Formats `rows` under `header` in left-aligned columns.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<[String; N]> = std::iter::once(header.map(str::to_owned))
+        .chain(rows)
+        .map(|row| row.map(|cell| escape_controls(&cell).into_owned()))
+        .collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        let widths = rows.iter().map(|row| row[column].chars().count());
+        widths.max().unwrap_or(0)
+    });
+    let format_row = |row: &[String; N]| {
+        let cells = row.iter().zip(widths);
+        let line: String = cells
+            .map(|(cell, width)| format!("{cell:width$}  "))
+            .collect();
+        line.trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_aligns_columns_and_escapes_control_characters() {
+        let rows = [["a\x1b[2J", "1"], ["é", "22"]].map(|row| row.map(str::to_owned));
+        let expected = "NAME        SIZE\na\\u{1b}[2J  1\né           22";
+        assert_eq!(format_table(["NAME", "SIZE"], rows), expected);
+    }
+}

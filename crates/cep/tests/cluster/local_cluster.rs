@@ -1,0 +1,105 @@
+//! `cep cluster` and `cep demo`.
+
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Invocation, assert_content, build_invocation, wait_until};
+
+#[test]
+fn up_starts_only_missing_processes_and_data_survives_down() {
+    let cluster = Cluster::start_with_replicas(2, b"content");
+    let (killed, survivor) = (cluster.get_pid("node-0"), cluster.get_pid("node-1"));
+
+    cluster.send_signal("node-0", Signal::KILL);
+    cluster.cep("cluster up cluster --no-wait").expect_success();
+    assert_ne!(cluster.get_pid("node-0"), killed);
+    assert_eq!(cluster.get_pid("node-1"), survivor);
+
+    cluster.send_signal("node-1", Signal::STOP);
+    cluster.cep("cluster down cluster").expect_success();
+    assert!(!cluster.is_running("node-1") && !cluster.is_running("scheduler-2"));
+
+    cluster.restart_missing();
+    cluster.cep("get ocean@v1 --output output").expect_success();
+    assert_content(&cluster.get_path("output"), b"content");
+    assert!(!cluster.get_path("cluster/node-2").exists());
+}
+
+#[test]
+fn up_adds_nodes_but_refuses_other_changes_of_the_counts() {
+    let cluster = Cluster::start(1);
+
+    cluster.cep("cluster up cluster --nodes 2").expect_success();
+
+    assert!(cluster.is_running("node-1"));
+    cluster
+        .cep("cluster up cluster --nodes 1")
+        .expect_failure(2, &["--nodes is 1"]);
+    cluster
+        .cep("cluster up cluster --schedulers 5")
+        .expect_failure(2, &["--schedulers is 5"]);
+    cluster
+        .cep("cluster down absent")
+        .expect_failure(2, &["absent"]);
+}
+
+#[test]
+fn down_does_not_signal_a_process_that_reuses_a_recorded_pid() {
+    let cluster = Cluster::start(1);
+    cluster.kill("node-0");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "echo $$; read line; exit 7"]);
+    let mut unrelated = Invocation::new(shell).spawn();
+    let pid = unrelated.wait_for_line(|_| true);
+    cluster.write_file("cluster/node-0/pid", &pid);
+    cluster.write_file("cluster/run/node-0.lock", &pid);
+
+    cluster.cep("cluster down cluster").expect_success();
+
+    drop(unrelated.take_stdin());
+    unrelated.wait().expect_status(7);
+}
+
+/// Counts the processes whose command line mentions `directory`.
+fn count_processes(directory: &Path) -> usize {
+    let read_command_line = |entry: std::fs::DirEntry| std::fs::read(entry.path().join("cmdline"));
+    (std::fs::read_dir("/proc")
+        .unwrap()
+        .flatten()
+        .flat_map(read_command_line))
+    .filter(|line| String::from_utf8_lossy(line).contains(directory.to_str().unwrap()))
+    .count()
+}
+
+#[test]
+fn demo_verifies_every_output_and_leaves_nothing_behind() {
+    let directory = tempfile::tempdir().unwrap();
+    let demo = build_invocation(directory.path(), "demo").with_variable("TMPDIR", directory.path());
+
+    let outcome = demo.expect_success();
+
+    assert!(outcome.stdout.contains("Killed the leader"), "{outcome}");
+    assert!(outcome.stdout.contains("Makespan"), "{outcome}");
+    assert_eq!(count_processes(directory.path()), 0);
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn interrupted_demo_leaves_no_process_running() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let directory = tempfile::tempdir().unwrap();
+        let demo = build_invocation(directory.path(), "demo");
+        let mut demo = demo.with_variable("TMPDIR", directory.path()).spawn();
+        demo.wait_for_line(|line| line.contains("Killed the leader"));
+        assert!(count_processes(directory.path()) > 0);
+
+        demo.send_signal(signal);
+
+        assert_ne!(demo.wait().status, Some(0));
+        wait_until("exit of every process", || {
+            count_processes(directory.path()) == 0
+        });
+    }
+}

@@ -1,0 +1,13 @@
+//! Tests that run the `cep` executable against local clusters of real processes.
+//!
+//! Each module covers one topic, and each test starts its own cluster. `harness` has the helpers.
+
+mod bad_input;
+mod batch_jobs;
+mod corruption;
+mod failover;
+mod harness;
+mod local_cluster;
+mod operators;
+mod real_data;
+mod selections;

@@ -1,0 +1,228 @@
+//! Status, cancellation, removal, credentials, and the HTTP interface.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use crate::harness::{Cluster, Invocation, Worker, generate_bytes, wait_for, wait_until};
+
+const FILE_BYTES: usize = 20_000_000;
+
+/// Starts a download that outlasts the test, and returns it with its request ID.
+fn start_endless_worker(cluster: &Cluster, options: &str) -> (Worker, String) {
+    let command = format!("get ocean@v1 --json --download-limit 100kB {options}");
+    let mut worker = cluster.cep(&command).spawn();
+    let request_id = worker.wait_for_acknowledgement();
+    (worker, request_id)
+}
+
+/// Returns the address of the HTTP interface of the leader.
+fn find_http_address(cluster: &Cluster) -> String {
+    let prefix = format!("Status page of {}: http://", cluster.find_leader());
+    let output = cluster.cep("cluster up cluster").expect_success().stdout;
+    let url = output
+        .lines()
+        .find_map(|line| line.strip_prefix(&prefix))
+        .unwrap();
+    url.trim_end_matches('/').to_owned()
+}
+
+fn fetch_page(address: &str, path: &str) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn status_and_metrics_report_dead_nodes_endangered_bytes_and_slow_requests() {
+    let content = generate_bytes(1, FILE_BYTES);
+    let cluster = Cluster::start_with_parts(&content, &[0..FILE_BYTES - 7, 1_000..FILE_BYTES]);
+    let address = find_http_address(&cluster);
+    assert!(fetch_page(&address, "/ready").ends_with("ready\n"));
+    assert_eq!(
+        cluster.get_status()["versions"][0]["single_copy_bytes"],
+        1_007
+    );
+    let (_worker, request_id) = start_endless_worker(&cluster, "--output output");
+
+    cluster.kill("node-1");
+
+    let status = wait_for("loss of the lease", || {
+        Some(cluster.get_status()).filter(|status| status["versions"][0]["unavailable_bytes"] == 7)
+    });
+    assert_eq!(status["versions"][0]["single_copy_bytes"], FILE_BYTES - 7);
+    assert_eq!(status["oldest_requests"][0]["request_id"], request_id);
+    let reason = status["oldest_requests"][0]["bottleneck"].as_str().unwrap();
+    assert!(!reason.is_empty());
+    let text = cluster.cep("status").expect_success().stdout;
+    let has_line = |words: [&str; 2]| {
+        text.lines()
+            .any(|line| words.iter().all(|word| line.contains(word)))
+    };
+    assert!(
+        has_line(["node-1", "dead"]) && has_line([&request_id, "% at"]),
+        "{text}"
+    );
+    let metrics = fetch_page(&address, "/metrics");
+    assert!(
+        metrics.contains("cep_unavailable_bytes{version=\"ocean@v1\"} 7\n"),
+        "{metrics}"
+    );
+    assert!(
+        metrics.contains("cep_checksum_failures_total 0\n"),
+        "{metrics}"
+    );
+}
+
+#[test]
+fn only_its_owner_or_a_publisher_cancels_a_request() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(2, FILE_BYTES));
+    for name in ["alice", "bob"] {
+        let issue = format!("credential issue --role reader --name {name}");
+        cluster.cep(&issue).expect_success();
+        cluster.cep(&issue).expect_failure(2, &["--overwrite"]);
+    }
+    let (worker, request_id) = start_endless_worker(
+        &cluster,
+        "--output output --config cluster/reader-alice.toml",
+    );
+    let cancel = |name| {
+        cluster.cep(&format!(
+            "cancel {request_id} --config cluster/reader-{name}.toml"
+        ))
+    };
+
+    assert_ne!(cancel("bob").run().status, Some(0));
+    let request = &cluster
+        .cep("requests --json")
+        .expect_success()
+        .parse_last_line()[0];
+    assert_eq!([&request["owner"], &request["state"]], ["alice", "active"]);
+    cancel("alice").expect_success();
+
+    assert_eq!(
+        worker.wait().expect_status(1).parse_last_line()["state"],
+        "cancelled"
+    );
+    let request = &cluster
+        .cep("requests --json")
+        .expect_success()
+        .parse_last_line()[0];
+    assert_eq!(
+        [&request["request_id"], &request["state"]],
+        [&request_id, "cancelled"]
+    );
+    assert!(!cluster.get_path("output").exists());
+}
+
+#[test]
+fn removal_of_a_version_ends_its_requests_and_keeps_the_published_files() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(3, FILE_BYTES));
+    let (worker, _) = start_endless_worker(&cluster, "--output output");
+    assert!(
+        cluster
+            .cep("ls")
+            .expect_success()
+            .stdout
+            .contains("ocean@v1")
+    );
+
+    cluster.cep("rm ocean@v1").expect_success();
+
+    let outcome = worker.wait();
+    assert!(
+        outcome.status != Some(0) && outcome.stderr.contains("removed"),
+        "{outcome}"
+    );
+    assert!(
+        !cluster
+            .cep("ls")
+            .expect_success()
+            .stdout
+            .contains("ocean@v1")
+    );
+    cluster
+        .cep("get ocean@v1 --output other")
+        .expect_failure(2, &["ocean@v1"]);
+    assert!(cluster.get_path("parts/0/ocean@v1/a.0").exists());
+}
+
+/// Returns the document that headless Chromium builds from `url`, or `None` without Chromium.
+fn load_in_browser(cluster: &Cluster, url: &str) -> Option<String> {
+    let program = std::env::var_os("CHROMIUM").unwrap_or_else(|| "chromium".into());
+    Command::new(&program).arg("--version").output().ok()?;
+    let mut command = Command::new(program);
+    command.args([
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+    ]);
+    command.args([
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+    ]);
+    // Chromium refuses to use its sandbox as root.
+    command.args(
+        rustix::process::geteuid()
+            .is_root()
+            .then_some("--no-sandbox"),
+    );
+    command.arg(format!(
+        "--user-data-dir={}",
+        cluster.get_path("browser").display()
+    ));
+    command.args(["--dump-dom", url]);
+    Some(Invocation::new(command).expect_success().stdout)
+}
+
+#[test]
+fn browser_shows_the_map_nodes_and_requests_with_names_as_text() {
+    let content = generate_bytes(4, FILE_BYTES);
+    let cluster = Cluster::start(2);
+    for (node_index, part) in [0..FILE_BYTES, 0..FILE_BYTES / 2].into_iter().enumerate() {
+        cluster.publish_part("ocean@v1", "\"><marquee>", node_index, &content, part);
+    }
+    cluster.cep("seal ocean@v1").expect_success();
+    let (_worker, request_id) = start_endless_worker(&cluster, "--output output");
+    let address = find_http_address(&cluster);
+    wait_until("demand on the map", || {
+        fetch_page(&address, "/").contains("(peak 1)")
+    });
+
+    let Some(document) = load_in_browser(&cluster, &format!("http://{address}/")) else {
+        eprintln!("skipped: chromium is not installed");
+        return;
+    };
+
+    let expected = [
+        r#"class="replicas one""#,
+        r#"class="replicas two""#,
+        "<td>node-1</td>",
+        &request_id,
+    ];
+    for fragment in expected {
+        assert!(
+            document.contains(fragment),
+            "{fragment} is not in {document}"
+        );
+    }
+    assert!(
+        document.contains("marquee") && !document.contains("</marquee>"),
+        "{document}"
+    );
+}
+
+#[test]
+fn bash_completions_offer_the_options_of_a_subcommand() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 0");
+    let script = r#"source <(cep completions bash)
+        COMP_WORDS=(cep get --lin) COMP_CWORD=2; _cep cep --lin get; echo "${COMPREPLY[@]}""#;
+    assert_eq!(
+        cluster.build_script(script).expect_success().stdout.trim(),
+        "--linger"
+    );
+}

@@ -1,0 +1,28 @@
+# Prometheus alerting rules. See docs/deployment.md.
+groups:
+  - name: cep
+    rules:
+      - alert: CepNoLeader
+        expr: max(cep_is_leader) == 0
+        for: 1m
+        annotations:
+          summary: No scheduler leads, so new requests fail with status 4.
+      - alert: CepReplicaRecovering
+        expr: cep_is_recovering == 1
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} cannot vote. `cep status` names the replica that it waits for."
+      - alert: CepNodeDead
+        expr: cep_node_alive == 0
+        for: 5m
+        annotations:
+          summary: "Node {{ $labels.node }} has no lease."
+      - alert: CepUnavailableBytes
+        expr: cep_unavailable_bytes > 0
+        for: 1m
+        annotations:
+          summary: "Part of {{ $labels.version }} has no live holder."
+      - alert: CepChecksumFailures
+        expr: increase(cep_checksum_failures_total[10m]) > 0
+        annotations:
+          summary: A source sent corrupt bytes, which the receiver discarded.
