@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
 use cep_messages::dispatch::SourceStatus;
+use cep_messages::session::HEARTBEAT_INTERVAL;
 use rangemap::RangeMap;
 
 use super::coverage::Coverage;
@@ -23,6 +24,11 @@ const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
 /// A range is reported after this long without evidence. The leader's last word can be a lease
 /// period late, and the sum must stay below 30 s.
 pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
+/// A holder counts as unreachable only after failing for this long. Evidence can be old merely
+/// because the holder was not needed, and one reset or failed proof must then not end the request.
+const FAILURE_THRESHOLD: Duration = Duration::from_secs(4);
+/// The longest interval at which a live leader sends its status, including timer slack.
+const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
 /// The interval between the probes of one holder.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval at which a holder is asked again for the ranges that it has denied.
@@ -55,8 +61,8 @@ struct Holder {
     answered_at: Option<Duration>,
     /// Whether this worker's last attempt to reach the holder failed.
     is_failing: bool,
-    /// Whether an attempt has failed since this process was last paused.
-    has_recent_failure: bool,
+    /// The first failed attempt since the holder last answered or this process was last paused.
+    failing_since: Option<Duration>,
     next_probe_at: Duration,
     next_retry_at: Duration,
     denials: RangeMap<u64, Denial>,
@@ -96,6 +102,8 @@ pub(super) struct Availability {
     lost: RangeSet,
     /// The positions that the leader reports a relay for, and the time of that report.
     relayed: (RangeSet, Duration),
+    /// The estimated time at which the leader sent its last status, or acknowledged the session.
+    status_at: Duration,
 }
 
 impl Availability {
@@ -113,21 +121,31 @@ impl Availability {
         if let Some(holder) = self.holders.get_mut(&node)
             && holder.address.replace(address) != Some(address)
         {
-            holder.has_recent_failure = false;
+            holder.failing_since = None;
         }
     }
 
+    pub fn handle_attached(&mut self, now: Duration) {
+        self.status_at = now;
+    }
+
+    /// Applies a status as of the time at which it was due. One that a partition or a pause of
+    /// the leader has delayed says nothing about the time of its arrival.
     pub fn handle_status(&mut self, now: Duration, status: &SourceStatus, positions: &Positions) {
+        self.status_at = now.min(self.status_at + MAX_STATUS_INTERVAL);
         for (node, holder) in &mut self.holders {
             if !status.silent_holders.contains(node) {
-                holder.vouched_at = now;
+                holder.vouched_at = holder.vouched_at.max(self.status_at);
                 if !holder.is_failing {
-                    holder.evidence_at = now;
+                    holder.evidence_at = holder.evidence_at.max(self.status_at);
                 }
             }
         }
         self.lost = positions.expand_cells(&status.lost_cells);
-        self.relayed = (positions.expand_cells(&status.relayed_cells), now);
+        self.relayed = (
+            positions.expand_cells(&status.relayed_cells),
+            self.status_at,
+        );
     }
 
     /// Records a response of the source at `address`.
@@ -140,7 +158,7 @@ impl Availability {
             holder.evidence_at = now;
             holder.answered_at = Some(now);
             holder.is_failing = false;
-            holder.has_recent_failure = false;
+            holder.failing_since = None;
         }
     }
 
@@ -154,7 +172,7 @@ impl Availability {
             holder.evidence_at = holder.evidence_at.min(attempt_at);
             holder.answered_at = None;
             holder.is_failing = true;
-            holder.has_recent_failure = true;
+            holder.failing_since.get_or_insert(attempt_at);
         }
     }
 
@@ -213,7 +231,7 @@ impl Availability {
         for holder in self.holders.values_mut() {
             holder.evidence_at = now.min(holder.evidence_at + pause);
             holder.vouched_at = now.min(holder.vouched_at + pause);
-            holder.has_recent_failure = false;
+            holder.failing_since = None;
             holder.denials.clear();
         }
     }
@@ -298,8 +316,11 @@ impl Availability {
     ) -> Vec<(UnavailableReason, RangeSet)> {
         let mut unavailable =
             self.find_unsupported(now, coverage, UNAVAILABLE_THRESHOLD, |holder| {
+                let is_failing = holder
+                    .failing_since
+                    .is_some_and(|time| now >= time + FAILURE_THRESHOLD);
                 now.saturating_sub(holder.evidence_at) >= UNAVAILABLE_THRESHOLD
-                    && (holder.has_recent_failure || holder.address.is_none())
+                    && (is_failing || holder.address.is_none())
             });
         let (relayed, relayed_at) = &self.relayed;
         if now.saturating_sub(*relayed_at) < UNAVAILABLE_THRESHOLD {

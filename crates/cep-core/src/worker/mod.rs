@@ -170,6 +170,7 @@ impl Worker {
     /// A leader has acknowledged the request on a new session.
     pub fn handle_attached(&mut self) {
         self.is_acknowledged = true;
+        self.availability.handle_attached(self.checked_at);
         self.reporter.set_attached(true);
     }
 

@@ -145,7 +145,11 @@ impl Positions {
             .get_selected_leaves(segment, bounds)
             .subtract(leaves);
         let absorbed = span.subtract(&holes);
-        let ranges = absorbed.ranges().iter();
+        // A gap between two holes must stay out: no later subset of `leaves` would absorb it again.
+        let ranges = absorbed
+            .ranges()
+            .iter()
+            .filter(|range| leaves.overlaps(range));
         ranges.map(|range| positions.to_positions(range)).collect()
     }
 }

@@ -299,7 +299,7 @@ impl World {
         }
         let store = self.get_store_mut(process);
         store.held = store.held.union(&served);
-        store.corrupt = store.corrupt.union(corrupt);
+        store.corrupt = store.corrupt.subtract(&served).union(corrupt);
     }
 }
 
