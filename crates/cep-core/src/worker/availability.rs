@@ -212,14 +212,15 @@ impl Availability {
         }
     }
 
-    /// Withdraws the denials of `node` that its service of `positions` in `segment` contradicts.
-    pub fn handle_service(&mut self, node: NodeId, segment: Range<u64>, positions: &RangeSet) {
+    /// Withdraws the denials of `node` that its service of `positions` contradicts.
+    pub fn handle_service(&mut self, node: NodeId, positions: &RangeSet) {
         let Some(holder) = self.holders.get_mut(&node) else {
             return;
         };
         for range in positions.ranges() {
             match holder.denials.get(&range.start).map(|denial| denial.reason) {
-                Some(UnavailableReason::Missing) => holder.denials.remove(segment.clone()),
+                // Its files have been restored, so its other denials are out of date too.
+                Some(UnavailableReason::Missing) => holder.denials.clear(),
                 Some(_) => holder.denials.remove(range.clone()),
                 None => {}
             }

@@ -251,9 +251,8 @@ impl Worker {
             self.availability.handle_delivery(&block.positions);
         }
         let Some(absence) = absence else {
-            if let (Some(node), Some(segment)) = (leg.node, segment) {
-                self.availability
-                    .handle_service(node, segment, &block.positions);
+            if let Some(node) = leg.node {
+                self.availability.handle_service(node, &block.positions);
             }
             return;
         };
