@@ -2,6 +2,7 @@
 //!
 //! It compares fingerprints, and reads only the segments whose files have changed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cep_layout::{SegmentId, VersionId};
@@ -9,18 +10,19 @@ use cep_layout::{SegmentId, VersionId};
 use super::check::CheckScope;
 use super::store::HolderStore;
 
-/// The fingerprints that one step compares.
-const SEGMENTS_PER_STEP: usize = 2000;
-/// Damaged groups are read again once in this many steps even if their file looks unchanged, since
-/// the cause may have been a temporary I/O error.
-const STEPS_PER_RETRY: u64 = 20;
+/// The fingerprints that one step compares. Each is a request to a shared file system's server.
+const SEGMENTS_PER_STEP: usize = 250;
+/// Damage may come from a temporary I/O error, so damaged groups are read again even if their file
+/// looks unchanged: after this many steps, and then at doubling intervals.
+const FIRST_RETRY_STEP_COUNT: u64 = 4;
 
 /// Visits all segments of a store in turn.
 pub struct Monitor {
     store: Arc<HolderStore>,
     /// The next segment to visit.
     cursor: (VersionId, SegmentId),
-    step_count: u64,
+    /// For each damaged segment, the number of steps since it was found.
+    damage_ages: BTreeMap<(VersionId, SegmentId), u64>,
 }
 
 impl Monitor {
@@ -28,13 +30,12 @@ impl Monitor {
         Self {
             store,
             cursor: Default::default(),
-            step_count: 0,
+            damage_ages: BTreeMap::new(),
         }
     }
 
     /// Checks the damaged segments and the next few others, and saves the results.
     pub fn run_step(&mut self) {
-        self.step_count += 1;
         self.check_next_segments();
         self.check_damaged_segments();
         self.save_health();
@@ -70,25 +71,27 @@ impl Monitor {
         }
     }
 
-    fn check_damaged_segments(&self) {
-        let damaged = self.store.damaged.lock().clone();
-        for (version, id) in damaged {
-            let segment = self.store.get_segment(version, id);
-            let groups = segment
-                .as_ref()
-                .map(|held| held.health.lock().damaged_groups.clone());
-            let Some((segment, groups)) = segment.zip(groups.filter(|groups| !groups.is_empty()))
-            else {
-                self.store.damaged.lock().remove(&(version, id));
-                continue;
+    fn check_damaged_segments(&mut self) {
+        for key in std::mem::take(&mut *self.store.newly_damaged.lock()) {
+            self.damage_ages.entry(key).or_default();
+        }
+        self.damage_ages.retain(|&(version, id), age| {
+            let Some(segment) = self.store.get_segment(version, id) else {
+                return false;
             };
             self.store
                 .check_segment(version, &segment, CheckScope::ChangedFile);
-            if self.step_count.is_multiple_of(STEPS_PER_RETRY) {
+            let groups = segment.health.lock().damaged_groups.clone();
+            if groups.is_empty() {
+                return false;
+            }
+            *age += 1;
+            if *age >= FIRST_RETRY_STEP_COUNT && age.is_power_of_two() {
                 self.store
                     .check_segment(version, &segment, CheckScope::Groups(groups));
             }
-        }
+            true
+        });
     }
 
     fn save_health(&self) {

@@ -27,8 +27,8 @@ pub struct HolderStore {
     /// The versions whose holdings have changed since they were last taken, or saved.
     unannounced: Mutex<BTreeSet<VersionId>>,
     pub(super) unsaved: Mutex<BTreeSet<VersionId>>,
-    /// Includes every segment with damaged groups that has been checked in this process.
-    pub(super) damaged: Mutex<BTreeSet<(VersionId, SegmentId)>>,
+    /// The segments that a check has left damaged since the monitor last took them.
+    pub(super) newly_damaged: Mutex<BTreeSet<(VersionId, SegmentId)>>,
     _lock: File,
 }
 
@@ -51,7 +51,7 @@ impl HolderStore {
             versions: RwLock::new(versions),
             unannounced: Mutex::default(),
             unsaved: Mutex::default(),
-            damaged: Mutex::default(),
+            newly_damaged: Mutex::default(),
             _lock: lock,
         })
     }
@@ -101,7 +101,9 @@ impl HolderStore {
             self.unsaved.lock().insert(version);
         }
         if !segment.health.lock().damaged_groups.is_empty() {
-            self.damaged.lock().insert((version, segment.bound.id));
+            self.newly_damaged
+                .lock()
+                .insert((version, segment.bound.id));
         }
     }
 
