@@ -3,12 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Child, Extent, Repeat, Shape};
-use crate::encoding::write_varint;
+use super::{Child, Extent, Repeat, RunList, Shape};
 use crate::intersect_ranges;
 
-/// The length of a delta-encoded list. A query decodes at most one list that it does not need.
-const RUNS_PER_LIST: usize = 24;
+/// The length of a [`RunList`]. Shorter lists need narrower integers, but more children.
+const RUNS_PER_LIST: usize = 64;
 
 /// Concatenates extents whose bounds are ascending and disjoint.
 #[derive(Default)]
@@ -78,13 +77,10 @@ fn encode_runs(runs: &[Range<u64>]) -> Extent {
         return run.clone().into();
     }
     let mut list = Extent::dense(runs[0].start, 0);
-    let mut bytes = Vec::with_capacity(8 * runs.len());
     for run in runs {
-        write_varint(&mut bytes, run.start - list.end());
-        write_varint(&mut bytes, run.end - run.start);
         list.include(&Extent::dense(run.start - list.start, run.end - run.start));
     }
-    list.shape = Shape::Runs(bytes.into());
+    list.shape = Shape::Runs(RunList::new(runs));
     list
 }
 

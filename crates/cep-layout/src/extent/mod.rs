@@ -8,6 +8,7 @@ mod builder;
 mod codec;
 mod combine;
 mod query;
+mod run_list;
 
 use std::fmt;
 use std::ops::Range;
@@ -15,8 +16,8 @@ use std::sync::Arc;
 
 pub(crate) use builder::ExtentBuilder;
 pub(crate) use combine::{Combiner, Operation};
+use run_list::RunList;
 
-use crate::encoding::Reader;
 use crate::error::check_limit;
 use crate::{LayoutError, MAX_FILE_BYTES, RangeSet};
 
@@ -39,8 +40,7 @@ pub struct Extent {
 enum Shape {
     /// One run, or nothing if the span is 0.
     Dense,
-    /// A short list of runs, as (gap, length) varints.
-    Runs(Arc<[u8]>),
+    Runs(RunList),
     Repeat(Arc<Repeat>),
     /// Two or more children, none of them a sequence.
     Sequence(Arc<[Child]>),
@@ -121,17 +121,6 @@ impl Extent {
             },
         }
     }
-}
-
-/// Decodes the runs of a [`Shape::Runs`] whose first byte is `start`.
-fn decode_runs(bytes: &[u8], start: u64) -> impl Iterator<Item = Range<u64>> {
-    let mut reader = Reader(bytes);
-    let mut end = start;
-    std::iter::from_fn(move || {
-        let run_start = end + reader.read_varint().ok()?;
-        end = run_start + reader.read_varint().ok()?;
-        Some(run_start..end)
-    })
 }
 
 /// Returns the index of the first child that ends after the relative `offset`.

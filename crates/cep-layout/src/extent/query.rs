@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::{Extent, Shape, decode_runs, find_child};
+use super::{Extent, Shape, find_child};
 use crate::{LEAF_BYTES, RangeSet, intersect_ranges};
 
 impl Extent {
@@ -14,10 +14,7 @@ impl Extent {
             _ if offset >= self.span => self.byte_count,
             _ if offset == 0 => 0,
             Shape::Dense => offset,
-            Shape::Runs(bytes) => decode_runs(bytes, 0)
-                .take_while(|run| run.start < offset)
-                .map(|run| run.end.min(offset) - run.start)
-                .sum(),
+            Shape::Runs(runs) => runs.count_bytes_before(offset),
             Shape::Repeat(repeat) => {
                 offset / repeat.stride * repeat.body.byte_count
                     + repeat.body.count_bytes_before(offset % repeat.stride)
@@ -40,13 +37,7 @@ impl Extent {
         let offset = match &self.shape {
             _ if rank >= self.byte_count => return None,
             Shape::Dense => rank,
-            Shape::Runs(bytes) => {
-                let mut byte_count = 0;
-                decode_runs(bytes, 0).find_map(|run| {
-                    byte_count += run.end - run.start;
-                    (rank < byte_count).then(|| run.end - (byte_count - rank))
-                })?
-            }
+            Shape::Runs(runs) => runs.find_byte_by_rank(rank),
             Shape::Repeat(repeat) => {
                 let body = &repeat.body;
                 rank / body.byte_count * repeat.stride
@@ -82,8 +73,8 @@ impl Extent {
         let (base, run) = match &self.shape {
             _ if offset >= self.span => return None,
             Shape::Dense => (0, offset..self.span),
-            Shape::Runs(bytes) => {
-                let run = decode_runs(bytes, 0).find(|run| run.end > offset)?;
+            Shape::Runs(runs) => {
+                let run = runs.iter_from(offset).next()?;
                 (0, run.start.max(offset)..run.end)
             }
             Shape::Repeat(repeat) => {
@@ -155,9 +146,10 @@ impl Extent {
                     visitor(base + first..base + last + 1);
                 }
             }
-            Shape::Runs(bytes) => decode_runs(bytes, start)
+            Shape::Runs(runs) => runs
+                .iter_from(window.start - start)
+                .map(|run| start + run.start..start + run.end)
                 .take_while(|run| run.start < window.end)
-                .filter(|run| run.end > window.start)
                 .for_each(|run| visitor(intersect_ranges(&run, &window))),
             Shape::Repeat(repeat) => {
                 let mut base = window.start - (window.start - start) % repeat.stride;
@@ -185,19 +177,20 @@ impl Extent {
         let children = children
             .iter()
             .map(|child| (&child.extent, self.start + child.extent.start));
-        let pieces = whole
+        whole
             .into_iter()
             .chain(children)
-            .flat_map(|(extent, start)| {
+            .flat_map(move |(extent, start)| {
                 let (piece, runs) = match &extent.shape {
-                    Shape::Runs(bytes) => (None, &bytes[..]),
-                    _ => (Some(extent.move_to(start)), &[][..]),
+                    _ if start + extent.span <= offset => (None, None),
+                    Shape::Runs(runs) => (None, Some(runs.iter_from(offset.saturating_sub(start)))),
+                    _ => (Some(extent.move_to(start)), None),
                 };
+                let runs = runs.into_iter().flatten();
                 piece
                     .into_iter()
-                    .chain(decode_runs(runs, start).map(Self::from))
-            });
-        pieces.skip_while(move |piece| piece.end() <= offset)
+                    .chain(runs.map(move |run| Self::dense(start + run.start, run.end - run.start)))
+            })
     }
 
     /// Returns the number of nested repeats.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::Manifest;
+use super::{Manifest, SegmentEntry};
 use crate::{
     CellId, Extent, FileId, LayoutError, Placement, RangeSet, RecordCursor, RecordPage, SegmentId,
     Selection,
@@ -129,7 +129,13 @@ impl Manifest {
             }
             segment += 1;
             let later = &self.segments[segment as usize..self.get_file_segments(file).end as usize];
-            segment += later.partition_point(|later| later.max_end <= next_byte) as SegmentId;
+            // The next selected segment is usually near, so an exponential search bounds it first.
+            let is_passed = |later: &SegmentEntry| later.max_end <= next_byte;
+            let mut length = 1;
+            while later.get(length).is_some_and(is_passed) {
+                length *= 2;
+            }
+            segment += later[..length.min(later.len())].partition_point(is_passed) as SegmentId;
         }
     }
 
