@@ -28,6 +28,9 @@ pub struct ModelArguments {
     /// The one-way delay of every message.
     #[arg(long, default_value = "500us", value_parser = cep_layout::parse_duration)]
     latency: Duration,
+    /// End the run at this virtual time, to examine its start.
+    #[arg(long, value_parser = cep_layout::parse_duration)]
+    time_limit: Option<Duration>,
     /// Override a setting of the planner.
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
@@ -38,6 +41,7 @@ impl ModelArguments {
     pub fn build_options(&self) -> anyhow::Result<Options> {
         let mut options = Options {
             latency: self.latency,
+            time_limit: self.time_limit.unwrap_or(Duration::MAX),
             read_cpu_time,
             ..Options::default()
         };

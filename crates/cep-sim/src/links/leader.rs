@@ -203,7 +203,7 @@ impl Simulation<'_> {
                 planner.add_stager(now, id, PeerId(holder as u64), stage_id, VERSION, selection);
             }),
         }
-        let snapshot = self.peers[index].take_snapshot(self.queue.now(), self.dataset);
+        let snapshot = self.peers[index].receiver.take_snapshot(self.queue.now());
         self.apply_report(leader, index, &snapshot);
         self.wake_receiver_at(index, leader.busy_until);
     }

@@ -49,6 +49,8 @@ pub struct Options {
     pub latency: Duration,
     /// Whether a worker stops relaying as soon as it has its last byte.
     pub exits_on_completion: bool,
+    /// Ends the run at this virtual time, even if workers are incomplete.
+    pub time_limit: Duration,
     pub settings: Settings,
     /// Returns the CPU time of this thread. A constant makes the run deterministic.
     pub read_cpu_time: fn() -> Duration,
@@ -59,6 +61,7 @@ impl Default for Options {
         Self {
             latency: Duration::from_micros(500),
             exits_on_completion: false,
+            time_limit: Duration::MAX,
             settings: Settings::default(),
             read_cpu_time: || Duration::ZERO,
         }
@@ -104,7 +107,9 @@ pub fn simulate(
     let last_fault_at = simulation.schedule_workload()?;
     let time_limit =
         last_fault_at + Duration::from_secs_f64(TIME_LIMIT_OVER_BOUND * bound.get_max_s().max(1.0));
-    while simulation.incomplete_count > 0 && simulation.queue.now() < time_limit {
+    while simulation.incomplete_count > 0
+        && simulation.queue.now() < time_limit.min(options.time_limit)
+    {
         let event = simulation
             .queue
             .pop()
@@ -218,7 +223,7 @@ impl Simulation<'_> {
                     .queue
                     .expire_timer(&mut self.peers[relay].deferral_timer)
                 {
-                    self.resume_deferred_pulls(relay);
+                    self.expire_deferred_pulls(relay);
                 }
             }
             Event::UploadIdle(host) => self.start_next_upload(host),

@@ -7,14 +7,15 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::time::Duration;
 
+use cep_layout::CellId;
 use cep_messages::dispatch::UploadLoad;
 
 use super::Simulation;
 use super::events::{Event, HostIndex, PeerIndex};
 use super::pull::{Outcome, Pull, Response};
-use super::receiver::RelayState;
 
 /// The certificates and keys of a TLS handshake in one direction.
 const HANDSHAKE_BYTES: u64 = 2000;
@@ -64,7 +65,7 @@ impl Simulation<'_> {
         if let Some(failure_at) = source.failure_detected_at {
             return self.refuse_pull(&pull, Outcome::Failed, failure_at);
         }
-        if source.receiver.get_relay_state(pull.rank, &pull.cells) == RelayState::Ready {
+        if source.receiver.holds_cells(&pull.cells) {
             return self.enqueue_pull(pull);
         }
         let (id, receiver, relay) = (pull.id, pull.receiver, pull.source);
@@ -82,22 +83,31 @@ impl Simulation<'_> {
         self.run_receiver(receiver);
     }
 
-    /// Serves the deferred pulls whose data has arrived, and ends those that have waited too long.
-    pub(super) fn resume_deferred_pulls(&mut self, relay: PeerIndex) {
+    /// Serves the deferred pulls that a delivery of `cells` has made ready.
+    pub(super) fn resume_deferred_pulls(&mut self, relay: PeerIndex, cells: &Range<CellId>) {
+        let peer = &mut self.peers[relay];
+        let is_ready = |DeferredPull { pull, .. }: &mut DeferredPull| {
+            pull.cells.start < cells.end
+                && cells.start < pull.cells.end
+                && peer.receiver.holds_cells(&pull.cells)
+        };
+        let ready: Vec<_> = peer.deferred_pulls.extract_if(.., is_ready).collect();
+        ready
+            .into_iter()
+            .for_each(|deferred| self.enqueue_pull(deferred.pull));
+    }
+
+    /// Ends the deferred pulls that have waited too long.
+    pub(super) fn expire_deferred_pulls(&mut self, relay: PeerIndex) {
         let now = self.queue.now();
         let grace = self.granularity.scale_timeout(UNASSIGNED_GRACE);
         let max_wait = self.granularity.scale_timeout(MAX_DEFERRAL);
         let peer = &mut self.peers[relay];
-        let get_state = |pull: &Pull| peer.receiver.get_relay_state(pull.rank, &pull.cells);
-        let is_due = |DeferredPull { pull, arrived_at }: &mut DeferredPull| match get_state(pull) {
-            RelayState::Ready => true,
-            RelayState::Unassigned => now >= *arrived_at + grace,
-            RelayState::Receiving => now >= *arrived_at + max_wait,
+        let is_expired = |DeferredPull { pull, arrived_at }: &mut DeferredPull| {
+            let wait = now - *arrived_at;
+            wait >= max_wait || wait >= grace && !peer.receiver.is_receiving(pull.rank, &pull.cells)
         };
-        let due = peer.deferred_pulls.extract_if(.., is_due);
-        let due: Vec<_> = due
-            .map(|deferred| (get_state(&deferred.pull), deferred.pull))
-            .collect();
+        let expired: Vec<_> = peer.deferred_pulls.extract_if(.., is_expired).collect();
         if !peer.deferred_pulls.is_empty() {
             self.queue.set_timer(
                 &mut peer.deferral_timer,
@@ -105,11 +115,8 @@ impl Simulation<'_> {
                 Event::DeferralTimeout(relay),
             );
         }
-        for (state, pull) in due {
-            match state {
-                RelayState::Ready => self.enqueue_pull(pull),
-                _ => self.refuse_pull(&pull, Outcome::Unready, now),
-            }
+        for deferred in expired {
+            self.refuse_pull(&deferred.pull, Outcome::Unready, now);
         }
     }
 
@@ -118,6 +125,7 @@ impl Simulation<'_> {
         let response = Response {
             id: pull.id,
             receiver: pull.receiver,
+            cells: pull.cells.clone(),
             outcome,
             wire_bytes: 0,
         };
@@ -172,6 +180,7 @@ impl Simulation<'_> {
         let response = Response {
             id: pull.id,
             receiver: pull.receiver,
+            cells: pull.cells.clone(),
             outcome,
             wire_bytes,
         };

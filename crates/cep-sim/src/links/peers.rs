@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{CellId, Extent, RangeSet, Selection};
-use cep_messages::dispatch::{StageCommand, WorkerReport};
+use cep_messages::dispatch::StageCommand;
 use cep_planner::Output;
 
 use super::events::{Event, HostIndex, PeerIndex};
@@ -85,11 +85,6 @@ impl Peer {
             7000,
         )
             .into()
-    }
-
-    pub fn take_snapshot(&mut self, now: Duration, dataset: &Dataset) -> WorkerReport {
-        self.receiver
-            .take_snapshot(now, &self.role.get_selected_cells(dataset))
     }
 }
 
@@ -184,13 +179,14 @@ impl Simulation<'_> {
             return;
         }
         let (receiver, context) = self.split_receiver(index);
+        let cells = response.cells.clone();
         receiver.handle_response(&context, response);
         self.run_receiver(index);
         let peer = &self.peers[index];
         let host = peer.host;
         let is_complete = matches!(peer.role, Role::Worker { .. }) && peer.receiver.is_complete();
         if !peer.deferred_pulls.is_empty() {
-            self.resume_deferred_pulls(index);
+            self.resume_deferred_pulls(index, &cells);
         }
         if is_complete && self.hosts[host].completed_at.is_none() {
             self.hosts[host].completed_at = Some(self.queue.now());
@@ -225,7 +221,7 @@ impl Simulation<'_> {
             let peer = &mut self.peers[index];
             let report = match peer.receiver.get_next_report(upload)? {
                 (time, _) if time > now => return Some(time),
-                (_, true) => peer.take_snapshot(now, self.dataset),
+                (_, true) => peer.receiver.take_snapshot(now),
                 (_, false) => peer.receiver.take_progress(now, upload),
             };
             self.send_to_leader(LeaderInput::Report(index, report));

@@ -37,6 +37,7 @@ pub(super) struct Pull {
 pub(super) struct Response {
     pub id: u64,
     pub receiver: PeerIndex,
+    pub cells: Range<CellId>,
     pub outcome: Outcome,
     pub wire_bytes: u64,
 }

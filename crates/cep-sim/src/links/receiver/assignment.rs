@@ -30,6 +30,7 @@ pub(super) struct ActiveAssignment {
     pub message: Assignment,
     /// The source, followed by the fallbacks.
     pub legs: Vec<Leg>,
+    pub pull_count: usize,
 }
 
 impl ActiveAssignment {
@@ -44,7 +45,11 @@ impl ActiveAssignment {
             })
             .collect();
         legs[0].pending = message.cells.clone();
-        Self { message, legs }
+        Self {
+            message,
+            legs,
+            pull_count: 0,
+        }
     }
 
     pub fn is_pending(&self, cell: CellId) -> bool {

@@ -19,19 +19,10 @@ use rustc_hash::FxHashMap;
 
 use super::events::PeerIndex;
 
-/// Whether a relay has the cells of a child's pull that belong to its own selection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum RelayState {
-    Ready,
-    /// It lacks some, and has no assignment that the pull may wait for.
-    Unassigned,
-    /// An assignment of a lower rank will deliver some of those that it lacks.
-    Receiving,
-}
-
 /// What survives a restart.
 #[derive(Clone, Default)]
 pub(super) struct Coverage {
+    selected: RoaringBitmap,
     missing: RoaringBitmap,
     /// The bytes that are still needed in the cells that a relay has served in part.
     remainders: RangeMap<CellId, Extent>,
@@ -47,6 +38,7 @@ impl Coverage {
                 .insert_range(range.start as CellId..range.end as CellId);
         }
         coverage.missing.optimize();
+        coverage.selected = coverage.missing.clone();
         coverage
     }
 }
@@ -107,22 +99,21 @@ impl Receiver {
             .sort_by_key(|assignment| (assignment.message.priority, assignment.message.id));
     }
 
-    /// Returns the state of `cells` for a child's pull of rank `rank`.
-    pub fn get_relay_state(&self, rank: Rank, cells: &Range<CellId>) -> RelayState {
-        let mut state = RelayState::Ready;
-        for cell in self.coverage.missing.range(cells.clone()) {
-            let is_receiving = match self.pulls.iter().find(|pull| pull.cells.contains(&cell)) {
+    /// Returns whether it has all of its own selection in `cells`.
+    pub fn holds_cells(&self, cells: &Range<CellId>) -> bool {
+        self.coverage.missing.range(cells.clone()).next().is_none()
+    }
+
+    /// Returns whether an assignment of a rank below `rank` will deliver some of `cells`.
+    pub fn is_receiving(&self, rank: Rank, cells: &Range<CellId>) -> bool {
+        self.coverage.missing.range(cells.clone()).any(|cell| {
+            match self.pulls.iter().find(|pull| pull.cells.contains(&cell)) {
                 Some(pull) => pull.rank < rank,
                 None => (self.assignments.iter()).any(|assignment| {
                     assignment.message.rank < rank && assignment.is_pending(cell)
                 }),
-            };
-            if is_receiving {
-                return RelayState::Receiving;
             }
-            state = RelayState::Unassigned;
-        }
-        state
+        })
     }
 
     /// Iterates over the missing cells of each assignment whose first source is `source`.
@@ -142,6 +133,13 @@ impl Coverage {
             .map(|range| range.start as CellId..range.end as CellId);
         collect_cells(ranges.flat_map(|range| self.missing.range(range)))
     }
+}
+
+fn list_ranges(bitmap: &RoaringBitmap) -> RangeSet {
+    let mut cells = bitmap.iter();
+    std::iter::from_fn(|| cells.next_range())
+        .map(|run| widen(&(*run.start()..run.end() + 1)))
+        .collect()
 }
 
 /// Collects ascending cells.

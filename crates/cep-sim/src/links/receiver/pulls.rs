@@ -136,6 +136,7 @@ impl Receiver {
             self.coverage
                 .claim(context, &self.pulls, &mut leg.pending, max_bytes)?;
         connection.outstanding_bytes += needed.byte_count();
+        assignment.pull_count += 1;
         self.pull_count += 1;
         self.pulls.push(OutstandingPull {
             id: self.pull_count,
@@ -185,6 +186,7 @@ impl Receiver {
             .iter_mut()
             .find(|a| a.message.id == pull.assignment);
         let assignment = assignment.expect("an assignment outlives its pulls");
+        assignment.pull_count -= 1;
         let leg = &mut assignment.legs[pull.leg_index];
         let (byte_count, remainder) = match response.outcome {
             Outcome::Served {
@@ -226,12 +228,13 @@ impl Receiver {
     pub fn handle_source_failure(&mut self, context: &PullContext, source: PeerIndex) -> bool {
         let pull_count = self.pulls.len();
         while let Some(pull) = self.pulls.iter().find(|pull| pull.source == source) {
-            let (id, receiver) = (pull.id, context.peer);
+            let (id, receiver, cells) = (pull.id, context.peer, pull.cells.clone());
             self.handle_response(
                 context,
                 Response {
                     id,
                     receiver,
+                    cells,
                     outcome: Outcome::Failed,
                     wire_bytes: 0,
                 },

@@ -7,7 +7,7 @@ use cep_messages::dispatch::{
     Assignment, AssignmentResult, Progress, ShortfallCause, Snapshot, UploadLoad, WorkerReport,
 };
 
-use super::{ActiveAssignment, Receiver, collect_cells, widen};
+use super::{ActiveAssignment, Receiver, list_ranges, widen};
 
 /// The report interval until the leader sets one.
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,10 +54,13 @@ impl Receiver {
     /// Removes the assignments that have nothing pending or in flight, and queues their results.
     pub fn end_assignments(&mut self, cell_shift: u32) {
         let has_ended = |assignment: &mut ActiveAssignment| {
-            let Assignment { id, cells, .. } = &assignment.message;
-            assignment.legs.iter().all(|leg| leg.pending.is_empty())
-                && !(self.pulls.iter())
-                    .any(|pull| pull.assignment == *id || cells.overlaps(&widen(&pull.cells)))
+            let cells = &assignment.message.cells;
+            assignment.pull_count == 0
+                && assignment.legs.iter().all(|leg| leg.pending.is_empty())
+                && !self
+                    .pulls
+                    .iter()
+                    .any(|pull| cells.overlaps(&widen(&pull.cells)))
         };
         let ended: Vec<_> = self.assignments.extract_if(.., has_ended).collect();
         let reporter = &mut self.reporter;
@@ -104,8 +107,8 @@ impl Receiver {
         }
     }
 
-    /// Returns the whole state. `selected_cells` are all cells of the request.
-    pub fn take_snapshot(&mut self, now: Duration, selected_cells: &RangeSet) -> WorkerReport {
+    /// Returns the whole state.
+    pub fn take_snapshot(&mut self, now: Duration) -> WorkerReport {
         let reporter = &mut self.reporter;
         if reporter.interval.is_zero() {
             reporter.interval = DEFAULT_INTERVAL;
@@ -117,13 +120,13 @@ impl Receiver {
         ) = (now, now, false);
         reporter.ended_assignments.clear();
         reporter.completed_cells = RangeSet::new();
-        let missing_cells = collect_cells(self.coverage.missing.iter());
+        let missing_cells = list_ranges(&self.coverage.missing);
         let restrict = |ActiveAssignment { message, .. }: &ActiveAssignment| Assignment {
             cells: message.cells.intersect(&missing_cells),
             ..message.clone()
         };
         WorkerReport::Snapshot(Snapshot {
-            held_cells: selected_cells.subtract(&missing_cells),
+            held_cells: list_ranges(&self.coverage.selected).subtract(&missing_cells),
             assignments: self.assignments.iter().map(restrict).collect(),
             missing_cells,
             last_assignment: self.last_assignment,
