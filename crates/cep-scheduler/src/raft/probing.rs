@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use cep_messages::raft::{Probe, ProbeReply, ReplicaId};
+use cep_messages::raft::{Probe, ReplicaId};
 use futures_util::future::join_all;
 
 use super::{
     context::ReplicaContext,
-    network::{PeerClient, Request, Response, RpcError},
+    network::{PeerClient, Request, Response},
 };
 
 /// The interval between probes of one replica while there is no bound.
@@ -34,20 +34,12 @@ async fn track_local_log(context: &ReplicaContext) {
 }
 
 async fn probe_peer(context: &ReplicaContext, peer: ReplicaId, client: &PeerClient) {
-    let mut last_error = None;
     while let Some(probe) = get_probe(context) {
-        match send_probe(client, probe).await {
-            Ok(reply) => context
+        let result = client.call(&Request::Probe(probe), PROBE_TIMEOUT).await;
+        if let Ok(Response::Probe(reply)) = result {
+            context
                 .recovery
-                .send_modify(|recovery| recovery.handle_reply(peer, reply)),
-            Err(error) => {
-                let error = Some(error.to_string());
-                if error != last_error {
-                    let replica = context.get_name(peer);
-                    tracing::info!(replica, error, "recovery probe failed; retrying");
-                    last_error = error;
-                }
-            }
+                .send_modify(|recovery| recovery.handle_reply(peer, reply));
         }
         wait_for_next_probe(context, probe).await;
     }
@@ -55,13 +47,6 @@ async fn probe_peer(context: &ReplicaContext, peer: ReplicaId, client: &PeerClie
 
 fn get_probe(context: &ReplicaContext) -> Option<Probe> {
     context.recovery.borrow().get_probe()
-}
-
-async fn send_probe(client: &PeerClient, probe: Probe) -> Result<ProbeReply, RpcError> {
-    match client.call(&Request::Probe(probe), PROBE_TIMEOUT).await? {
-        Response::Probe(reply) => Ok(reply),
-        _ => Err(RpcError::UnexpectedResponse),
-    }
 }
 
 /// Waits for one interval, or only until the next round while there is no bound.

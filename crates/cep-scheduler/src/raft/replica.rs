@@ -194,9 +194,6 @@ fn create_raft_config() -> Arc<openraft::Config> {
         enable_leader_restore: Some(false),
         // Safe only together with the recovery rule.
         allow_log_reversion: Some(true),
-        // A leader that can send but not receive falls silent, so that the others elect a new one.
-        quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
-        backoff: Some("100ms".to_owned()),
         max_payload_entries: 4096,
         // Snapshots are triggered by bytes, in `monitor::schedule_snapshots`.
         snapshot_policy: SnapshotPolicy::Never,

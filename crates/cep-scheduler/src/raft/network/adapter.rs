@@ -6,7 +6,7 @@ use cep_messages::raft::ReplicaId;
 use openraft::{
     EmptyNode, RaftNetworkFactory,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
-    network::{RPCOption, v2::RaftNetworkV2},
+    network::{Backoff, RPCOption, v2::RaftNetworkV2},
     raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
     type_config::alias::SnapshotOf,
 };
@@ -21,6 +21,10 @@ use crate::raft::{
 /// The timeout of a small request. It is far above the heartbeat interval, because a response
 /// waits for the receiver's fsync.
 const RPC_TIMEOUT: Duration = Duration::from_secs(3);
+/// A vote is not repeated, so its timeout must exceed the slowest fsync that permits an election.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The constant delay after a failed request, so that a restarted replica catches up at once.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The timeout of a large request assumes at least this rate.
 const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
@@ -34,6 +38,14 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
         Network {
             context: self.0.clone(),
             target,
+            wrap_append: Request::Append,
+        }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: ReplicaId, node: &EmptyNode) -> Network {
+        Network {
+            wrap_append: Request::Heartbeat,
+            ..self.new_client(target, node).await
         }
     }
 }
@@ -41,6 +53,7 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
 pub(in crate::raft) struct Network {
     context: Arc<ReplicaContext>,
     target: ReplicaId,
+    wrap_append: fn(AppendEntriesRequest<TypeConfig>) -> Request,
 }
 
 impl Network {
@@ -55,7 +68,7 @@ impl Network {
         wrap: fn(VoteRequest<TypeConfig>) -> Request,
     ) -> Result<VoteResponse<TypeConfig>, RpcError> {
         self.context.check_vote(&request)?;
-        match self.get_client().call(&wrap(request), RPC_TIMEOUT).await? {
+        match self.get_client().call(&wrap(request), VOTE_TIMEOUT).await? {
             Response::Vote(response) => Ok(response),
             _ => Err(RpcError::UnexpectedResponse),
         }
@@ -122,7 +135,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         let timeout = get_timeout(request.entries.iter().map(estimate_entry_bytes).sum());
         match self
             .get_client()
-            .call(&Request::Append(request), timeout)
+            .call(&(self.wrap_append)(request), timeout)
             .await?
         {
             Response::Append(response) => Ok(response.into_result()),
@@ -147,6 +160,10 @@ impl RaftNetworkV2<TypeConfig> for Network {
             return Ok(VoteResponse::new(decode_term(0), None, false));
         }
         Ok(self.request_vote(request, Request::PreVote).await?)
+    }
+
+    fn backoff(&self) -> Option<Backoff> {
+        Some(Backoff::new(std::iter::repeat(RETRY_DELAY)))
     }
 
     async fn full_snapshot(

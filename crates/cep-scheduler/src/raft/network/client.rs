@@ -101,6 +101,8 @@ pub(in crate::raft) struct PeerClient {
     /// The peer as the configuration names it.
     target: SchedulerAddress,
     idle_connections: Mutex<Vec<RpcConnection>>,
+    /// The result of the last connection attempt, so that only changes are logged.
+    last_error: Mutex<Option<String>>,
 }
 
 impl PeerClient {
@@ -116,6 +118,7 @@ impl PeerClient {
             sender,
             target,
             idle_connections: Mutex::default(),
+            last_error: Mutex::default(),
         }
     }
 
@@ -135,8 +138,9 @@ impl PeerClient {
             replica_names: self.identity.owner().replica_names.clone(),
             roster: self.identity.get_roster(),
         };
-        let (connection, roster) =
-            RpcConnection::open(&self.endpoint, &self.get_address(), hello).await?;
+        let result = RpcConnection::open(&self.endpoint, &self.get_address(), hello).await;
+        self.log_change(result.as_ref().err().map(RpcError::to_string));
+        let (connection, roster) = result?;
         self.identity.learn_addresses(roster).await;
         Ok(connection)
     }
@@ -154,6 +158,20 @@ impl PeerClient {
         }
         self.call_and_release(self.connect().await?, request, timeout)
             .await
+    }
+
+    fn log_change(&self, error: Option<String>) {
+        let mut last_error = self.last_error.lock();
+        if *last_error != error {
+            let replica = &self.target.name;
+            match &error {
+                Some(error) => {
+                    tracing::warn!(replica, error, "cannot connect to a replica; retrying")
+                }
+                None => tracing::info!(replica, "connected to a replica"),
+            }
+            *last_error = error;
+        }
     }
 
     async fn call_and_release(

@@ -34,6 +34,8 @@ pub(in crate::raft) enum Request {
     Hello(Hello),
     Probe(Probe),
     Append(AppendEntriesRequest<TypeConfig>),
+    /// An append without entries, whose success only shows that the receiver follows the sender.
+    Heartbeat(AppendEntriesRequest<TypeConfig>),
     PreVote(VoteRequest<TypeConfig>),
     Vote(VoteRequest<TypeConfig>),
     /// The next bytes of a snapshot file.

@@ -90,6 +90,11 @@ impl LogStore {
         }
     }
 
+    /// Returns the last vote, which may not be durable yet.
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.content.lock().vote
+    }
+
     /// Returns whether the election of the last vote may still be waiting for disks.
     ///
     /// On a disk whose sync is slower than the election timeout, campaigning during that time
@@ -154,7 +159,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(self.content.lock().vote)
+        Ok(self.get_vote())
     }
 }
 
