@@ -8,6 +8,8 @@ mod corruption;
 mod failover;
 mod harness;
 mod local_cluster;
+mod node_disks;
 mod operators;
+mod publication;
 mod real_data;
 mod selections;

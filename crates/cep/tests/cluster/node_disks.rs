@@ -1,0 +1,161 @@
+//! Nodes that return with an empty, old, changed or truncated disk.
+
+use std::fs;
+
+use crate::harness::{
+    Cluster, assert_content, flip_byte, generate_bytes, get_unavailable_ranges, wait_until,
+};
+
+const FILE_BYTES: usize = 1_000_003;
+const GROUP_BYTES: u64 = 16 * 1024;
+const PUBLISHED_PATH: &str = "parts/0/ocean@v1/a.0";
+
+/// Runs `script` while `node-0` is down.
+fn restart_node_after(cluster: &Cluster, script: &str) {
+    cluster.kill("node-0");
+    cluster.build_script(script).expect_success();
+    cluster.restart_missing();
+}
+
+fn save_disk(cluster: &Cluster) {
+    restart_node_after(cluster, "cp -a cluster/node-0 old-disk");
+}
+
+fn restore_disk(cluster: &Cluster) {
+    restart_node_after(
+        cluster,
+        "rm -r cluster/node-0 && mv old-disk cluster/node-0",
+    );
+}
+
+#[test]
+fn data_of_an_emptied_node_is_unavailable_until_it_is_published_again() {
+    let content = generate_bytes(1, FILE_BYTES);
+    let cluster = Cluster::start_with_parts(&content, &[0..400_001, 400_001..FILE_BYTES]);
+    restart_node_after(&cluster, "rm -r cluster/node-0/*");
+    let get = "get ocean@v1 --output output --json";
+
+    let summary = cluster.cep(get).run().expect_status(3).parse_last_line();
+    assert_eq!(get_unavailable_ranges(&summary), vec![0..400_001; 1]);
+
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..400_001);
+    cluster.cep(get).expect_success();
+    assert_content(&cluster.get_path("output"), &content);
+}
+
+#[test]
+fn old_disk_cannot_silently_drop_a_file_from_an_open_version() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "first", 0, b"content", 0..7);
+    save_disk(&cluster);
+    cluster.publish_part("ocean@v1", "second", 0, b"content", 0..7);
+    restore_disk(&cluster);
+    cluster.publish_part("ocean@v1", "third", 0, b"content", 0..7);
+
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["node-0", "lost", "second"]);
+
+    cluster.publish_part("ocean@v1", "second", 0, b"content", 0..7);
+    cluster
+        .cep("seal ocean@v1 --expect-files 3")
+        .expect_success();
+}
+
+#[test]
+fn old_disk_catches_up_with_seals_and_removals() {
+    let content = generate_bytes(2, FILE_BYTES);
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v0", "a", 0, b"content", 0..7);
+    cluster.cep("seal ocean@v0").expect_success();
+    // The old disk has the hashes of other bytes than those that are sealed later.
+    cluster.publish_part(
+        "ocean@v1",
+        "a",
+        0,
+        &generate_bytes(3, FILE_BYTES),
+        0..FILE_BYTES,
+    );
+    save_disk(&cluster);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.cep("rm ocean@v0").expect_success();
+
+    restore_disk(&cluster);
+
+    cluster.cep("get ocean@v1 --output output").expect_success();
+    assert_content(&cluster.get_path("output"), &content);
+    let versions = cluster.get_path("cluster/node-0/versions");
+    wait_until("removal of the old version", || {
+        versions.read_dir().unwrap().count() == 1
+    });
+}
+
+#[test]
+fn changed_and_truncated_file_loses_exactly_its_groups_until_it_is_repaired() {
+    let content = generate_bytes(4, FILE_BYTES);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    flip_byte(&cluster.get_path(PUBLISHED_PATH), 3 * GROUP_BYTES);
+    restart_node_after(
+        &cluster,
+        &format!("truncate -s {} {PUBLISHED_PATH}", 50 * GROUP_BYTES + 1),
+    );
+    let get = "get ocean@v1 --output output --json";
+
+    let summary = cluster.cep(get).run().expect_status(3).parse_last_line();
+    let expected = [
+        3 * GROUP_BYTES..4 * GROUP_BYTES,
+        50 * GROUP_BYTES..FILE_BYTES as u64,
+    ];
+    assert_eq!(get_unavailable_ranges(&summary), expected);
+
+    fs::rename(
+        cluster.write_file("repaired", &content),
+        cluster.get_path(PUBLISHED_PATH),
+    )
+    .unwrap();
+    cluster.cep(get).expect_success();
+    assert_content(&cluster.get_path("output"), &content);
+}
+
+#[test]
+fn zeroed_hashes_are_rebuilt_from_intact_data() {
+    let content = generate_bytes(5, FILE_BYTES);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    restart_node_after(
+        &cluster,
+        "shred --exact -n 0 --zero cluster/node-0/versions/*/*.trees",
+    );
+
+    cluster
+        .cep("get ocean@v1 --range 500000:1000 --output output")
+        .expect_success();
+
+    assert_content(&cluster.get_path("output"), &content[500_000..501_000]);
+}
+
+#[test]
+fn restarted_node_reads_no_published_byte_and_excludes_a_second_process() {
+    const LARGE_FILE_BYTES: usize = 20_000_000;
+    let content = generate_bytes(6, LARGE_FILE_BYTES);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    restart_node_after(&cluster, "true");
+
+    cluster
+        .cep("node --data cluster/node-0 --config cluster/node.toml")
+        .expect_failure(1, &["in use"]);
+    cluster
+        .cep("get ocean@v1 --range 7:10 --output output")
+        .expect_success();
+
+    assert_content(&cluster.get_path("output"), &content[7..17]);
+    let counters = fs::read_to_string(format!("/proc/{}/io", cluster.get_pid("node-0"))).unwrap();
+    let read_bytes = counters
+        .lines()
+        .find_map(|line| line.strip_prefix("rchar: "))
+        .unwrap();
+    assert!(
+        read_bytes.parse::<usize>().unwrap() < LARGE_FILE_BYTES / 10,
+        "{counters}"
+    );
+}

@@ -1,0 +1,190 @@
+//! `cep publish` and `cep seal`: layouts of parts, replicas, and faults before and during a seal.
+
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes};
+
+const FILE_BYTES: usize = 1_000_003;
+
+/// Checks that the single file of `ocean@v1` is `expected`.
+#[track_caller]
+fn assert_version(cluster: &Cluster, expected: &[u8]) {
+    cluster.cep("get ocean@v1 --output output").expect_success();
+    assert_content(&cluster.get_path("output"), expected);
+}
+
+#[test]
+fn strided_tiles_overlap_a_range_and_each_other() {
+    let content = generate_bytes(1, 1_000 * 999);
+    let cluster = Cluster::start(4);
+    for (node_index, columns) in [0..334, 333..700, 700..999].into_iter().enumerate() {
+        let is_valid = |offset: usize| columns.contains(&(offset % 999));
+        let tile = content
+            .iter()
+            .enumerate()
+            .map(|(offset, &byte)| if is_valid(offset) { byte } else { 0 });
+        cluster.write_file(&format!("tile-{node_index}"), tile.collect::<Vec<_>>());
+        cluster.write_file(
+            "tile.csv",
+            format!("{},{},999,1000", columns.start, columns.len()),
+        );
+        let options = format!("--node cluster/node-{node_index} --as a --selection tile.csv");
+        cluster
+            .cep(&format!("publish ocean@v1 tile-{node_index} {options}"))
+            .expect_success();
+    }
+    cluster.publish_part("ocean@v1", "a", 3, &content, 0..500_001);
+    cluster
+        .cep("seal ocean@v1 --expect-files 1 --expect-bytes 999000")
+        .expect_success();
+
+    assert_version(&cluster, &content);
+    for node_index in 0..3 {
+        cluster.kill(&format!("node-{node_index}"));
+    }
+    cluster
+        .cep("get ocean@v1 --range 0:500001 --output half")
+        .expect_success();
+    assert_content(&cluster.get_path("half"), &content[..500_001]);
+}
+
+#[test]
+fn seal_refuses_data_that_changed_after_its_publication() {
+    let mut content = generate_bytes(2, FILE_BYTES);
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
+    flip_byte(&cluster.get_path("parts/0/ocean@v1/a.0"), 40_000);
+
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["a.0", "32768..49152", "stays open"]);
+
+    content[40_000] ^= 0xff;
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
+    cluster.cep("seal ocean@v1").expect_success();
+    assert_version(&cluster, &content);
+}
+
+#[test]
+fn sealed_version_accepts_identical_bytes_as_a_replica_and_nothing_else() {
+    let content = generate_bytes(3, FILE_BYTES);
+    let cluster = Cluster::start(3);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..600_001);
+    cluster.publish_part("ocean@v1", "a", 1, &content, 400_003..FILE_BYTES);
+    let sealed = cluster.cep("seal ocean@v1").expect_success().stdout;
+    let copy = cluster.write_file("copy", &content);
+    cluster.write_file("fraction.csv", "5,10");
+    let publish = |options| {
+        cluster.cep(&format!(
+            "publish ocean@v1 copy --node cluster/node-2 {options}"
+        ))
+    };
+
+    publish("--as b").expect_failure(2, &["sealed", "\"b\""]);
+    publish("--as a --selection fraction.csv").expect_failure(2, &["5..15", "0..400003"]);
+    flip_byte(&copy, 500_000);
+    publish("--as a").expect_failure(2, &["differs", "400003..600001"]);
+    flip_byte(&copy, 500_000);
+    publish("--as a").expect_success();
+
+    assert_eq!(cluster.cep("seal ocean@v1").expect_success().stdout, sealed);
+    cluster.kill("node-0");
+    cluster.kill("node-1");
+    assert_version(&cluster, &content);
+}
+
+#[test]
+fn removed_name_is_reused_only_for_the_same_content() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    cluster.cep("rm ocean@v1").expect_success();
+
+    cluster.publish_part("ocean@v1", "a", 0, b"CONTENT", 0..7);
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["never reused"]);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    cluster.cep("seal ocean@v1").expect_success();
+
+    assert_version(&cluster, b"content");
+}
+
+#[test]
+fn seal_names_an_unreachable_node_and_omits_it_only_on_request() {
+    let content = generate_bytes(4, FILE_BYTES);
+    let cluster = Cluster::start(2);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
+    cluster.publish_part("ocean@v1", "b", 1, &content, 0..FILE_BYTES);
+    cluster.kill("node-1");
+
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["node-1", "unreachable"]);
+    cluster
+        .cep("seal ocean@v1 --ignore-lost-parts --expect-files 1")
+        .expect_success();
+
+    assert_version(&cluster, &content);
+}
+
+#[test]
+fn seal_completes_after_its_leader_is_killed() {
+    let content = generate_bytes(5, FILE_BYTES);
+    let cluster = Cluster::start(2);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..600_001);
+    cluster.publish_part("ocean@v1", "a", 1, &content, 400_003..FILE_BYTES);
+    // The seal cannot end while a node with parts is paused.
+    cluster.send_signal("node-1", Signal::STOP);
+    let seal = cluster.cep("seal ocean@v1").spawn();
+
+    cluster.kill(&cluster.find_leader());
+    cluster.send_signal("node-1", Signal::CONT);
+
+    seal.wait().expect_status(0);
+    assert_version(&cluster, &content);
+}
+
+#[test]
+fn concurrent_publications_survive_a_crash_of_every_process() {
+    const PART_BYTES: usize = 50_001;
+    let content = generate_bytes(6, 16 * PART_BYTES);
+    let cluster = Cluster::start(2);
+    std::thread::scope(|scope| {
+        for index in 0..16 {
+            let (cluster, content) = (&cluster, &content);
+            let part = index * PART_BYTES..(index + 1) * PART_BYTES;
+            scope.spawn(move || cluster.publish_part("ocean@v1", "a", index % 2, content, part));
+        }
+    });
+    for name in [
+        "node-0",
+        "node-1",
+        "scheduler-0",
+        "scheduler-1",
+        "scheduler-2",
+    ] {
+        cluster.kill(name);
+    }
+
+    cluster.restart_missing();
+
+    cluster.cep("seal ocean@v1").expect_success();
+    assert_version(&cluster, &content);
+}
+
+#[test]
+fn publication_requires_a_running_node() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("a", "content");
+    cluster.kill("node-0");
+
+    cluster
+        .cep("publish ocean@v1 a --node cluster/node-0")
+        .expect_failure(4, &["not running"]);
+    cluster
+        .cep("publish ocean@v1 a --node absent")
+        .expect_failure(2, &["absent"]);
+
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["does not exist"]);
+}
