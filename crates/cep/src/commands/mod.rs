@@ -10,6 +10,8 @@ mod init;
 mod ls;
 mod node;
 mod publish;
+mod recover;
+mod replace_scheduler;
 mod requests;
 mod rm;
 mod scheduler;
@@ -56,6 +58,8 @@ enum Command {
     #[command(subcommand)]
     Credential(credential::Arguments),
     Scheduler(scheduler::Arguments),
+    Recover(recover::Arguments),
+    ReplaceScheduler(replace_scheduler::Arguments),
     Node(node::Arguments),
     #[command(subcommand)]
     Cluster(cluster::Arguments),
@@ -87,6 +91,10 @@ impl Cli {
             Command::Init(arguments) => init::run(&arguments),
             Command::Credential(arguments) => credential::run(arguments, config),
             Command::Scheduler(arguments) => run_server(scheduler::run(arguments, config)),
+            Command::Recover(arguments) => run_client(recover::run(arguments, config)),
+            Command::ReplaceScheduler(arguments) => {
+                run_client(replace_scheduler::run(arguments, config))
+            }
             Command::Node(arguments) => run_server(node::run(arguments, config)),
             Command::Cluster(arguments) => run_client(cluster::run(arguments, launcher)),
             Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),
