@@ -125,7 +125,12 @@ pub fn read_selection_file(path: &Path) -> Result<Vec<NamedPattern>> {
     reader
         .read_to_end(&mut content)
         .map_err(|error| describe(&error))?;
-    cep_layout::parse_selection_file(&content).map_err(|error| describe(&error))
+    let patterns = cep_layout::parse_selection_file(&content).map_err(|error| describe(&error))?;
+    // Further down, an empty list would stand for whole files.
+    if patterns.is_empty() {
+        return Err(describe(&"the selection is empty"));
+    }
+    Ok(patterns)
 }
 
 #[cfg(test)]

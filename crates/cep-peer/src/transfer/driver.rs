@@ -266,9 +266,9 @@ impl Driver {
             }
         );
         let finish = move || {
-            // The index comes first, so that it exists whenever the output does.
-            has_index.then(|| store.write_index()).transpose()?;
-            store.finish()
+            // `finish` removes the index of the output that it replaces, so it comes first.
+            store.finish()?;
+            has_index.then(|| store.write_index()).transpose().map(drop)
         };
         match run_blocking(finish).await {
             Ok(()) => {
@@ -356,9 +356,12 @@ impl Driver {
     }
 
     fn describe_unavailable(&mut self) -> Error {
-        self.announced_at = None;
-        self.announce_unavailable();
+        // The completion can be observed before the change that caused it.
+        let announced = self.summary.unavailable.clone();
         self.update_unavailable();
+        if self.summary.unavailable != announced {
+            self.emit(TransferEvent::Unavailable);
+        }
         let ranges = &self.summary.unavailable;
         let byte_count: u64 = ranges.iter().map(|range| range.length).sum();
         let first = ranges.first().map_or_else(String::new, |range| {

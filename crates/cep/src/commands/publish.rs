@@ -46,7 +46,10 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     // Checked here because the scheduler would refuse only after all of PATH has been hashed.
-    config.load()?.require_role(Role::Publisher, "publishing")?;
+    config
+        .load()?
+        .require_role(Role::Publisher, "publishing")
+        .map_err(cep_peer::Error::other)?;
     let options = PublishOptions {
         name: arguments.version.clone(),
         path: arguments.path,

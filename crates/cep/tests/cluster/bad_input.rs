@@ -112,7 +112,7 @@ fn reader_credential_cannot_change_the_catalog() {
         "publish ocean@v3 extra --node cluster/node-0",
     ] {
         let command = format!("{command} --config cluster/reader.toml");
-        cluster.cep(&command).expect_failure(2, &["reader"]);
+        cluster.cep(&command).expect_failure(1, &["reader"]);
     }
 
     cluster

@@ -198,7 +198,7 @@ fn workers_that_accept_no_connection_complete() {
         let option = if index == 0 {
             "--no-relay".to_owned()
         } else {
-            format!("--advertise {address}")
+            format!("--listen 127.0.0.1 --advertise {address}")
         };
         cluster
             .cep(&format!("get ocean@v1 --output {index} {option}"))
