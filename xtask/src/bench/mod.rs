@@ -1,10 +1,12 @@
 //! The `bench` subcommands.
 
+mod cluster;
 mod metadata;
 mod publish;
 mod roofline;
 mod schedule;
 mod serve;
+mod sessions;
 
 use clap::Subcommand;
 
@@ -15,6 +17,8 @@ pub enum Benchmark {
     Publish(publish::Arguments),
     /// Measure a holder's CPU cost of reading blocks and building proofs.
     Serve,
+    /// Time the attachment of thousands of sessions, and their move to a new leader.
+    Sessions(sessions::Arguments),
     /// Measure the CPU cost of each stage of the receive path.
     Roofline(roofline::Arguments),
     /// Run the planner on testbed workloads in a model of link rates.
@@ -27,6 +31,7 @@ pub enum Benchmark {
 pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
+        Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
         Benchmark::Serve => serve::run_benchmark(),
         Benchmark::Roofline(arguments) => roofline::run_benchmark(&arguments),
         Benchmark::Schedule(arguments) => schedule::run_benchmark(&arguments),

@@ -1,19 +1,16 @@
 //! Times `cep publish` and `cep seal` on a local cluster of real processes.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs::{self};
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use rand::RngCore;
 use rayon::prelude::*;
-use tempfile::TempDir;
 
-const BLOCK_BYTES: usize = 1 << 20;
+use super::cluster::{BLOCK_BYTES, Cluster, run_command};
+
 const SMALL_FILE_BYTES: usize = 1000;
 const FILES_PER_DIRECTORY: usize = 1000;
 /// A float32 variable at 1/12 degree: depth, latitude and longitude.
@@ -57,7 +54,7 @@ enum Layout {
 
 /// Prints the time of each step, and what the seal costs the schedulers.
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
-    let cluster = Cluster::start(arguments)?;
+    let cluster = Cluster::start(&arguments.binary, &arguments.directory, 3, arguments.nodes)?;
     match arguments.layout {
         Layout::Large { mebibytes } => publish_large_file(&cluster, mebibytes * BLOCK_BYTES)?,
         Layout::Files { count } => publish_small_files(&cluster, count)?,
@@ -160,86 +157,4 @@ fn measure_step(name: &str, step: impl FnOnce() -> Result<()>) -> Result<(f64, f
     let (wall_s, cpu_s) = (start.elapsed().as_secs_f64(), get_cpu_s()? - start_cpu_s);
     println!("{name}: {wall_s:.2} s, {cpu_s:.2} CPU s in the command");
     Ok((wall_s, cpu_s))
-}
-
-fn run_command(mut command: Command) -> Result<()> {
-    let output = command
-        .output()
-        .with_context(|| format!("starting {command:?}"))?;
-    ensure!(
-        output.status.success(),
-        "{command:?}: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
-    Ok(())
-}
-
-/// A local cluster in a temporary directory. Dropping it stops the processes.
-struct Cluster {
-    binary: PathBuf,
-    node_count: usize,
-    directory: TempDir,
-}
-
-impl Cluster {
-    fn start(arguments: &Arguments) -> Result<Self> {
-        let cluster = Self {
-            binary: std::path::absolute(&arguments.binary)?,
-            node_count: arguments.nodes,
-            directory: tempfile::tempdir_in(&arguments.directory)?,
-        };
-        cluster.run(&format!("cluster up cluster --nodes {}", arguments.nodes))?;
-        Ok(cluster)
-    }
-
-    fn get_path(&self, relative_path: &str) -> PathBuf {
-        self.directory.path().join(relative_path)
-    }
-
-    fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(&self.binary);
-        command
-            .current_dir(&self.directory)
-            .env("CEP_CONFIG", "cluster/cluster.toml");
-        command.args(arguments.split(' '));
-        command
-    }
-
-    fn run(&self, arguments: &str) -> Result<()> {
-        run_command(self.build_command(arguments))
-    }
-
-    /// Writes and syncs a file, so that it is clean in the page cache.
-    fn write_file(&self, relative_path: &str, byte_count: usize) -> Result<()> {
-        let mut block = vec![0; BLOCK_BYTES];
-        rand::rng().fill_bytes(&mut block);
-        let mut file = File::create(self.get_path(relative_path))?;
-        for offset in (0..byte_count).step_by(BLOCK_BYTES) {
-            file.write_all(&block[..BLOCK_BYTES.min(byte_count - offset)])?;
-        }
-        Ok(file.sync_all()?)
-    }
-
-    fn measure_log_bytes(&self) -> Result<u64> {
-        let entries = fs::read_dir(self.get_path("cluster/scheduler-0/log"))?;
-        entries.map(|entry| Ok(entry?.metadata()?.len())).sum()
-    }
-
-    fn read_peak_memory(&self, name: &str) -> Result<String> {
-        let pid = fs::read_to_string(self.get_path(&format!("cluster/{name}/pid")))?;
-        let status = fs::read_to_string(format!("/proc/{}/status", pid.trim()))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-        Ok(peak
-            .context("no VmHWM in the process status")?
-            .trim()
-            .to_owned())
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        if let Err(error) = self.run("cluster down cluster") {
-            eprintln!("{error:#}");
-        }
-    }
 }

@@ -13,3 +13,4 @@ mod operators;
 mod publication;
 mod real_data;
 mod selections;
+mod sessions;

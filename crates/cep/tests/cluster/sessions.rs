@@ -1,0 +1,326 @@
+//! The session protocol against real schedulers: failover, roles, and clients that misbehave.
+
+use std::sync::Arc;
+
+use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId, VersionName};
+use cep_messages::admin::{AdminCall, RequestState};
+use cep_messages::catalog::{CatalogCall, PublishRequest, SealOptions};
+use cep_messages::publication::{PublicationId, TaskId, TaskOutput};
+use cep_messages::session::{
+    Call, HolderRegistration, InstanceId, MAX_FRAME_BYTES, Outcome, Registration,
+    StageRegistration, Subject, ToScheduler, WorkerRegistration,
+};
+use cep_peer::{ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
+use cep_transport::credentials::{DEFAULT_VALIDITY, get_config_path, issue_credential};
+use cep_transport::{Config, Endpoint, Role, Service};
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, TIMEOUT, generate_bytes};
+
+const FILE_BYTES: u64 = 10_000;
+const REQUEST: RequestId = RequestId(7);
+
+/// A cluster with the version `ocean@v1`.
+struct Fixture {
+    cluster: Cluster,
+    version: VersionId,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, FILE_BYTES as usize));
+        let mut fixture = Self {
+            cluster,
+            version: VersionId(0),
+        };
+        let client = fixture.create_client(Role::Reader, "alice");
+        fixture.version = catalog::resolve(&client, &create_version_name(), &[])
+            .await
+            .unwrap()
+            .version
+            .id;
+        fixture
+    }
+
+    fn create_config(&self, role: Role, name: &str) -> Config {
+        let issuer = get_config_path(&self.cluster.get_path("cluster"), Role::Scheduler);
+        issue_credential(&issuer, role, name, DEFAULT_VALIDITY).unwrap()
+    }
+
+    fn create_client(&self, role: Role, name: &str) -> SchedulerClient {
+        SchedulerClient::new(&self.create_config(role, name)).unwrap()
+    }
+
+    /// Returns the registration of [`REQUEST`] for the first `byte_count` bytes.
+    fn create_registration(&self, byte_count: u64) -> Registration {
+        let selection = Arc::new(Selection::from_extent(0, (0..byte_count).into()).unwrap());
+        Registration::Worker(WorkerRegistration {
+            request: REQUEST,
+            version: self.version,
+            selection,
+            address: None,
+        })
+    }
+
+    /// Opens the session of [`REQUEST`] as the reader `alice`, and waits for its incarnation.
+    async fn open_session(&self) -> (Session, PeerId) {
+        let mut session = self
+            .create_client(Role::Reader, "alice")
+            .open_session(self.create_registration(FILE_BYTES));
+        let peer = wait_for_attachment(&mut session).await.unwrap();
+        (session, peer)
+    }
+
+    async fn list_request_states(&self) -> Vec<RequestState> {
+        let requests = self
+            .create_client(Role::Reader, "alice")
+            .list_requests()
+            .await
+            .unwrap();
+        requests.iter().map(|request| request.state).collect()
+    }
+
+    /// Returns each call that needs a particular role, with that role.
+    fn list_restricted_calls(&self) -> Vec<(Role, Call)> {
+        let (name, node, version) = (create_version_name(), NodeId(1), self.version);
+        let (holder, stage_id, address) = (PeerId(1), 1, ([127, 0, 0, 1], 0).into());
+        let selection = Arc::new(Selection::from_extent(0, (0..1).into()).unwrap());
+        let register = |registration| Call::Register {
+            instance: InstanceId(1),
+            registration,
+        };
+        let publisher_calls = [
+            CatalogCall::Publish(PublishRequest {
+                name: name.clone(),
+                node,
+                publication: PublicationId(1),
+                source: "a".into(),
+            }),
+            CatalogCall::Seal {
+                name: name.clone(),
+                options: SealOptions::default(),
+            },
+            CatalogCall::Remove { name, nonce: 1 },
+        ]
+        .map(Call::Catalog);
+        let node_calls = [
+            register(Registration::Holder(HolderRegistration {
+                node,
+                name: "node".into(),
+                address,
+            })),
+            register(Registration::Stage(StageRegistration {
+                holder,
+                stage_id,
+                version,
+                selection,
+                address,
+            })),
+            Call::Reattach {
+                subject: Subject::Node(node),
+                peer: holder,
+            },
+            Call::Reattach {
+                subject: Subject::Stage { holder, stage_id },
+                peer: holder,
+            },
+            Call::Catalog(CatalogCall::PollTasks {
+                node,
+                running: Vec::new(),
+                generation: None,
+            }),
+            Call::Catalog(CatalogCall::CompleteTask {
+                node,
+                task: TaskId::default(),
+                result: Ok(TaskOutput::Done),
+            }),
+            Call::Catalog(CatalogCall::GetNodeVersions {
+                versions: vec![version],
+            }),
+            Call::Catalog(CatalogCall::GetNodeRecords {
+                node,
+                version,
+                start: 0,
+            }),
+        ];
+        (publisher_calls
+            .into_iter()
+            .map(|call| (Role::Publisher, call)))
+        .chain(node_calls.map(|call| (Role::Node, call)))
+        .collect()
+    }
+}
+
+fn create_version_name() -> VersionName {
+    "ocean@v1".parse().unwrap()
+}
+
+/// Returns the incarnation of the next attachment, or the end of the session.
+async fn wait_for_attachment(session: &mut Session) -> Result<PeerId, SessionEnd> {
+    loop {
+        match tokio::time::timeout(TIMEOUT, session.next_event())
+            .await
+            .unwrap()
+        {
+            SessionEvent::Attached { peer } => return Ok(peer),
+            SessionEvent::Ended(end) => return Err(end),
+            _ => {}
+        }
+    }
+}
+
+async fn wait_for_end(session: &mut Session) -> SessionEnd {
+    loop {
+        if let Err(end) = wait_for_attachment(session).await {
+            return end;
+        }
+    }
+}
+
+async fn assert_denied(client: &SchedulerClient, role: Role, call: Call) {
+    let result = client.call_with_timeout(call.clone(), TIMEOUT).await;
+    let is_denied = result
+        .as_ref()
+        .is_err_and(|error| error.to_string().starts_with("permission denied"));
+    assert!(is_denied, "role {role} got {result:?} for {call:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_role_is_denied_the_calls_of_the_other_roles() {
+    let fixture = Fixture::start().await;
+    for role in Role::ALL {
+        let client = fixture.create_client(role, "bob");
+        for (_, call) in fixture
+            .list_restricted_calls()
+            .into_iter()
+            .filter(|(permitted, _)| *permitted != role)
+        {
+            assert_denied(&client, role, call).await;
+        }
+    }
+    assert_eq!(
+        fixture.cluster.get_status()["nodes"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
+    fixture
+        .cluster
+        .cep("get ocean@v1 --output out")
+        .expect_success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_role_takes_over_the_request_of_another_name() {
+    let fixture = Fixture::start().await;
+    let (mut session, peer) = fixture.open_session().await;
+    for role in Role::ALL {
+        let client = fixture.create_client(role, "bob");
+        let mut calls = vec![
+            Call::Register {
+                instance: InstanceId(1),
+                registration: fixture.create_registration(FILE_BYTES),
+            },
+            Call::Reattach {
+                subject: Subject::Request(REQUEST),
+                peer,
+            },
+            Call::Finish {
+                request: REQUEST,
+                peer,
+                outcome: Outcome::Complete,
+            },
+        ];
+        if matches!(role, Role::Reader | Role::Node) {
+            calls.push(Call::Admin(AdminCall::CancelRequest(REQUEST)));
+        }
+        for call in calls {
+            assert_denied(&client, role, call).await;
+        }
+    }
+    assert_eq!(fixture.list_request_states().await, [RequestState::Active]);
+    fixture
+        .create_client(Role::Publisher, "bob")
+        .cancel_request(REQUEST)
+        .await
+        .unwrap();
+    assert!(matches!(
+        wait_for_end(&mut session).await,
+        SessionEnd::Cancelled
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_keeps_its_incarnation_when_the_leader_is_paused_or_killed() {
+    let fixture = Fixture::start().await;
+    let (mut session, peer) = fixture.open_session().await;
+    let paused_leader = fixture.cluster.find_leader();
+    fixture.cluster.send_signal(&paused_leader, Signal::STOP);
+    let reattachment = wait_for_attachment(&mut session).await;
+    fixture.cluster.send_signal(&paused_leader, Signal::CONT);
+    assert_eq!(reattachment.unwrap(), peer);
+    fixture.cluster.restart_missing();
+    fixture.cluster.kill(&fixture.cluster.find_leader());
+    assert_eq!(wait_for_attachment(&mut session).await.unwrap(), peer);
+    session.finish(Outcome::Complete).await.unwrap();
+    assert_eq!(
+        fixture.list_request_states().await,
+        [RequestState::Complete]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn selection_past_the_end_is_rejected_and_not_logged() {
+    let fixture = Fixture::start().await;
+    let mut session = fixture
+        .create_client(Role::Reader, "alice")
+        .open_session(fixture.create_registration(FILE_BYTES + 1));
+    let end = wait_for_end(&mut session).await;
+    assert!(
+        matches!(&end, SessionEnd::Rejected(error) if error.kind() == ErrorKind::Invalid),
+        "{end:?}"
+    );
+    assert_eq!(fixture.list_request_states().await, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn malformed_frames_and_unread_replies_do_not_affect_other_clients() {
+    let fixture = Fixture::start().await;
+    let config = fixture.create_config(Role::Reader, "bob");
+    let endpoint = Endpoint::new(&config).unwrap();
+    let mut idle_readers = Vec::new();
+    for scheduler in &config.schedulers {
+        let connect = || endpoint.connect(&scheduler.address, Service::Session, MAX_FRAME_BYTES);
+        let mut malformed = connect().await.unwrap();
+        malformed.writer.send(&[0xff_u8; 16]).await.unwrap();
+        let read_until_closed = async {
+            while malformed
+                .reader
+                .read_with_payload::<cep_messages::session::FromScheduler>()
+                .await
+                .is_ok()
+            {}
+        };
+        tokio::time::timeout(TIMEOUT, read_until_closed)
+            .await
+            .unwrap();
+
+        let mut idle_reader = connect().await.unwrap();
+        for id in 0..5000 {
+            idle_reader
+                .writer
+                .queue(&ToScheduler::Call {
+                    id,
+                    call: Call::Admin(AdminCall::GetStatus),
+                })
+                .unwrap();
+        }
+        idle_reader.writer.flush().await.unwrap();
+        idle_readers.push(idle_reader);
+    }
+    fixture
+        .cluster
+        .cep("get ocean@v1 --output out")
+        .expect_success();
+}
