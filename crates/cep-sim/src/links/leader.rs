@@ -19,9 +19,11 @@ const MAX_BATCH_LENGTH: usize = 64;
 const MIN_STEP_TIME: Duration = Duration::from_micros(1);
 
 pub(super) enum LeaderInput {
-    /// A peer opens its session. A receiver's first snapshot is taken when the leader reads this,
-    /// so that thousands of snapshots never wait in memory.
+    /// A peer opens its session, and a receiver sends its first snapshot.
     Register(PeerIndex),
+    /// A snapshot is taken when the leader reads it, and its receiver sends nothing until then.
+    /// That stands for the backpressure of a socket: snapshots never queue in memory.
+    Snapshot(PeerIndex),
     Report(PeerIndex, WorkerReport),
     UploadLoad(PeerIndex, UploadLoad),
     /// The session has closed, or the lease has expired.
@@ -154,6 +156,7 @@ impl Simulation<'_> {
                     self.register_peer(leader, peer);
                 }
             }
+            LeaderInput::Snapshot(peer) => self.apply_snapshot(leader, peer),
             LeaderInput::Report(peer, report) => self.apply_report(leader, peer, &report),
             LeaderInput::UploadLoad(peer, load) => {
                 self.call_planner(leader, "handle_upload_load", |planner, now| {
@@ -203,6 +206,11 @@ impl Simulation<'_> {
                 planner.add_stager(now, id, PeerId(holder as u64), stage_id, VERSION, selection);
             }),
         }
+        self.apply_snapshot(leader, index);
+    }
+
+    fn apply_snapshot(&mut self, leader: &mut Leader, index: PeerIndex) {
+        self.peers[index].session_term = leader.term;
         let snapshot = self.peers[index].receiver.take_snapshot(self.queue.now());
         self.apply_report(leader, index, &snapshot);
         self.wake_receiver_at(index, leader.busy_until);

@@ -65,7 +65,7 @@ pub(super) struct Peer {
     /// The flat offsets that it stores or requests.
     pub extent: Extent,
     pub receiver: Receiver,
-    /// The term in which a leader last acknowledged it.
+    /// The term of the leader to which it may report, or 0 while its snapshot is unread.
     pub session_term: u64,
     pub deferred_pulls: Vec<DeferredPull>,
     pub deferral_timer: Option<Duration>,
@@ -219,12 +219,15 @@ impl Simulation<'_> {
         let upload = self.hosts[self.peers[index].host].links.get_upload_load();
         while self.leader.is_some() && self.peers[index].session_term == self.term {
             let peer = &mut self.peers[index];
-            let report = match peer.receiver.get_next_report(upload)? {
+            let input = match peer.receiver.get_next_report(upload)? {
                 (time, _) if time > now => return Some(time),
-                (_, true) => peer.receiver.take_snapshot(now),
-                (_, false) => peer.receiver.take_progress(now, upload),
+                (_, true) => {
+                    peer.session_term = 0;
+                    LeaderInput::Snapshot(index)
+                }
+                (_, false) => LeaderInput::Report(index, peer.receiver.take_progress(now, upload)),
             };
-            self.send_to_leader(LeaderInput::Report(index, report));
+            self.send_to_leader(input);
         }
         None
     }
