@@ -27,6 +27,11 @@ pub enum Error {
     Raft(String),
     #[error("the leader thread has failed: {0}")]
     LeaderThread(io::Error),
+    #[error("scheduler {replica} has been replaced by the one at {successor_address}")]
+    Replaced {
+        replica: SchedulerAddress,
+        successor_address: String,
+    },
     #[error(transparent)]
     NoMajority(#[from] NoMajority),
     #[error("scheduler {replica}: {cause}")]
@@ -48,6 +53,7 @@ impl Error {
             | Self::NoMajority(_) => true,
             Self::Replica { cause, .. } => cause.is_permanent(),
             Self::Storage { .. }
+            | Self::Replaced { .. }
             | Self::Listen { .. }
             | Self::Raft(_)
             | Self::LeaderThread(_)

@@ -22,7 +22,7 @@ pub(super) struct ReplicaContext {
     pub storage: Storage,
     pub peers: BTreeMap<ReplicaId, PeerClient>,
     pub recovery: watch::Sender<Recovery>,
-    /// Signals that a follower needs a newer snapshot than the current one.
+    /// Signals that the current snapshot is unusable and must be rebuilt.
     pub snapshot_request: Notify,
 }
 
@@ -69,6 +69,14 @@ impl ReplicaContext {
     pub fn get_address(&self, id: ReplicaId) -> String {
         let peer = self.peers.get(&id);
         peer.map_or_else(|| self.own_address.address.clone(), PeerClient::get_address)
+    }
+
+    /// Returns the address of this replica's successor, if it has been replaced.
+    pub fn find_successor(&self) -> Option<String> {
+        self.storage
+            .identity
+            .get_roster()
+            .find_successor(&self.own_address)
     }
 
     /// Returns the ID of the other replica called `name`.

@@ -11,6 +11,7 @@ mod operator;
 mod probing;
 mod replica;
 mod roster;
+mod snapshot_install;
 mod storage;
 mod types;
 

@@ -1,4 +1,4 @@
-//! Background tasks of a running replica: leadership changes, the cluster ID, and snapshots.
+//! Background tasks of a running replica: leadership, cluster ID, replacement and snapshots.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -6,6 +6,7 @@ use cep_messages::session::Leadership;
 use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver};
 
 use super::{
+    context::ReplicaContext,
     replica::Replica,
     roster::RosterChange,
     types::{LogCommand, Raft, TypeConfig, encode_term},
@@ -110,7 +111,21 @@ pub(super) async fn commit_cluster_id(replica: &Replica, raft: &Raft) -> Infalli
     }
 }
 
-/// Triggers a snapshot when the log has grown enough or a follower needs one.
+/// Returns once this replica has learned that another has taken over its name.
+pub(super) async fn wait_for_replacement(context: &ReplicaContext) -> Error {
+    loop {
+        if let Some(successor_address) = context.find_successor() {
+            let replica = context.own_address.clone();
+            return Error::Replaced {
+                replica,
+                successor_address,
+            };
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Triggers a snapshot when the log has grown enough or the current one is unusable.
 pub(super) async fn schedule_snapshots(
     replica: &Replica,
     raft: &Raft,

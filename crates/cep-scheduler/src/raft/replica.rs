@@ -49,7 +49,7 @@ impl Replica {
         }
     }
 
-    /// Runs until openraft stops on a storage error.
+    /// Runs until openraft stops on a storage error, or this replica has been replaced.
     pub async fn run(&self, snapshot_threshold_bytes: u64) -> Result<Infallible, Error> {
         let probing = async {
             probe_until_caught_up(&self.context).await;
@@ -64,9 +64,10 @@ impl Replica {
             }
         };
         tokio::select! {
-            never = probing => Ok(never),
-            result = consensus => result,
-        }
+                    never = probing => Ok(never),
+        error = monitor::wait_for_replacement(&self.context) => Err(error),
+                    result = consensus => result,
+                }
     }
 
     async fn wait_for_bound(&self) -> ReplicaPosition {
@@ -82,7 +83,7 @@ impl Replica {
         }
     }
 
-    async fn start_raft(&self, bound: ReplicaPosition) -> Result<Raft, Error> {
+    pub async fn start_raft(&self, bound: ReplicaPosition) -> Result<Raft, Error> {
         tracing::info!(
             term = bound.term,
             index = bound.last_log.index,

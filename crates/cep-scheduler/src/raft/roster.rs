@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use cep_transport::SchedulerAddress;
 use serde::{Deserialize, Serialize};
 
 /// A committed change to the [`Roster`].
@@ -52,6 +53,12 @@ impl Roster {
                 history.clone_from(other_history);
             }
         }
+    }
+
+    /// Returns the address that has replaced `replica`, if there is one.
+    pub fn find_successor(&self, replica: &SchedulerAddress) -> Option<String> {
+        let address = self.resolve_address(&replica.name, &replica.address);
+        (address != replica.address).then(|| address.to_owned())
     }
 
     /// Returns the address to which replica `name` has moved from `address`, or else `address`.

@@ -12,5 +12,6 @@ mod node_disks;
 mod operators;
 mod publication;
 mod real_data;
+mod scheduler_recovery;
 mod selections;
 mod sessions;

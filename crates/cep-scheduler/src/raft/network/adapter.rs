@@ -80,11 +80,6 @@ impl Network {
         snapshot: SnapshotOf<TypeConfig, SnapshotData>,
     ) -> Result<Vote, RpcError> {
         let mut connection = self.get_client().connect().await?;
-        // openraft 0.10.2 keeps a follower's shorter, uncommitted log if its last term is above the
-        // snapshot's. A snapshot that ends in the current term cannot meet such a log.
-        if snapshot.meta.last_log_id.map(|log_id| log_id.leader_id) != Some(vote.leader_id) {
-            return Err(Refusal::UnusableSnapshot.into());
-        }
         let data = Arc::new(snapshot.snapshot);
         let mut offset = 0;
         loop {

@@ -66,13 +66,19 @@ pub enum Refusal {
     Recovering,
     #[error("the replica is not the leader")]
     NotLeader,
-    #[error("the snapshot is corrupt or ends in an earlier term")]
+    #[error("the snapshot is corrupt or unreadable")]
     UnusableSnapshot,
     /// The request or the sender's configuration is wrong.
     #[error("{0}")]
     Invalid(String),
     #[error("the replica has failed: {0}")]
     Failed(String),
+}
+
+impl Refusal {
+    pub(in crate::raft) fn from_failure(error: impl ToString) -> Self {
+        Self::Failed(error.to_string())
+    }
 }
 
 /// The wire form of [`AppendResult`], which openraft does not serialize.

@@ -2,16 +2,11 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use cep_transport::{Connection, Service};
-use openraft::{Snapshot, raft::AppendEntriesRequest};
+use openraft::raft::AppendEntriesRequest;
 
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
-use crate::raft::{
-    replica::Replica,
-    storage::{SnapshotData, parse_snapshot},
-    types::{TypeConfig, Vote},
-};
+use crate::raft::{replica::Replica, snapshot_install::install_snapshot, types::TypeConfig};
 
 /// How long the response to a heartbeat waits for the disk.
 const HEARTBEAT_WAIT: Duration = Duration::from_millis(50);
@@ -56,7 +51,8 @@ impl RequestHandler<'_> {
             self.hello = Some(hello.clone());
         }
         // The sender may have been replaced since it connected.
-        self.check_sender().map_err(Refusal::Invalid)?;
+        self.check_sender(matches!(request, Request::Hello(_)))
+            .map_err(Refusal::Invalid)?;
         Ok(match request {
             Request::Hello(hello) => {
                 context.storage.identity.learn_addresses(hello.roster).await;
@@ -68,15 +64,22 @@ impl RequestHandler<'_> {
             Request::PreVote(request) => {
                 let raft = replica.wait_for_raft().await?;
                 context.check_vote(&request)?;
-                Response::Vote(raft.pre_vote(request).await.map_err(report_failure)?)
+                Response::Vote(
+                    raft.pre_vote(request)
+                        .await
+                        .map_err(Refusal::from_failure)?,
+                )
             }
             Request::Vote(request) => {
                 let raft = replica.wait_for_raft().await?;
                 context.check_vote(&request)?;
-                Response::Vote(raft.vote(request).await.map_err(report_failure)?)
+                Response::Vote(raft.vote(request).await.map_err(Refusal::from_failure)?)
             }
             Request::SnapshotChunk(chunk) => self.append_snapshot_chunk(&chunk).await?,
-            Request::InstallSnapshot(vote) => self.install_snapshot(vote).await?,
+            Request::InstallSnapshot(vote) => {
+                let content = std::mem::take(&mut self.snapshot).into();
+                Response::Snapshot(install_snapshot(replica, vote, content).await?)
+            }
             Request::ExcludeReplicas(names) => {
                 context.exclude_replicas(&names)?;
                 Response::Done
@@ -88,7 +91,7 @@ impl RequestHandler<'_> {
         })
     }
 
-    fn check_sender(&self) -> Result<(), String> {
+    fn check_sender(&self, is_hello: bool) -> Result<(), String> {
         let hello = self
             .hello
             .as_ref()
@@ -110,13 +113,13 @@ impl RequestHandler<'_> {
                 owner.name
             ));
         }
-        if let Some(sender) = &hello.sender {
-            let address = roster.resolve_address(&sender.name, &sender.address);
-            if address != sender.address {
-                return Err(format!(
-                    "replica {sender} has been replaced by the one at {address}"
-                ));
-            }
+        // A replaced replica may still say Hello, whose response tells it to stop.
+        if let Some(sender) = hello.sender.as_ref().filter(|_| !is_hello)
+            && let Some(address) = roster.find_successor(sender)
+        {
+            return Err(format!(
+                "replica {sender} has been replaced by the one at {address}"
+            ));
         }
         Ok(())
     }
@@ -132,7 +135,7 @@ impl RequestHandler<'_> {
             .append_entries(request)
             .await;
         Ok(Response::Append(AppendResponse::from_result(
-            result.map_err(report_failure)?,
+            result.map_err(Refusal::from_failure)?,
         )))
     }
 
@@ -165,26 +168,4 @@ impl RequestHandler<'_> {
         self.snapshot.extend_from_slice(chunk);
         Ok(Response::Done)
     }
-
-    async fn install_snapshot(&mut self, vote: Vote) -> Result<Response, Refusal> {
-        let raft = self.replica.wait_for_raft().await?;
-        let content = Bytes::from(std::mem::take(&mut self.snapshot));
-        let snapshot = SnapshotData::Received(content.clone());
-        let verify_snapshot = move || parse_snapshot(&content).map(|(meta, _)| meta);
-        let Ok(Ok(meta)) = tokio::task::spawn_blocking(verify_snapshot).await else {
-            return Err(Refusal::UnusableSnapshot);
-        };
-        tracing::info!(
-            index = meta.last_log_id.map(|log_id| log_id.index),
-            "installing a snapshot"
-        );
-        let result = raft
-            .install_full_snapshot(vote, Snapshot { meta, snapshot })
-            .await;
-        Ok(Response::Snapshot(result.map_err(report_failure)?.vote))
-    }
-}
-
-fn report_failure(error: impl ToString) -> Refusal {
-    Refusal::Failed(error.to_string())
 }

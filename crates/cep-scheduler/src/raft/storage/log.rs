@@ -90,6 +90,15 @@ impl LogStore {
         }
     }
 
+    /// Returns the first index before `end` whose entry has a later term than `end`.
+    pub fn find_later_term_before(&self, end: &LogId) -> Option<u64> {
+        let content = self.content.lock();
+        let mut entries = content.entries.range(..end.index);
+        entries
+            .find(|(_, entry)| entry.log_id > *end)
+            .map(|(&index, _)| index)
+    }
+
     /// Returns the last vote, which may not be durable yet.
     pub fn get_vote(&self) -> Option<Vote> {
         self.content.lock().vote
