@@ -198,9 +198,14 @@ pub struct RequestStatus {
 }
 
 impl RequestStatus {
-    /// Returns the share of the requested bytes that the worker holds, from 0 to 100.
+    /// Returns the share of the requested bytes that the worker holds, from 0 to 100. It is
+    /// unknown unless the worker has reported to this leader and is still attached.
     pub fn get_done_percent(&self) -> Option<u64> {
-        let held_bytes = u128::from(self.progress?.held_bytes);
+        let progress = self.progress?;
+        if let Bottleneck::NotReported | Bottleneck::WorkerDetached { .. } = progress.bottleneck {
+            return None;
+        }
+        let held_bytes = u128::from(progress.held_bytes);
         Some(
             (held_bytes * 100)
                 .checked_div(self.requested_bytes.into())

@@ -58,6 +58,12 @@ pub fn format_bytes(byte_count: u64) -> String {
     indicatif::DecimalBytes(byte_count).to_string()
 }
 
+/// Formats `count` with `noun` in the singular or plural, for example `1 file` or `2 files`.
+pub fn format_count(count: impl Display, noun: &str) -> String {
+    let count = count.to_string();
+    format!("{count} {noun}{}", if count == "1" { "" } else { "s" })
+}
+
 /// Formats a digest in hexadecimal.
 pub fn format_digest(digest: &cep_layout::Hash) -> String {
     digest.iter().map(|byte| format!("{byte:02x}")).collect()

@@ -44,9 +44,11 @@ impl OverviewDraft {
             is_alive: None,
             load: None,
         });
+        let mut nodes: Vec<_> = nodes.collect();
+        nodes.sort_by(|left, right| left.name.cmp(&right.name));
         let (versions, manifests) = select_versions(state, &active);
         let overview = Overview {
-            nodes: nodes.collect(),
+            nodes,
             versions,
             request_counts: request_counts.to_vec(),
             oldest_requests: active

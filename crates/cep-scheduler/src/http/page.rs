@@ -9,6 +9,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 const STYLE: &str = include_str!("style.css");
 const REFRESH_SECONDS: u32 = 2;
+const MAX_FILE_LABELS: usize = 16;
 /// The CSS class and the legend of a slice, indexed by its number of live replicas.
 const REPLICA_LEVELS: [(&str, &str); 4] = [
     ("none", "no copy"),
@@ -99,9 +100,28 @@ fn render_map(slices: &[MapSlice]) -> Markup {
                 }
             }
         }
+        (render_file_labels(slices))
         p.legend {
             span.swatch.demand {} "waiting requests (peak " (peak_demand) ")"
             @for (class, text) in REPLICA_LEVELS { span class={ "swatch " (class) } {} (text) }
+        }
+    }
+}
+
+/// Names the files below their columns, if there are few enough to be readable.
+fn render_file_labels(slices: &[MapSlice]) -> Markup {
+    let files: Vec<_> = slices
+        .chunk_by(|left, right| left.first_file == right.first_file)
+        .collect();
+    html! {
+        @if files.len() <= MAX_FILE_LABELS {
+            div.files {
+                @for file in files {
+                    span style={ "flex-grow:" (file.iter().map(|slice| slice.byte_count).sum::<u64>()) } {
+                        (file[0].first_file)
+                    }
+                }
+            }
         }
     }
 }
@@ -153,13 +173,13 @@ fn render_request(request: &RequestStatus) -> Markup {
             td { (request.owner) }
             td { (request.version) }
             td { (DecimalBytes(request.requested_bytes)) }
-            @if let Some((progress, percent)) = request.progress.zip(request.get_done_percent()) {
+            @if let Some(percent) = request.get_done_percent() {
                 td { (render_bar(percent as f64)) }
                 td { (percent) "%" }
-                td { (progress.bottleneck) }
             } @else {
-                td colspan="3" {}
+                td colspan="2" {}
             }
+            td { @if let Some(progress) = request.progress { (progress.bottleneck) } }
         }
     }
 }

@@ -73,7 +73,7 @@ async fn page_escapes_names() {
     assert!(!response.contains("<b>"), "{response}");
     assert_eq!(
         response.matches("&quot;&gt;&lt;b&gt;").count(),
-        2,
+        3,
         "{response}"
     );
 }

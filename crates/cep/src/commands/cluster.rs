@@ -9,7 +9,7 @@ use clap::builder::RangedU64ValueParser;
 use crate::arguments::parse_rate;
 use crate::launcher::Launcher;
 use crate::local::{Counts, LocalCluster, MemberKind, StartOptions};
-use crate::terminal::print_line;
+use crate::terminal::{format_count, print_line};
 
 /// The most nodes in a local cluster.
 const MAX_NODE_COUNT: u64 = 1000;
@@ -76,9 +76,9 @@ async fn start_cluster(arguments: UpArguments, launcher: &Launcher) -> Result<()
     }
     let topology = cluster.topology();
     print_line(format_args!(
-        "{} schedulers and {} nodes are {}.",
-        topology.schedulers().count(),
-        topology.nodes().count(),
+        "{} and {} are {}.",
+        format_count(topology.schedulers().count(), "scheduler"),
+        format_count(topology.nodes().count(), "node"),
         if arguments.no_wait {
             "starting"
         } else {

@@ -35,7 +35,7 @@ Exit status: 0 complete, 1 other error, 2 invalid request, 3 some ranges unavail
 
 /// Moves verified byte ranges of immutable datasets from many holders to many workers
 #[derive(Parser)]
-#[command(name = "cep", bin_name = "cep", version, after_help = EPILOGUE)]
+#[command(name = "cep", bin_name = "cep", version, max_term_width = 100, after_help = EPILOGUE)]
 pub struct Cli {
     #[command(flatten)]
     config: ConfigArguments,

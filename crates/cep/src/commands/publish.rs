@@ -8,7 +8,7 @@ use cep_peer::PublishOptions;
 use cep_transport::Role;
 
 use crate::arguments::{ConfigArguments, read_selection_file};
-use crate::terminal::print_line;
+use crate::terminal::{format_count, print_line};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -65,14 +65,14 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     };
     let summary = cep_peer::publish(&config.create_client()?, options).await?;
     print_line(format_args!(
-        "{} {}: {} files, {} bytes",
+        "{} {}: {}, {} bytes",
         if summary.is_replica {
             "Added a replica to"
         } else {
             "Published to"
         },
         arguments.version,
-        summary.file_count,
+        format_count(summary.file_count, "file"),
         summary.byte_count
     ));
     Ok(())

@@ -44,14 +44,15 @@ pub fn convert_to_json(request: &RequestStatus) -> Value {
 /// Returns a table of `requests` that says what each active one waits for.
 pub fn format_requests(requests: &[RequestStatus]) -> String {
     let convert_to_row = |request: &RequestStatus| {
-        let progress =
-            request
-                .progress
-                .zip(request.get_done_percent())
-                .map(|(progress, percent)| {
+        let progress = request
+            .progress
+            .map(|progress| match request.get_done_percent() {
+                Some(percent) => {
                     let rate = format_bytes(progress.download_bytes_per_s);
                     format!("{percent}% at {rate}/s; {}", progress.bottleneck)
-                });
+                }
+                None => progress.bottleneck.to_string(),
+            });
         [
             request.id.to_string(),
             request.owner.clone(),

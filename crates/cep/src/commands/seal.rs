@@ -5,7 +5,7 @@ use cep_layout::{VersionName, parse_size};
 use cep_messages::catalog::SealOptions;
 
 use crate::arguments::ConfigArguments;
-use crate::terminal::{format_digest, print_line};
+use crate::terminal::{format_count, format_digest, print_line};
 
 /// Check that a version's parts are complete and consistent, and make it readable and immutable
 ///
@@ -37,9 +37,9 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let client = config.create_client()?;
     let version = cep_peer::catalog::seal(&client, &arguments.version, options).await?;
     print_line(format_args!(
-        "Sealed {}: {} files, {} bytes, digest {}",
+        "Sealed {}: {}, {} bytes, digest {}",
         version.name,
-        version.file_count,
+        format_count(version.file_count, "file"),
         version.byte_count,
         format_digest(&version.digest)
     ));

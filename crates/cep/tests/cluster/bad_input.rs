@@ -111,7 +111,7 @@ fn reader_credential_cannot_change_the_catalog() {
         "seal ocean@v2",
         "publish ocean@v3 extra --node cluster/node-0",
     ] {
-        let command = format!("{command} --config cluster/reader.toml");
+        let command = format!("--config cluster/reader.toml {command}");
         cluster.cep(&command).expect_failure(1, &["reader"]);
     }
 

@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Files or directories of the version [default: all]
     #[arg(value_name = "FILE")]
     files: Vec<String>,
+    /// Run COMMAND when the output is complete, and relay until it ends; CEP_OUTPUT has the path
+    #[arg(last = true, value_name = "COMMAND")]
+    pub command: Vec<OsString>,
     /// LENGTH bytes at OFFSET of each FILE; every STRIDE:COUNT repeats what precedes it
     #[arg(long = "range", value_name = "OFFSET:LENGTH[:STRIDE:COUNT]...")]
     ranges: Vec<Pattern>,
@@ -80,9 +83,6 @@ pub struct BatchArguments {
     /// Write OUTPUT.index.json, which maps a packed output back to files and offsets
     #[arg(long)]
     index: bool,
-    /// Run COMMAND when the output is complete, and relay until it ends; CEP_OUTPUT has the path
-    #[arg(last = true, value_name = "COMMAND", help_heading = "Arguments")]
-    pub command: Vec<OsString>,
 }
 
 impl Arguments {

@@ -42,7 +42,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let result = match summary.error {
         Some(error) => Err(error.into()),
         // The output was completed during the shutdown, but the command must not start any more.
-        None if is_interrupted && !arguments.batch.command.is_empty() => {
+        None if is_interrupted && !arguments.command.is_empty() => {
             Err(Error::retry("the output is complete, but COMMAND was not started").into())
         }
         None if transfer.is_none() => Ok(exit::SUCCESS),
@@ -166,7 +166,7 @@ fn summarize_error(error: Error) -> Summary {
 /// Keeps the process alive during COMMAND and `--linger`, and returns the exit status.
 async fn relay(arguments: &Arguments, termination: &mut Termination) -> Result<u8> {
     let linger_deadline = Instant::now() + arguments.linger;
-    let status = match (arguments.batch.command.split_first(), &arguments.output) {
+    let status = match (arguments.command.split_first(), &arguments.output) {
         (Some((program, program_arguments)), Some(output)) => {
             command::run_command(program, program_arguments, output, termination).await?
         }
