@@ -23,10 +23,11 @@ pub struct NodeRecord {
     instance: InstanceId,
 }
 
-/// Every holder that has ever registered.
+/// Every holder that has registered and has not been forgotten.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeTable {
     records: BTreeMap<NodeId, NodeRecord>,
+    removal_count: u64,
 }
 
 impl NodeTable {
@@ -38,6 +39,14 @@ impl NodeTable {
     /// Iterates over the records in ID order.
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
         self.records.iter().map(|(node, record)| (*node, record))
+    }
+
+    pub(crate) fn removal_count(&self) -> u64 {
+        self.removal_count
+    }
+
+    pub(crate) fn remove(&mut self, node: NodeId) {
+        self.removal_count += u64::from(self.records.remove(&node).is_some());
     }
 
     /// Makes `peer` the holder's incarnation, unless `instance` has already registered it.
@@ -67,7 +76,8 @@ impl NodeTable {
             }
             None if self.records.len() >= MAX_NODES => {
                 return Err(CallError::Invalid(format!(
-                    "cannot register node {node}: the cluster has the maximum of {MAX_NODES} nodes"
+                    "cannot register node {node}: the cluster has the maximum of {MAX_NODES} nodes; \
+                     remove dead ones with `cep forget-node`"
                 )));
             }
             _ => {}

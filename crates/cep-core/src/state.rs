@@ -38,8 +38,18 @@ impl ClusterState {
                 .nodes
                 .register(PeerId(log_index), owner, instance, registration)
                 .map(Applied::Registered),
+            Command::ForgetNode(node) => {
+                self.nodes.remove(node);
+                Ok(Applied::Done)
+            }
             Command::Request { time, command } => self.apply_request(log_index, time, command),
         }
+    }
+
+    /// Returns how many incarnations were cancelled, abandoned or forgotten. When it changes, the
+    /// leader looks for sessions to close.
+    pub fn count_revocations(&self) -> u64 {
+        self.requests.revocation_count() + self.nodes.removal_count()
     }
 
     fn apply_request(

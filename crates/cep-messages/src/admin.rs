@@ -1,4 +1,4 @@
-//! Calls for operators: status, the list of requests, and cancellation.
+//! Calls for operators: status, the list of requests, cancellation, and removal of nodes.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -27,6 +27,8 @@ pub enum AdminCall {
     ListRequests { after: Option<RequestId> },
     /// Cancels an active request. A reader may cancel only its own.
     CancelRequest(RequestId),
+    /// Removes a dead node from the node table. Needs the publisher or scheduler role.
+    ForgetNode(NodeId),
 }
 
 /// The reply to an [`AdminCall`].
@@ -35,7 +37,7 @@ pub enum AdminReply {
     Status(Box<SchedulerStatus>),
     /// The last page has fewer than [`MAX_REQUESTS_PER_PAGE`] entries.
     Requests(Vec<RequestStatus>),
-    Cancelled,
+    Done,
 }
 
 /// One replica's view of itself and of the cluster.

@@ -1,6 +1,6 @@
 //! Commands in the replicated log, and their results.
 
-use cep_layout::{PeerId, RequestId};
+use cep_layout::{NodeId, PeerId, RequestId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CatalogCommand, CatalogReply};
@@ -20,6 +20,8 @@ pub enum Command {
         instance: InstanceId,
         registration: HolderRegistration,
     },
+    /// Removes the record of a holder. It can register again.
+    ForgetNode(NodeId),
     Request {
         time: UnixSeconds,
         command: RequestCommand,

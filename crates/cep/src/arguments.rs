@@ -133,6 +133,11 @@ pub fn read_selection_file(path: &Path) -> Result<Vec<NamedPattern>> {
     Ok(patterns)
 }
 
+/// Parses the ID of a request or a node.
+pub fn parse_id(text: &str) -> Result<u64, &'static str> {
+    u64::from_str_radix(text, 16).map_err(|_| "expected 16 hexadecimal digits")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -190,13 +190,18 @@ impl Leader {
 
 /// Returns why the replicated state no longer permits `session`, if so.
 pub(super) fn find_revocation(state: &ClusterState, session: &Session) -> Option<CloseReason> {
-    let Subject::Request(request) = session.subject else {
-        return None;
-    };
-    match state.requests.get(request)?.state {
-        RequestState::Cancelled => Some(CloseReason::Cancelled),
-        RequestState::Abandoned => Some(CloseReason::Superseded),
-        _ => None,
+    match session.subject {
+        Subject::Request(request) => match state.requests.get(request)?.state {
+            RequestState::Cancelled => Some(CloseReason::Cancelled),
+            RequestState::Abandoned => Some(CloseReason::Superseded),
+            _ => None,
+        },
+        Subject::Node(node) => state
+            .nodes
+            .get(node)
+            .is_none()
+            .then_some(CloseReason::Superseded),
+        Subject::Stage { .. } => None,
     }
 }
 

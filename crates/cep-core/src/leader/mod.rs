@@ -120,8 +120,8 @@ impl Leader {
         if self.catalog_generation.replace(generation) != Some(generation) {
             self.synchronize_versions(now, state);
         }
-        if self.revocation_count != state.requests.revocation_count() {
-            self.revocation_count = state.requests.revocation_count();
+        if self.revocation_count != state.count_revocations() {
+            self.revocation_count = state.count_revocations();
             self.close_sessions(now, |session| attach::find_revocation(state, session));
         }
         let is_attached = |request| self.by_subject.contains_key(&Subject::Request(request));

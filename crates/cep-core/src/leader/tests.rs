@@ -1,6 +1,7 @@
 use cep_layout::{RangeSet, RequestId};
 use cep_messages::admin::{Bottleneck, RequestState};
 use cep_messages::dispatch::{Snapshot, WorkerCommand};
+use cep_messages::log::Command;
 use cep_messages::session::{CallError, Reply};
 
 use super::*;
@@ -252,6 +253,20 @@ fn cancellation_reaches_an_attached_and_a_returning_worker() {
         scenario.attach_worker(WORKER),
         Ok(Reply::Cancelled)
     ));
+}
+
+#[test]
+fn holder_that_is_forgotten_while_attached_must_register_again() {
+    let mut scenario = Scenario::new();
+    scenario
+        .fixture
+        .apply(Command::ForgetNode(NodeId(2)))
+        .unwrap();
+    scenario.run_for(STEP);
+    assert_eq!(
+        scenario.list_closures(),
+        [(ConnectionId(2), CloseReason::Superseded)]
+    );
 }
 
 #[test]

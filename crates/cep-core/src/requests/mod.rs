@@ -76,9 +76,8 @@ pub struct RequestTable {
 }
 
 impl RequestTable {
-    /// Returns how many incarnations were cancelled or abandoned. When it changes, the leader
-    /// looks for sessions to close.
-    pub fn revocation_count(&self) -> u64 {
+    /// Returns how many incarnations were cancelled or abandoned.
+    pub(crate) fn revocation_count(&self) -> u64 {
         self.revocation_count
     }
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use cep_core::status::{OverviewDraft, describe_request};
-use cep_layout::RequestId;
+use cep_layout::{NodeId, RequestId};
 use cep_messages::admin::{
     AdminCall, AdminReply, MAX_REQUESTS_PER_PAGE, RequestState, RequestStatus, SchedulerStatus,
 };
-use cep_messages::log::RequestCommand;
+use cep_messages::log::{Command, RequestCommand};
 use cep_messages::session::CallError;
 use cep_transport::{Identity, Role};
 
@@ -43,19 +43,49 @@ impl Sessions {
         identity: &Identity,
         call: AdminCall,
     ) -> Result<AdminReply, CallError> {
+        let is_operator = matches!(identity.role, Role::Publisher | Role::Scheduler);
         match call {
             AdminCall::GetStatus => Ok(AdminReply::Status(Box::new(self.get_status().await))),
             AdminCall::ListRequests { after } => {
                 self.list_requests(after).await.map(AdminReply::Requests)
             }
             AdminCall::CancelRequest(request) => {
-                let is_operator = matches!(identity.role, Role::Publisher | Role::Scheduler);
                 let owner = (!is_operator).then(|| identity.name.clone());
                 propose_request_command(&self.0.raft, RequestCommand::Cancel { owner, request })
                     .await?;
-                Ok(AdminReply::Cancelled)
+                Ok(AdminReply::Done)
             }
+            AdminCall::ForgetNode(node) if is_operator => {
+                self.forget_node(node).await.map(|()| AdminReply::Done)
+            }
+            AdminCall::ForgetNode(_) => Err(CallError::Denied(format!(
+                "forgetting a node requires a publisher credential, but {:?} has role {}",
+                identity.name, identity.role
+            ))),
         }
+    }
+
+    async fn forget_node(&self, node: NodeId) -> Result<(), CallError> {
+        self.0.raft.wait_for_read_barrier().await?;
+        if self.0.raft.read(|state| state.nodes.get(node).is_none()) {
+            return Err(CallError::NotFound(format!(
+                "node {node} is not registered"
+            )));
+        }
+        let is_attached = self
+            .0
+            .leader
+            .inspect(move |leader, _| leader.is_attached(node));
+        if is_attached.await.ok_or_else(describe_not_serving)? {
+            return Err(CallError::Invalid(format!(
+                "node {node} is alive; stop it first"
+            )));
+        }
+        self.0
+            .raft
+            .propose(Command::ForgetNode(node))
+            .await
+            .map(drop)
     }
 
     /// Returns one page. It has every request in its ID range that was acknowledged before the call.

@@ -1,5 +1,6 @@
 //! One client connection: its read loop, its write loop, and the announcements of leadership.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ struct Outgoing {
 pub(super) struct Client {
     pub id: ConnectionId,
     pub identity: Identity,
+    pub address: SocketAddr,
     queue: mpsc::Sender<Outgoing>,
     overflow: Notify,
 }
@@ -73,6 +75,7 @@ pub(super) async fn serve_connection(
 ) -> Result<(), Error> {
     let Connection {
         identity,
+        peer_address: address,
         mut reader,
         mut writer,
         ..
@@ -83,6 +86,7 @@ pub(super) async fn serve_connection(
     let client = Arc::new(Client {
         id,
         identity,
+        address,
         queue,
         overflow: Notify::new(),
     });

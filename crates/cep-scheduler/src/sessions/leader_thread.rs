@@ -6,8 +6,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::leader::{Attachment, ConnectionId, Leader, Output};
-use cep_messages::session::{CallError, CallId, FromScheduler, Leadership, Report};
+use cep_core::leader::{Attachment, ConnectionId, LEASE_TIMEOUT, Leader, Output};
+use cep_messages::session::{
+    CallError, CallId, CloseReason, FromScheduler, Leadership, Notice, Report,
+};
 use rustc_hash::FxHashMap;
 use tokio::runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -146,9 +148,9 @@ impl LeaderThread {
                 leadership.term
             );
             leader.handle_quorum_loss(now);
-            self.flush_outputs();
         }
         self.is_serving = leadership.is_serving;
+        self.flush_outputs();
         if self.is_serving {
             self.leader
                 .get_or_insert_with(|| (leadership.term, Leader::new(now, leadership.term)));
@@ -222,6 +224,18 @@ impl LeaderThread {
             match output {
                 Output::Notice(connection, notice) => {
                     if let Some(client) = self.clients.get(&connection) {
+                        if self.is_serving
+                            && matches!(notice, Notice::Closed(CloseReason::LeaseExpired))
+                        {
+                            let Client {
+                                identity, address, ..
+                            } = &**client;
+                            tracing::info!(
+                                "the lease of {} {:?} at {address} has expired after {LEASE_TIMEOUT:?} of silence",
+                                identity.role,
+                                identity.name
+                            );
+                        }
                         client.send(FromScheduler::Notice(notice));
                     }
                 }

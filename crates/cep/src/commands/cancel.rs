@@ -3,7 +3,7 @@
 use anyhow::Result;
 use cep_layout::RequestId;
 
-use crate::arguments::ConfigArguments;
+use crate::arguments::{ConfigArguments, parse_id};
 use crate::terminal::print_line;
 
 /// Cancel an active request; its worker keeps its state and exits
@@ -12,13 +12,8 @@ use crate::terminal::print_line;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The ID from `cep requests` or `cep get --json`
-    #[arg(value_parser = parse_request_id)]
+    #[arg(value_parser = |text: &str| parse_id(text).map(RequestId))]
     request_id: RequestId,
-}
-
-fn parse_request_id(text: &str) -> Result<RequestId, &'static str> {
-    let id = u64::from_str_radix(text, 16).map_err(|_| "expected 16 hexadecimal digits")?;
-    Ok(RequestId(id))
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
