@@ -62,12 +62,13 @@ async fn run_phases(cluster: &Cluster, session_count: usize) -> Result<()> {
     print_attachments("register", start, session_count, &mut attachments).await?;
     sleep(SETTLE_DURATION).await;
     measure_idle_cost(cluster, &find_leader(&config).await?, session_count).await?;
+    let reattachment_count = std::iter::from_fn(|| attachments.try_recv().ok()).count();
+    println!("reattachments without a failure: {reattachment_count}");
+    if config.schedulers.len() == 1 {
+        return Ok(());
+    }
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
         let leader = Pid::from_raw(cluster.read_pid(&find_leader(&config).await?)?);
-        println!(
-            "unprovoked reattachments: {}",
-            std::iter::from_fn(|| attachments.try_recv().ok()).count()
-        );
         let start = Instant::now();
         kill(leader, signal)?;
         let result =

@@ -5,6 +5,7 @@ mod cluster;
 mod completions;
 mod credential;
 mod demo;
+mod forget_node;
 pub mod get;
 mod init;
 mod ls;
@@ -61,6 +62,7 @@ enum Command {
     Recover(recover::Arguments),
     ReplaceScheduler(replace_scheduler::Arguments),
     Node(node::Arguments),
+    ForgetNode(forget_node::Arguments),
     #[command(subcommand)]
     Cluster(cluster::Arguments),
     Demo(demo::Arguments),
@@ -96,6 +98,7 @@ impl Cli {
                 run_client(replace_scheduler::run(arguments, config))
             }
             Command::Node(arguments) => run_server(node::run(arguments, config)),
+            Command::ForgetNode(arguments) => run_client(forget_node::run(arguments, config)),
             Command::Cluster(arguments) => run_client(cluster::run(arguments, launcher)),
             Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),
             Command::Completions(arguments) => completions::run(&arguments),

@@ -15,7 +15,7 @@ use cep_transport::credentials::{DEFAULT_VALIDITY, get_config_path, issue_creden
 use cep_transport::{Config, Endpoint, Role, Service};
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, TIMEOUT, generate_bytes};
+use crate::harness::{Cluster, TIMEOUT, generate_bytes, wait_until};
 
 const FILE_BYTES: u64 = 10_000;
 const REQUEST: RequestId = RequestId(7);
@@ -233,6 +233,7 @@ async fn no_role_takes_over_the_request_of_another_name() {
             },
         ];
         if matches!(role, Role::Reader | Role::Node) {
+            calls.push(Call::Admin(AdminCall::ForgetNode(NodeId(1))));
             calls.push(Call::Admin(AdminCall::CancelRequest(REQUEST)));
         }
         for call in calls {
@@ -323,4 +324,24 @@ async fn malformed_frames_and_unread_replies_do_not_affect_other_clients() {
         .cluster
         .cep("get ocean@v1 --output out")
         .expect_success();
+}
+
+#[test]
+fn only_a_dead_node_is_forgotten_and_it_can_rejoin_with_its_files() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, FILE_BYTES as usize));
+    let command = format!(
+        "forget-node {}",
+        cluster.get_status()["nodes"][0]["id"].as_str().unwrap()
+    );
+    cluster.cep(&command).expect_failure(2, &["is alive"]);
+    cluster.kill("node-0");
+    wait_until("the node is forgotten", || {
+        cluster.cep(&command).run().status == Some(0)
+    });
+    assert_eq!(cluster.get_status()["nodes"], serde_json::json!([]));
+    cluster
+        .cep(&command)
+        .expect_failure(2, &["is not registered"]);
+    cluster.restart_missing();
+    cluster.cep("get ocean@v1 --output out").expect_success();
 }
