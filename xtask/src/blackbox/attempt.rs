@@ -127,7 +127,8 @@ impl Download {
 /// What an attempt has printed so far.
 #[derive(Clone, Default)]
 pub struct Progress {
-    pub is_acknowledged: bool,
+    /// Present once the request has been acknowledged.
+    pub request_id: Option<String>,
     pub durable_bytes: u64,
     /// The `state` of the final line.
     pub state: Option<String>,
@@ -149,7 +150,9 @@ fn record_lines(
                     line: line.clone(),
                 });
                 let mut progress = progress.lock();
-                progress.is_acknowledged |= line.event.as_deref() == Some("acknowledged");
+                if line.event.as_deref() == Some("acknowledged") {
+                    progress.request_id = line.request_id;
+                }
                 progress.durable_bytes = line.durable_bytes.unwrap_or(progress.durable_bytes);
                 progress.state = progress.state.take().or(line.state);
             }

@@ -129,17 +129,32 @@ impl Cli {
         run_command(host, &mut self.build_command("publisher", &arguments)).map(drop)
     }
 
-    /// Returns the leader that `cep status` names. No leader is an error.
-    pub fn get_leader(&self, host: &Host) -> anyhow::Result<String> {
+    fn get_status(&self, host: &Host) -> anyhow::Result<serde_json::Value> {
         let output = run_command(
             host,
             &mut self.build_command("reader", &["status", "--json"]),
         )?;
-        let status: serde_json::Value = serde_json::from_str(&output)?;
-        Ok(status["leader"]
+        Ok(serde_json::from_str(&output)?)
+    }
+
+    /// Returns the leader that `cep status` names. No leader is an error.
+    pub fn get_leader(&self, host: &Host) -> anyhow::Result<String> {
+        let status = self.get_status(host)?;
+        let leader = status["leader"]
             .as_str()
-            .with_context(|| format!("no leader in {output}"))?
-            .to_owned())
+            .with_context(|| format!("no leader in {status}"))?;
+        Ok(leader.to_owned())
+    }
+
+    /// Records how many stages `cep status` shows.
+    pub fn record_stage_count(&self, host: &Host, recorder: &Recorder) -> anyhow::Result<()> {
+        let status = self.get_status(host)?;
+        let nodes = status["nodes"].as_array().into_iter().flatten();
+        let stage_count = nodes
+            .filter_map(|node| node["load"]["stage_count"].as_u64())
+            .sum();
+        recorder.record(Event::Stages { stage_count });
+        Ok(())
     }
 
     /// Records the request IDs that `cep requests` lists.

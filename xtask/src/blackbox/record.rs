@@ -78,6 +78,10 @@ pub enum Event {
         start_s: f64,
         request_ids: BTreeSet<String>,
     },
+    /// The number of hot ranges that holders were staging, according to `cep status`.
+    Stages {
+        stage_count: u64,
+    },
     /// A process crashed, printed a malformed line, or failed an operation that had to succeed.
     Malfunction(String),
     /// The cumulative resource usage of a scheduler process.
@@ -120,6 +124,8 @@ pub struct Line {
     pub received_bytes: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub resumed_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relayed_bytes: Option<u64>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unavailable: Vec<UnavailableRange>,
 }
@@ -180,6 +186,8 @@ pub enum Effect {
     OutputDamaged,
     /// The request's file system is full.
     DiskFull,
+    /// The request is cancelled with `cep cancel`.
+    Cancelled,
     /// Nothing may change.
     Harmless,
 }

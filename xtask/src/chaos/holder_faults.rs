@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::cluster::{Cluster, Disruption};
+use super::damage::Damage;
 use super::environment::block_reads;
 use super::placement::HOT_REGION;
 use super::{Episode, choose_weighted, load, scheduler_faults};
@@ -28,13 +29,14 @@ const DISRUPTIONS: [(u32, Disruption); 4] = [
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 10] = [
+const EPISODES: [(u32, Episode); 11] = [
     (12, disrupt_holder),
     (3, disrupt_hot_holders),
     (2, kill_during_election),
     (4, change_byte),
     (3, truncate_file),
     (3, erase_disk),
+    (4, damage_state),
     (2, block_disk),
     (1, slow_down_holder),
     (2, change_before_seal),
@@ -202,6 +204,22 @@ fn erase_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
         fs::remove_dir_all(holder.get_data_directory())?;
     }
     holder.start()?;
+    cluster.wait_during_fault(rng, LONG_PROBABILITY)?;
+    cluster.restore_holder(holder)
+}
+
+/// The published files are intact, but the hashes and records in the data directory are not.
+fn damage_state(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let (holder, damage) = (choose_holder(cluster, rng), Damage::choose(rng));
+    let _fault = cluster.begin_fault(
+        &format!("holder_state_{damage}"),
+        &holder.host,
+        Effect::Down,
+    );
+    holder.kill();
+    damage
+        .apply_to_directory(&holder.get_data_directory(), rng)
+        .and(holder.start())?;
     cluster.wait_during_fault(rng, LONG_PROBABILITY)?;
     cluster.restore_holder(holder)
 }

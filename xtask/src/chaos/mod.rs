@@ -1,6 +1,7 @@
 //! `cargo xtask chaos`: injects faults into local clusters under load, then judges the records.
 
 mod cluster;
+mod damage;
 mod environment;
 mod holder_faults;
 mod load;
@@ -145,6 +146,9 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) -> anyhow::Result<()> {
         // An audit may fail while there is no quorum. Only the last one has to succeed.
         repeat_step(cluster, || {
             cluster.sleep(AUDIT_INTERVAL);
+            let _ = cluster
+                .cli
+                .record_stage_count(&cluster.operator, &cluster.recorder);
             let _ = cluster
                 .cli
                 .audit_requests(&cluster.operator, &cluster.recorder);

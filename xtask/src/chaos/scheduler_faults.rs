@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::cluster::{Cluster, Disruption};
+use super::damage::Damage;
 use super::{Episode, choose_weighted};
 use crate::blackbox::cli::retry_operation;
 use crate::blackbox::record::Effect;
@@ -22,11 +23,12 @@ const DISRUPTIONS: [(u32, Disruption); 4] = [
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 7] = [
+const EPISODES: [(u32, Episode); 8] = [
     (12, disrupt_leader),
     (4, disrupt_minority),
     (4, replace_disk),
     (4, replace_disk_and_kill_leader),
+    (3, damage_disk),
     (3, restart_all),
     (1, cut_leader_from_replicas),
     (1, jump_clock),
@@ -168,6 +170,20 @@ fn replace_disk_and_kill_leader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::
     })?;
     cluster.sleep_randomly(rng, 3.0..6.0);
     leader.start()
+}
+
+fn damage_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let replica = &cluster.schedulers[rng.random_range(0..cluster.schedulers.len())];
+    let damage = Damage::choose(rng);
+    let _fault = cluster.begin_fault(
+        &format!("scheduler_state_{damage}"),
+        &replica.host,
+        Effect::Down,
+    );
+    replica.kill();
+    damage
+        .apply_to_directory(&replica.get_data_directory(), rng)
+        .and(replica.start())
 }
 
 fn jump_clock(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {

@@ -1,7 +1,6 @@
 //! Faults of workers. Every worker is also a relay, so these are the faults of relays too.
 
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::fs;
 use std::process::Command;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -14,9 +13,11 @@ use rand::seq::IndexedRandom;
 
 use super::choose_weighted;
 use super::cluster::Cluster;
+use super::damage::{Damage, list_files};
 use super::environment::SmallDisk;
 use super::load::ANSWER_TIMEOUT;
 use crate::blackbox::attempt::{Attempt, Download};
+use crate::blackbox::cli::run_command;
 use crate::blackbox::dataset::flip_byte;
 use crate::blackbox::ranges::count_bytes;
 use crate::blackbox::record::{ActiveFault, Effect};
@@ -54,12 +55,13 @@ pub struct FaultyWorker<'a> {
 }
 
 impl<'a> FaultyWorker<'a> {
-    const SCENARIOS: [(u32, Scenario<'a>); 12] = [
+    const SCENARIOS: [(u32, Scenario<'a>); 13] = [
         (45, Self::run_without_fault),
         (18, Self::kill_at_random_time),
         (5, Self::kill_before_rename),
         (5, Self::kill_after_rename),
         (3, Self::terminate_process),
+        (2, Self::cancel_request),
         (8, Self::pause_process),
         (8, Self::partition_worker),
         (9, Self::damage_state),
@@ -214,6 +216,20 @@ impl<'a> FaultyWorker<'a> {
         attempt.terminate(EXIT_TIMEOUT)
     }
 
+    /// The command may fail without a leader, or come too late. A rerun resumes the request.
+    fn cancel_request(&mut self) -> anyhow::Result<bool> {
+        let attempt = self.start_and_wait()?;
+        if let Some(request_id) = attempt.get_progress().request_id {
+            let _fault = self.begin_request_fault("request_cancel", Effect::Cancelled);
+            let mut command = self
+                .cluster
+                .cli
+                .build_command("reader", &["cancel", &request_id]);
+            let _ = run_command(&self.cluster.operator, &mut command);
+        }
+        self.finish_attempt(attempt)
+    }
+
     fn pause_process(&mut self) -> anyhow::Result<bool> {
         let mut attempt = self.start_and_wait()?;
         let (kind, range_s) = if self.rng.random_bool(0.08) {
@@ -266,27 +282,12 @@ impl<'a> FaultyWorker<'a> {
     fn damage_state(&mut self) -> anyhow::Result<bool> {
         let attempt = self.start_and_wait()?;
         self.kill_attempt(attempt, "worker_kill")?;
-        let mut paths = list_files(&self.download.output_path.with_extension("cep"))?;
-        if self.download.output_path.exists() || paths.is_empty() {
-            return Ok(false);
-        }
-        if self.rng.random_bool(0.6) {
-            paths = vec![paths.swap_remove(self.rng.random_range(0..paths.len()))];
-        }
-        let kind = *["zeroed", "truncated", "changed", "deleted"]
-            .choose(self.rng)
-            .expect("the list is not empty");
-        let _fault =
-            self.begin_request_fault(&format!("worker_state_{kind}"), Effect::StateDamaged);
-        for path in paths {
-            let length = fs::metadata(&path)?.len();
-            let offset = self.rng.random_range(0..length.max(1));
-            match kind {
-                "zeroed" => fs::write(path, vec![0; length as usize])?,
-                "truncated" => File::options().write(true).open(path)?.set_len(offset)?,
-                "changed" if length > 0 => flip_byte(&path, offset)?,
-                _ => fs::remove_file(path)?,
-            }
+        let state_directory = self.download.output_path.with_extension("cep");
+        if !self.download.output_path.exists() && state_directory.exists() {
+            let damage = Damage::choose(self.rng);
+            let _fault =
+                self.begin_request_fault(&format!("worker_state_{damage}"), Effect::StateDamaged);
+            damage.apply_to_directory(&state_directory, self.rng)?;
         }
         Ok(false)
     }
@@ -340,7 +341,7 @@ impl<'a> FaultyWorker<'a> {
     fn start_second_process(&mut self) -> anyhow::Result<bool> {
         let attempt = self.start_attempt()?;
         wait_until(ANSWER_TIMEOUT, || {
-            attempt.get_progress().is_acknowledged || attempt.has_answered()
+            attempt.get_progress().request_id.is_some() || attempt.has_answered()
         });
         if !attempt.has_answered() {
             let _fault = self.begin_request_fault("worker_second_process", Effect::Harmless);
@@ -369,21 +370,4 @@ impl<'a> FaultyWorker<'a> {
         clock.set_random_offset(self.rng)?;
         self.finish_attempt(attempt)
     }
-}
-
-/// Returns the regular files at or below `path`, sorted.
-fn list_files(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(path
-            .is_file()
-            .then(|| path.to_owned())
-            .into_iter()
-            .collect());
-    }
-    let mut paths = Vec::new();
-    for entry in fs::read_dir(path)? {
-        paths.extend(list_files(&entry?.path())?);
-    }
-    paths.sort();
-    Ok(paths)
 }

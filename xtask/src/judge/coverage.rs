@@ -13,6 +13,11 @@ pub fn check_accounting(history: &History, request: &RequestHistory, verdict: &m
         verdict.add_count("completed_bytes", requested_bytes);
     }
     for attempt in &request.attempts {
+        let relayed_bytes = attempt
+            .lines
+            .iter()
+            .filter_map(|(_, line)| line.relayed_bytes);
+        verdict.add_count("relayed_bytes", relayed_bytes.max().unwrap_or(0));
         for (_, line) in &attempt.lines {
             let reported = history.locate_entries(&request.request, &line.unavailable);
             let error = if let Some(range) = subtract_ranges(&reported, &requested).first() {

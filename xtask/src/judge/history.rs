@@ -21,6 +21,8 @@ pub struct History {
     pub faults: FaultLog,
     /// The start time and the listed request IDs of each audit.
     pub audits: Vec<(f64, BTreeSet<String>)>,
+    /// The highest number of stages that was observed. It shows whether the run covered staging.
+    pub max_stage_count: u64,
     pub malfunctions: Vec<(f64, String)>,
 }
 
@@ -123,6 +125,9 @@ impl History {
                 start_s,
                 request_ids,
             } => self.audits.push((start_s, request_ids)),
+            Event::Stages { stage_count } => {
+                self.max_stage_count = self.max_stage_count.max(stage_count)
+            }
             Event::Malfunction(description) => self.malfunctions.push((time_s, description)),
             Event::Published { .. }
             | Event::Sealed { .. }

@@ -60,6 +60,7 @@ fn find_exit_error(
     let is_expected = match (attempt.get_state(), status) {
         (Some("complete"), 0) | (Some("unavailable"), 3) | (Some("retry"), 4) => true,
         (Some("invalid"), 2) => may_refuse,
+        (Some("cancelled"), 1) => has_fault(Effect::Cancelled, attempt.lifetime.start),
         (Some("error"), 1) => may_refuse || has_fault(Effect::DiskFull, attempt.lifetime.start),
         _ => false,
     };

@@ -83,6 +83,7 @@ impl Verdict {
             self.add_count("faults", 1);
         }
         self.add_count("requests", history.requests.len() as u64);
+        self.update_maximum("stage_count", history.max_stage_count as f64);
         if history.requests.is_empty() {
             self.add_violation(Promise::Interface, "the run", "no request was recorded");
         }
