@@ -25,9 +25,9 @@ const LEVELS_PER_FILE: u64 = 3;
 const IRREGULAR_RANGE_COUNT: f64 = 50e6;
 /// Every tenth holder and worker is killed, while all requests are still active.
 const KILLED_NODE_STEP: usize = 10;
-const HOLDER_KILL_AT: Duration = Duration::from_secs(30);
-const WORKER_KILL_AT: Duration = Duration::from_secs(50);
-const LEADER_KILL_AT: Duration = Duration::from_secs(70);
+const HOLDER_KILL_AT: Duration = Duration::from_secs(12);
+const WORKER_KILL_AT: Duration = Duration::from_secs(24);
+const LEADER_KILL_AT: Duration = Duration::from_secs(36);
 const RESTART_DELAY_S: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
