@@ -206,27 +206,6 @@ impl RequestLayout {
             .flat_map(|(segment, extent)| segment.get_cell_grid(shift).find_cells(extent))
             .collect()
     }
-
-    /// Iterates over the segments that have a cell in `cells`, each with those cells' file offsets.
-    pub fn split_cells(
-        &self,
-        cells: Range<CellId>,
-    ) -> impl Iterator<Item = (&SegmentRecord, Range<u64>)> {
-        let later = self
-            .segments
-            .partition_point(|segment| segment.first_cell <= cells.start);
-        let shift = self.version.cell_shift;
-        self.segments[later.saturating_sub(1)..]
-            .iter()
-            .take_while(move |segment| segment.first_cell < cells.end)
-            .map(move |segment| {
-                (
-                    segment,
-                    segment.get_cell_grid(shift).get_offsets(cells.clone()),
-                )
-            })
-            .filter(|(_, offsets)| !offsets.is_empty())
-    }
 }
 
 fn compute_packed_starts(

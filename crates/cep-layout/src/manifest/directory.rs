@@ -15,16 +15,6 @@ pub enum PathEntry {
     Directory(Range<FileId>),
 }
 
-impl PathEntry {
-    /// Returns the file itself, or the files below the directory.
-    pub fn get_files(&self) -> Range<FileId> {
-        match self {
-            Self::File(file) => *file..file + 1,
-            Self::Directory(files) => files.clone(),
-        }
-    }
-}
-
 impl Manifest {
     /// Returns the file with exactly this `name`.
     pub fn find_file(&self, name: &str) -> Option<FileId> {

@@ -118,17 +118,6 @@ fn request_layout_matches_bitmap() {
                 selected.get_blocks(window, 8)
             );
         }
-        let count_bytes = |(segment, offsets): (&SegmentRecord, _)| {
-            layout.count_selected_bytes(segment.id, offsets)
-        };
-        let cut = rng.random_range(0..manifest.cell_count());
-        let pieces = layout
-            .split_cells(0..cut)
-            .chain(layout.split_cells(cut..CellId::MAX));
-        assert_eq!(
-            pieces.map(count_bytes).sum::<u64>(),
-            layout.requested_bytes()
-        );
     });
 }
 

@@ -163,7 +163,7 @@ fn split_by_file(file_starts: &[u64], extent: &Extent) -> Result<Vec<SelectionIt
         });
     }
     let find_file = |offset| file_starts.partition_point(|&start| start <= offset) - 1;
-    let (mut items, mut position) = (Vec::new(), 0);
+    let (mut items, mut position) = (Vec::<SelectionItem>::new(), 0);
     while let Some(run) = extent.find_run(position) {
         let (file, end_file) = (find_file(run.start), find_file(run.end));
         let start = file_starts[file];
@@ -173,7 +173,17 @@ fn split_by_file(file_starts: &[u64], extent: &Extent) -> Result<Vec<SelectionIt
         } else {
             position = file_starts[file + 1];
             let in_file = extent.clip(start..position).with_start(run.start - start)?;
-            items.push(SelectionItem::new(file as FileId, Some(in_file)));
+            let item = SelectionItem::new(file as FileId, Some(in_file));
+            // Merging at once keeps the memory of a request for 300,000 equal files small.
+            match items.last_mut() {
+                Some(last)
+                    if last.files.first + last.files.count == item.files.first
+                        && last.extent == item.extent =>
+                {
+                    last.files.count += 1
+                }
+                _ => items.push(item),
+            }
         }
     }
     Ok(items)

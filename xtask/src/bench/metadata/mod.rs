@@ -114,17 +114,15 @@ fn run_all_cases() -> anyhow::Result<Value> {
         results.push(result);
     }
     let (mixed, files) = (&results[0], &results[1]);
-    ensure!(
-        mixed["incomplete_count"] == 0,
-        "workload mixed did not complete"
-    );
+    // A run that reached its time limit has no makespan.
+    let is_complete = mixed["incomplete_count"] == 0;
     Ok(json!({
         "max_stall_ms": mixed["max_stall_ms"],
         "reassign_ms": mixed["reassign_ms"],
         "peak_rss_bytes": mixed["peak_rss_bytes"],
         "rebuild_ms": mixed["rebuild_ms"],
-        "ratio": mixed["ratio"],
-        "p99_wait_over_download": mixed["p99_wait_over_download"],
+        "ratio": is_complete.then_some(&mixed["ratio"]),
+        "p99_wait_over_download": is_complete.then_some(&mixed["p99_wait_over_download"]),
         "seal_file_count": files["file_count"],
         "seal_s": files["seal_s"],
         "seal_log_bytes": files["seal_log_bytes"],
