@@ -47,8 +47,8 @@ impl StateFixture {
             .into_iter()
             .collect();
         let content = SealedContent {
-            manifest: builder.finish(),
-            placement,
+            manifest: Arc::new(builder.finish()),
+            placement: Arc::new(placement),
         };
         let (bytes, digest) = (cep_messages::encode(&content), content.manifest.digest());
         for command in [

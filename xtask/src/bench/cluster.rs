@@ -66,7 +66,7 @@ impl Cluster {
     }
 
     pub fn measure_log_bytes(&self) -> Result<u64> {
-        let entries = fs::read_dir(self.get_path("cluster/scheduler-0/log"))?;
+        let entries = fs::read_dir(self.get_path("cluster/scheduler-0"))?;
         entries.map(|entry| Ok(entry?.metadata()?.len())).sum()
     }
 

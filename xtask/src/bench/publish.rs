@@ -1,8 +1,8 @@
 //! Times `cep publish` and `cep seal` on a local cluster of real processes.
 
-use std::fs::{self};
+use std::fs;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -61,7 +61,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         Layout::Tiles { with_replica } => publish_tiles(&cluster, with_replica)?,
     }
     let log_bytes = cluster.measure_log_bytes()?;
-    measure_step("seal", || cluster.run("seal ocean@v1"))?;
+    measure_seal(&cluster)?;
     println!(
         "log growth: {} bytes",
         cluster.measure_log_bytes()?.saturating_sub(log_bytes)
@@ -70,6 +70,23 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         println!("peak memory of {name}: {}", cluster.read_peak_memory(name)?);
     }
     Ok(())
+}
+
+/// Times the seal, and the slowest other call that the leader answers meanwhile.
+fn measure_seal(cluster: &Cluster) -> Result<()> {
+    std::thread::scope(|scope| {
+        let start = Instant::now();
+        let seal = scope.spawn(move || cluster.run("seal ocean@v1").map(|()| start.elapsed()));
+        let mut longest_call = Duration::ZERO;
+        while !seal.is_finished() {
+            let call_start = Instant::now();
+            cluster.run("ls")?;
+            longest_call = longest_call.max(call_start.elapsed());
+        }
+        let elapsed = seal.join().expect("running a command does not panic")?;
+        println!("seal: {elapsed:.2?}; slowest concurrent `cep ls`: {longest_call:.2?}");
+        Ok(())
+    })
 }
 
 fn publish_large_file(cluster: &Cluster, byte_count: usize) -> Result<()> {

@@ -4,6 +4,8 @@
 //! root; for the others it lists queries to the nodes. [`Assembly::finish`] takes their answers and
 //! requires all parts that cover a segment to yield the same root.
 
+use std::sync::Arc;
+
 use cep_layout::{CutError, Extent, Hash, ManifestBuilder, NodeId, cut_parts, format_ranges};
 use cep_messages::catalog::SealOptions;
 use cep_messages::publication::{PartIndex, PartSummary};
@@ -132,8 +134,8 @@ impl Assembly {
                 .map(|source| self.get_inventory(source).node)
         });
         Ok(SealedContent {
-            manifest: builder.finish(),
-            placement: holders.collect(),
+            manifest: Arc::new(builder.finish()),
+            placement: Arc::new(holders.collect()),
         })
     }
 

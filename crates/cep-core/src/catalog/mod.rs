@@ -238,7 +238,6 @@ impl Catalog {
         self.removed_digests.remove(&name);
         self.open.remove(&version);
         let info = manifest.get_version_info(version, name);
-        let (manifest, placement) = (Arc::new(manifest), Arc::new(placement));
         self.sealed.insert(
             version,
             SealedVersion {

@@ -1,7 +1,7 @@
 //! A version that accepts publications, and the upload of its manifest.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use cep_layout::{Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, Placement, VersionName};
 use cep_messages::publication::{PublicationId, TaskId};
@@ -14,10 +14,10 @@ const MAX_SOURCE_COUNT: usize = 100_000;
 const MAX_SOURCE_BYTES: usize = 16 << 10;
 
 /// The value that a seal uploads in chunks.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SealedContent {
-    pub manifest: Manifest,
-    pub placement: Placement,
+    pub manifest: Arc<Manifest>,
+    pub placement: Arc<Placement>,
 }
 
 /// A version before its seal.
@@ -31,6 +31,9 @@ pub struct OpenVersion {
     pub publications: BTreeMap<NodeId, Arc<BTreeMap<String, PublicationId>>>,
     attempt: TaskId,
     chunks: BTreeMap<u32, Arc<[u8]>>,
+    /// What `chunks` decode to, if this replica has that value anyway.
+    #[serde(skip)]
+    offered_content: OnceLock<Weak<SealedContent>>,
 }
 
 impl OpenVersion {
@@ -41,6 +44,15 @@ impl OpenVersion {
             publications: BTreeMap::new(),
             attempt: TaskId::default(),
             chunks: BTreeMap::new(),
+            offered_content: OnceLock::new(),
+        }
+    }
+
+    /// Spares the commit of `attempt` the decoding of its chunks, which must all have been applied
+    /// and must encode `content`. The leader would otherwise stall for as long as that takes.
+    pub fn offer_content(&self, attempt: TaskId, content: &Arc<SealedContent>) {
+        if attempt == self.attempt {
+            self.offered_content.get_or_init(|| Arc::downgrade(content));
         }
     }
 
@@ -86,6 +98,7 @@ impl OpenVersion {
         if attempt > self.attempt {
             self.attempt = attempt;
             self.chunks.clear();
+            self.offered_content.take();
         }
         self.check_attempt(attempt)?;
         self.chunks.insert(index, bytes.into());
@@ -101,14 +114,19 @@ impl OpenVersion {
     ) -> Result<SealedContent, CallError> {
         self.check_attempt(attempt)?;
         let chunks: Vec<_> = std::mem::take(&mut self.chunks).into_values().collect();
+        let offered = self
+            .offered_content
+            .take()
+            .and_then(|content| content.upgrade());
         let name = &self.name;
         if revision != self.revision {
             return Err(CallError::Retry(format!(
                 "the parts of {name} changed during the seal"
             )));
         }
-        match cep_messages::decode::<SealedContent>(&chunks.concat()) {
-            Ok(content) if content.manifest.digest() == digest => Ok(content),
+        let decode = || cep_messages::decode(&chunks.concat()).ok();
+        match offered.map(Arc::unwrap_or_clone).or_else(decode) {
+            Some(content) if content.manifest.digest() == digest => Ok(content),
             _ => Err(CallError::Retry(format!(
                 "the manifest of {name} is incomplete"
             ))),

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::sync::Arc;
 
 use cep_core::catalog::{Assembly, Inventory, OpenVersion, SealError, SealedContent};
 use cep_layout::{
@@ -72,7 +73,9 @@ impl CatalogService {
         options: SealOptions,
     ) -> Result<SealedContent, SealError> {
         let inventories = self.collect_inventories(version, open, options).await?;
+        tracing::debug!(version = %open.name, node_count = inventories.len(), "cutting the parts");
         let assembly = run_blocking(move || Assembly::new(inventories, options)).await?;
+        tracing::debug!(version = %open.name, "computing the roots at the cuts");
         let answers = assembly.iter_queries().map(|(node, queries)| async move {
             let roots = self.compute_roots(version, node, queries).await;
             roots.map_err(|error| self.describe_task_error(node, &error))
@@ -160,7 +163,10 @@ impl CatalogService {
         let digest = content.manifest.digest();
         self.raft
             .read(|state| state.catalog.check_name_reuse(&open.name, &digest))?;
-        let encoding = run_blocking(move || cep_messages::encode(&content)).await;
+        let content = Arc::new(content);
+        let shared_content = content.clone();
+        let encoding = run_blocking(move || cep_messages::encode(&shared_content)).await;
+        tracing::debug!(version = %open.name, byte_count = encoding.len(), "logging the manifest");
         let attempt = self.create_task_id();
         let chunk_count = encoding.len().div_ceil(MAX_MANIFEST_PIECE_BYTES);
         let proposals = stream::iter(0..chunk_count).map(|index| {
@@ -179,6 +185,11 @@ impl CatalogService {
             .buffer_unordered(CONCURRENT_CHUNK_COUNT)
             .try_collect::<Vec<_>>()
             .await?;
+        self.raft.read(|state| {
+            if let Some(open) = state.catalog.get_open(version) {
+                open.offer_content(attempt, &content);
+            }
+        });
         let revision = open.revision;
         match self
             .propose(CatalogCommand::CommitSeal {

@@ -55,8 +55,8 @@ impl Cluster {
     pub fn new(dataset: &Dataset) -> Self {
         let mut state = ClusterState::default();
         let content = SealedContent {
-            manifest: dataset.manifest.clone(),
-            placement: dataset.placement.clone(),
+            manifest: dataset.manifest.clone().into(),
+            placement: dataset.placement.clone().into(),
         };
         let (version, attempt) = (VERSION, TaskId::default());
         let commands = [

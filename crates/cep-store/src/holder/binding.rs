@@ -3,7 +3,6 @@
 //! A binding has the segments' records and trees, and replaces the publications that it was made
 //! from. The trees are synced before the index is written.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 
@@ -58,19 +57,18 @@ impl SealedRecords<'_> {
         index.map_or("", |index| &self.files[index].name)
     }
 
-    /// Returns the segments that each part covers. The newest covering part gets a segment.
-    pub(super) fn assign_segments(
-        &self,
-        table: &PartTable,
-    ) -> BTreeMap<usize, Vec<&SegmentRecord>> {
-        let mut assignments = BTreeMap::<_, Vec<_>>::new();
-        for segment in self.segments {
+    /// Pairs each segment with the index of the newest part that covers it, sorted by that index.
+    pub(super) fn assign_segments(&self, table: &PartTable) -> Vec<(usize, &SegmentRecord)> {
+        let get_extent = |index: usize| &table.entries[index].part.summary.extent;
+        let assignments = self.segments.par_iter().filter_map(|segment| {
             let mut parts = table.find_file(self.get_file_name(segment));
-            let get_extent = |index: usize| &table.entries[index].part.summary.extent;
-            if let Some(index) = parts.find(|&index| covers(get_extent(index), &segment.extent)) {
-                assignments.entry(index).or_default().push(segment);
-            }
-        }
+            Some((
+                parts.find(|&index| covers(get_extent(index), &segment.extent))?,
+                segment,
+            ))
+        });
+        let mut assignments: Vec<_> = assignments.collect();
+        assignments.sort_by_key(|assignment| assignment.0);
         assignments
     }
 
@@ -81,22 +79,25 @@ impl SealedRecords<'_> {
         path: &Path,
     ) -> Result<Binding, HolderError> {
         let mut end_offset = 0;
-        let mut jobs = Vec::new();
-        for (index, records) in self.assign_segments(table) {
-            let entry = &table.entries[index];
-            let segments = records.into_iter().map(|record| {
-                let segment = BoundSegment::new(record, entry, end_offset);
+        let segments = self
+            .assign_segments(table)
+            .into_iter()
+            .map(|(index, record)| {
+                let segment = BoundSegment::new(record, &table.entries[index], end_offset);
                 end_offset = segment.get_tree().get_end_offset();
-                segment
+                (index, segment)
             });
-            jobs.push((entry, segments.collect::<Vec<_>>()));
-        }
+        let mut segments: Vec<_> = segments.collect();
         let file = File::create(path).context("create", path)?;
-        let result = jobs.par_iter_mut().try_for_each(|(entry, segments)| {
-            let part_tree = PartTree::load(entry).inspect_err(|error| tracing::warn!("{error}"));
-            segments.par_iter_mut().try_for_each(|segment| {
+        let parts = segments.par_chunk_by_mut(|left, right| left.0 == right.0);
+        let result = parts.try_for_each(|segments| {
+            let part_tree = PartTree::load(&table.entries[segments[0].0]);
+            let part_tree = part_tree
+                .inspect_err(|error| tracing::warn!("{error}"))
+                .ok();
+            segments.par_iter_mut().try_for_each(|(_, segment)| {
                 let tree = segment.get_tree();
-                let (rows, root) = tree.fold_rows(segment.get_groups(part_tree.as_ref().ok()));
+                let (rows, root) = tree.fold_rows(segment.get_groups(part_tree.as_ref()));
                 segment.is_verified = root == segment.root;
                 tree.write_rows(&file, &rows)
             })
@@ -104,10 +105,7 @@ impl SealedRecords<'_> {
         result
             .and_then(|()| file.sync_all())
             .context("write", path)?;
-        let segments = jobs
-            .into_iter()
-            .flat_map(|(_, segments)| segments)
-            .collect();
+        let segments = segments.into_iter().map(|(_, segment)| segment).collect();
         Ok(Binding {
             version: self.version.clone(),
             segments,

@@ -2,7 +2,7 @@
 //!
 //! Adoption syncs the hashes and then writes the index, so an index implies complete hashes.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
@@ -45,6 +45,12 @@ pub(super) struct PartEntry {
     pub hashes_path: Arc<Path>,
 }
 
+impl PartEntry {
+    fn get_name(&self) -> &str {
+        &self.part.summary.name
+    }
+}
+
 /// The parts that no later publication has replaced, by file name and then newest first.
 #[derive(Default)]
 pub(super) struct PartTable {
@@ -58,23 +64,32 @@ impl PartTable {
     pub(super) fn load_version(directory: &Path) -> Result<Self, HolderError> {
         let mut table = Self::default();
         let mut descriptions = HashSet::new();
-        let mut files = BTreeMap::<String, Vec<PartEntry>>::new();
         for (_, path) in list_numbered(directory, PARTS_EXTENSION)?.into_iter().rev() {
             let Some(publication) = read_optional_index::<Publication>(&path)? else {
                 continue;
             };
             table.publications.push(publication.id);
-            if !descriptions.insert(publication.description) {
-                continue;
-            }
-            for entry in create_entries(publication.parts, &path) {
-                let newer = files.entry(entry.part.summary.name.clone()).or_default();
-                if !newer.iter().any(|newer| replaces(&newer.part, &entry.part)) {
-                    newer.push(entry);
-                }
+            if descriptions.insert(publication.description) {
+                table
+                    .entries
+                    .extend(create_entries(publication.parts, &path));
             }
         }
-        table.entries = files.into_values().flatten().collect();
+        table
+            .entries
+            .sort_by(|left, right| left.get_name().cmp(right.get_name()));
+        let files = table
+            .entries
+            .chunk_by(|left, right| left.get_name() == right.get_name());
+        let is_current = files.flat_map(|file| {
+            (0..file.len()).map(|index| {
+                !file[..index]
+                    .iter()
+                    .any(|newer| replaces(&newer.part, &file[index].part))
+            })
+        });
+        let mut is_current = is_current.collect::<Vec<_>>().into_iter();
+        table.entries.retain(|_| is_current.next() == Some(true));
         Ok(table)
     }
 
@@ -91,9 +106,9 @@ impl PartTable {
     pub(super) fn find_file(&self, name: &str) -> std::ops::Range<usize> {
         let start = self
             .entries
-            .partition_point(|entry| entry.part.summary.name.as_str() < name);
-        let count = self.entries[start..].partition_point(|entry| entry.part.summary.name == name);
-        start..start + count
+            .partition_point(|entry| entry.get_name() < name);
+        let parts = self.entries[start..].iter();
+        start..start + parts.take_while(|entry| entry.get_name() == name).count()
     }
 }
 

@@ -8,8 +8,11 @@ use super::parts::PartTable;
 
 /// Checks that every part is in a file of the version and consists of whole segments.
 pub(super) fn check_layout(table: &PartTable, records: &SealedRecords) -> Result<(), HolderError> {
-    let assignments = records.assign_segments(table);
-    for (index, entry) in table.entries.iter().enumerate() {
+    let mut covered_bytes = vec![0; table.entries.len()];
+    for (index, segment) in records.assign_segments(table) {
+        covered_bytes[index] += segment.extent.byte_count();
+    }
+    for (entry, covered_bytes) in table.entries.iter().zip(covered_bytes) {
         let part = &entry.part.summary;
         let refuse = |reason: &str| Err(describe_refusal(records, &part.name, reason));
         let Ok(file) = records
@@ -22,12 +25,7 @@ pub(super) fn check_layout(table: &PartTable, records: &SealedRecords) -> Result
         if actual != expected {
             return refuse(&format!("has {actual} bytes, expected {expected}"));
         }
-        let segments = assignments.get(&index).into_iter().flatten();
-        if segments
-            .map(|segment| segment.extent.byte_count())
-            .sum::<u64>()
-            < part.extent.byte_count()
-        {
+        if covered_bytes < part.extent.byte_count() {
             return refuse(&describe_fraction(
                 &part.extent,
                 records.files[file].id,

@@ -164,7 +164,7 @@ impl HolderWriter {
         records: &SealedRecords,
     ) -> Result<RangeSet, HolderError> {
         let table = self.load_staged(publication)?;
-        replica::check_layout(&table, records)?;
+        run_on_all_cores(|| replica::check_layout(&table, records))?;
         self.add_binding(&table, records, |binding| {
             replica::check_content(binding, records)
         })
