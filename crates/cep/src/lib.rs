@@ -12,6 +12,7 @@ mod terminal;
 
 use std::ffi::OsString;
 
+use cep_peer::Error;
 use clap::Parser;
 
 use crate::commands::{Cli, get};
@@ -20,9 +21,15 @@ pub use crate::launcher::Launcher;
 /// Runs the command line `arguments`, whose first element is the program name, and returns the
 /// exit status.
 ///
-/// Call it once, on the main thread: it installs signal handlers and a global logger.
+/// Call it once, on the main thread: it installs signal handlers, a panic hook and a logger.
 pub fn run(arguments: impl IntoIterator<Item = OsString>, launcher: &Launcher) -> u8 {
     let arguments: Vec<OsString> = arguments.into_iter().collect();
+    let has_summary_line = get::is_json_requested(&arguments);
+    process::exit_on_panic(move |panic| {
+        if has_summary_line {
+            get::print_failure(Error::other(format_args!("internal error: {panic}")));
+        }
+    });
     match Cli::try_parse_from(&arguments) {
         Ok(cli) => cli
             .run(launcher)
@@ -32,8 +39,17 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>, launcher: &Launcher) -
             if !error.use_stderr() {
                 return exit::SUCCESS;
             }
-            get::report_usage_error(&arguments, &error);
+            if has_summary_line {
+                get::print_failure(Error::invalid(describe_usage_error(&error)));
+            }
             exit::INVALID
         }
     }
+}
+
+/// Returns the message of `error` without its prefix and the usage text.
+fn describe_usage_error(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let message = text.split("\n\n").next().unwrap_or_default();
+    message.trim_start_matches("error: ").to_owned()
 }

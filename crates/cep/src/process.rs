@@ -1,5 +1,6 @@
 //! Process-wide setup: logging, signals, descriptor limits and runtimes.
 
+use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::process::Command;
 
@@ -42,6 +43,19 @@ pub fn initialize_logging(default_level: LevelFilter) {
         .with(output)
         .with(filter)
         .try_init();
+}
+
+/// Makes a panic on any thread or task call `report` and end the process.
+///
+/// tokio would otherwise contain the panic, and leave a server or a transfer running without one
+/// of its tasks. All state on disk is safe against a crash.
+pub fn exit_on_panic(report: impl Fn(&dyn Display) + Send + Sync + 'static) {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        report(panic);
+        std::process::exit(crate::exit::ERROR.into());
+    }));
 }
 
 /// Makes the `cep` process that `command` starts exit with this one, even after SIGKILL.

@@ -22,6 +22,8 @@ use crate::process::{Termination, get_signal_name};
 
 /// The mean interval at which `--wait-for-version` asks for the version.
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a process that was told to terminate waits for the leader to record its outcome.
+const OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let mut termination = Termination::listen()?;
@@ -36,7 +38,11 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let summary = match result {
         Ok(Ok(summary)) => summary,
         Ok(Err(error)) => summarize_error(exit::convert_error(&error)),
-        Err(interruption) => interrupt(transfer.take(), interruption).await,
+        Err(interruption) => tokio::select! {
+            summary = interrupt(transfer.take(), interruption.clone()) => summary,
+            // A further signal gives up on a disk that does not complete the fsync.
+            _ = termination.wait() => summarize_error(interruption),
+        },
     };
     reporter.print_summary(&summary);
     let result = match summary.error {
@@ -49,30 +55,27 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         None => relay(&arguments, &mut termination).await,
     };
     if let Some(transfer) = transfer {
-        // A signal ends the wait for the leader to record the outcome; the output is durable.
+        // The output is durable, so after a signal the leader gets little time to record that.
         tokio::select! {
             _ = transfer.shutdown() => {}
+            () = sleep(OUTCOME_GRACE_PERIOD), if termination.has_fired() => {}
             _ = termination.wait() => {}
         }
     }
     result
 }
 
-/// Prints the summary line if `arguments`, which do not parse, ask for `get --json`.
-pub fn report_usage_error(arguments: &[OsString], error: &clap::Error) {
-    let has_argument = |expected: &str| {
+/// Returns whether the command line `arguments`, which need not be valid, asks for `get --json`.
+pub fn is_json_requested(arguments: &[OsString]) -> bool {
+    ["get", "--json"].iter().all(|expected| {
         let mut own_arguments = arguments.iter().take_while(|argument| *argument != "--");
         own_arguments.any(|argument| argument == expected)
-    };
-    if has_argument("get") && has_argument("--json") {
-        let text = error.to_string();
-        let message = text
-            .split("\n\n")
-            .next()
-            .unwrap_or_default()
-            .trim_start_matches("error: ");
-        json::print_summary(&summarize_error(Error::invalid(message)), None);
-    }
+    })
+}
+
+/// Prints the JSON summary line for a failure outside [`run`].
+pub fn print_failure(error: Error) {
+    json::print_summary(&summarize_error(error), None);
 }
 
 /// Runs the request to its end. The caller owns the transfer, so that it can cancel this future
