@@ -9,6 +9,9 @@ use crate::index::{EntryIndex, EntryRef};
 use crate::peer::PeerKey;
 use crate::planner::{Output, Planner};
 
+/// The bytes that a relay receives before it forwards them.
+const BLOCK_BYTES: f64 = 16_384.0;
+
 /// The incomplete cells of an assignment in one region.
 #[derive(Clone, Copy, Debug)]
 pub struct Piece {
@@ -36,17 +39,24 @@ pub struct ActiveAssignment {
     /// The peer whose backlog includes this assignment, or the null key.
     pub link_owner: PeerKey,
     pub is_direct: bool,
+    /// The number of relays above this assignment that were still receiving its cells.
+    pub depth: u32,
     pub pieces: Pieces,
     pub issued_at: f64,
     /// The estimated time of completion.
     pub due_at: f64,
-    /// Whether a later assignment has the same cells.
-    pub is_shared: bool,
+    /// The earliest time at which a second source is looked for.
+    pub share_at: f64,
 }
 
 impl ActiveAssignment {
     pub fn count_bytes(&self) -> u64 {
         self.pieces.iter().map(Piece::count_bytes).sum()
+    }
+
+    pub fn get_cells(&self, entry: EntryIndex) -> CellMask {
+        let pieces = self.pieces.iter().filter(|piece| piece.entry == entry);
+        pieces.fold(0, |cells, piece| cells | piece.cells)
     }
 }
 
@@ -57,8 +67,16 @@ pub struct Draft {
     pub fallback: Option<PeerKey>,
     pub pieces: Pieces,
     pub priority: u8,
-    /// Set if the source is still receiving some of the cells: the time at which it has them.
-    pub source_ready_at: Option<f64>,
+    /// A replacement has the lowest rank, so that the children of its receiver keep waiting.
+    pub is_replacement: bool,
+    pub parent: Option<Parent>,
+}
+
+/// The assignment under which a relay is still receiving the cells that it forwards.
+#[derive(Clone, Copy, Debug)]
+pub struct Parent {
+    pub due_at: f64,
+    pub depth: u32,
 }
 
 impl Planner {
@@ -82,9 +100,7 @@ impl Planner {
         let fallbacks = draft.fallback.and_then(get_source).into_iter().collect();
         let (term, sequence) = (self.term, self.next_sequence());
         let id = AssignmentId { term, sequence };
-        // An assignment that waits for no relay has the lowest rank, so that every child of its
-        // receiver waits for it, even if it replaces an earlier one.
-        let order = draft.source_ready_at.map_or(0, |_| sequence);
+        let order = if draft.is_replacement { 0 } else { sequence };
         let request = &mut self.requests[key];
         let masks = (draft.pieces.iter())
             .map(|piece| (request.entries[piece.entry as usize].region, piece.cells));
@@ -96,7 +112,7 @@ impl Planner {
             source,
             fallbacks,
         });
-        self.add_assignment(key, id, draft.source, draft.pieces, draft.source_ready_at);
+        self.add_assignment(key, id, draft.source, draft.pieces, draft.parent);
     }
 
     /// Records an assignment that `key` has, or is about to get.
@@ -106,7 +122,7 @@ impl Planner {
         id: AssignmentId,
         source: PeerKey,
         pieces: Pieces,
-        source_ready_at: Option<f64>,
+        parent: Option<Parent>,
     ) {
         let link_owner = self
             .peers
@@ -117,10 +133,11 @@ impl Planner {
             source,
             link_owner,
             is_direct: self.holders.contains_key(source),
+            depth: parent.map_or(0, |parent| parent.depth + 1),
             pieces,
             issued_at: self.now,
             due_at: self.now,
-            is_shared: false,
+            share_at: self.now,
         };
         self.add_load(key, &assignment);
         let request = &self.requests[key];
@@ -130,17 +147,27 @@ impl Planner {
             self.peers[source].receivers.push(key);
             self.requests[key].record_connection(source);
         }
-        let hop_s = self.settings.hop_rounds * self.pace.round_s;
-        let due_at = (self.now + rounds * self.pace.round_s)
-            .max(source_ready_at.map_or(0.0, |ready_at| ready_at + hop_s));
-        assignment.due_at = due_at;
+        assignment.due_at = self.now + rounds * self.pace.round_s;
+        if let Some(parent) = parent {
+            let forwarded_at =
+                self.estimate_forwarded_at(source, parent.due_at, assignment.count_bytes() as f64);
+            self.peers[link_owner].uplink.forwarded_at = forwarded_at;
+            assignment.due_at = assignment.due_at.max(forwarded_at);
+        }
         for piece in &assignment.pieces {
             self.update_entry(EntryRef::new(key, piece.entry), |entry| {
-                entry.assigned |= piece.cells;
-                entry.ready_at = due_at;
+                entry.assigned |= piece.cells
             });
         }
         self.requests[key].assignments.push(assignment);
+    }
+
+    /// Returns the time at which `relay` has forwarded `bytes` that it has received at `due_at`.
+    pub(crate) fn estimate_forwarded_at(&self, relay: PeerKey, due_at: f64, bytes: f64) -> f64 {
+        let rate = self.get_upload_rate(relay);
+        let hop_s = self.settings.hop_rounds * self.pace.round_s + bytes.min(BLOCK_BYTES) / rate;
+        let uplink = &self.peers[self.peers[relay].link_owner].uplink;
+        (due_at + hop_s).max(uplink.forwarded_at + bytes / rate)
     }
 
     /// Removes the assignments of `key` that satisfy `predicate`, and returns them. Their cells are
@@ -163,9 +190,7 @@ impl Planner {
             }
             for piece in &assignment.pieces {
                 let assigned = (self.requests[key].assignments.iter())
-                    .flat_map(|other| &other.pieces)
-                    .filter(|other| other.entry == piece.entry)
-                    .fold(0, |cells, other| cells | other.cells);
+                    .fold(0, |cells, other| cells | other.get_cells(piece.entry));
                 self.update_entry(EntryRef::new(key, piece.entry), |entry| {
                     entry.assigned = assigned;
                 });
@@ -195,6 +220,21 @@ impl Planner {
         }
         self.requests[key].assignments = assignments;
         self.remove_assignments(key, |assignment| assignment.pieces.is_empty());
+    }
+
+    /// Stretches the expected duration of every assignment by `factor`.
+    pub(crate) fn scale_due_times(&mut self, factor: f64) {
+        for peer in self.peers.values_mut() {
+            peer.uplink.forwarded_at = self.now + (peer.uplink.forwarded_at - self.now) * factor;
+        }
+        for assignment in self
+            .requests
+            .values_mut()
+            .flat_map(|request| &mut request.assignments)
+        {
+            assignment.due_at =
+                assignment.issued_at + (assignment.due_at - assignment.issued_at) * factor;
+        }
     }
 
     /// Sends the new assignments and revocations of `key` in one message.

@@ -13,11 +13,22 @@ use crate::planner::Planner;
 use crate::request::Request;
 
 const MAX_ROUND_S: f64 = 30.0;
+/// Rounds start at this share of their length, so that the first cells spread quickly, and grow
+/// until the requests hold about this many rounds of data.
+const FIRST_ROUND_SHARE: f64 = 0.25;
+const RAMP_ROUNDS: f64 = 4.0;
+const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.1;
+const MAX_OVERLOAD_FACTOR: f64 = 8.0;
+/// The limit of the factor by which rounds are longer because requests wait for their sources.
+const MAX_WAIT_FACTOR: f64 = 2.0;
+/// The quantile of the peak download rates that is typical. Starved receivers have low peaks.
+const TYPICAL_RATE_QUANTILE: f64 = 0.75;
 const MAX_TICK_S: f64 = 0.25;
-/// Until a rate has been observed, a request of mean size is assumed to take this long, at no less
-/// than this rate. The first assignments are a fixed share of a request whatever these values are.
-const ASSUMED_DOWNLOAD_S: f64 = 5.0;
-const MIN_ASSUMED_BYTES_PER_S: f64 = 500_000.0;
+/// Until a rate has been observed, a request of mean size is assumed to take this long, within
+/// these rates. The first assignments are a fixed share of a request whatever these values are.
+const ASSUMED_DOWNLOAD_S: f64 = 10.0;
+const MIN_ASSUMED_BYTES_PER_S: f64 = 250_000.0;
+const MAX_ASSUMED_BYTES_PER_S: f64 = 2e9;
 /// The assumed upload rate of a holder over the typical download rate, until it is measured.
 const ASSUMED_HOLDER_FACTOR: f64 = 2.0;
 /// The quantile of the requests' remaining times that counts as the job's, to ignore outliers.
@@ -33,7 +44,7 @@ const BUSY_LINK_SHARE: f64 = 0.8;
 #[derive(Debug)]
 pub struct Pace {
     pub round_s: f64,
-    /// The median download rate.
+    /// The download rate that is assumed for every link that has not shown another.
     pub typical_bytes_per_s: f64,
     /// Whether `typical_bytes_per_s` has been observed, so that times can be compared with a clock.
     pub is_measured: bool,
@@ -46,6 +57,31 @@ pub struct Pace {
     /// The versions with an incomplete request.
     pub active_versions: Vec<VersionId>,
     pub next_tick_at: Option<Duration>,
+    /// The shortest time that a receiver has waited for the dispatcher since the last tick.
+    min_queue_delay_s: Option<f64>,
+    /// The factor by which rounds are longer because the leader is short of CPU time.
+    overload_factor: f64,
+}
+
+impl Pace {
+    pub fn record_queue_delay(&mut self, delay_s: f64) {
+        self.min_queue_delay_s = Some(
+            self.min_queue_delay_s
+                .map_or(delay_s, |min| min.min(delay_s)),
+        );
+    }
+
+    /// Lengthens the rounds while the dispatcher has a standing queue. Longer rounds have larger
+    /// and fewer assignments, so an overloaded leader loses precision and not throughput.
+    fn update_overload_factor(&mut self) {
+        let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / self.round_s;
+        let change = if delay_rounds > MAX_QUEUE_DELAY_ROUNDS {
+            1.2
+        } else {
+            0.98
+        };
+        self.overload_factor = (self.overload_factor * change).clamp(1.0, MAX_OVERLOAD_FACTOR);
+    }
 }
 
 impl Default for Pace {
@@ -60,6 +96,8 @@ impl Default for Pace {
             joined_count: 0,
             active_versions: Vec::new(),
             next_tick_at: None,
+            min_queue_delay_s: None,
+            overload_factor: 1.0,
         }
     }
 }
@@ -71,7 +109,7 @@ fn get_quantile(mut values: Vec<f64>, quantile: f64) -> Option<f64> {
 
 impl Planner {
     pub(crate) fn get_download_rate(&self, request: &Request) -> f64 {
-        (request.measured_bytes_per_s).unwrap_or(self.pace.typical_bytes_per_s)
+        (request.peak_bytes_per_s).max(self.pace.typical_bytes_per_s.min(request.max_bytes_per_s))
     }
 
     pub(crate) fn get_upload_rate(&self, source: PeerKey) -> f64 {
@@ -124,13 +162,19 @@ impl Planner {
 
     pub(crate) fn run_tick(&mut self, now: Duration) {
         let is_growing = self.pace.joined_count * 20 > self.pace.active_count;
+        let old_rate = self.pace.typical_bytes_per_s;
+        let (was_measured, old_round_s) = (self.pace.is_measured, self.pace.round_s);
         self.update_pace();
+        if self.pace.is_measured && !was_measured {
+            self.scale_due_times(self.pace.round_s / old_round_s);
+        }
+        let is_stable = !is_growing && (self.pace.typical_bytes_per_s / old_rate - 1.0).abs() < 0.1;
         self.suspend_silent_sources();
         for version in self.pace.active_versions.clone() {
             if self.settings.first_copy_flow {
                 self.start_flow(version);
             }
-            if self.settings.staging && self.pace.is_measured && !is_growing {
+            if self.settings.staging && self.pace.is_measured && is_stable {
                 self.stage_hot_cells(version);
             }
         }
@@ -159,14 +203,33 @@ impl Planner {
             .iter()
             .map(|request| request.get_shape().total_bytes);
         let mean_bytes = sizes.sum::<f64>() / workers.len() as f64;
-        let rates = (workers.iter()).filter_map(|request| request.measured_bytes_per_s);
-        if let Some(median) = get_quantile(rates.collect(), 0.5) {
-            (self.pace.typical_bytes_per_s, self.pace.is_measured) = (median, true);
+        let rates = (workers.iter())
+            .map(|request| request.peak_bytes_per_s)
+            .filter(|&rate| rate > 0.0);
+        if let Some(rate) = get_quantile(rates.collect(), TYPICAL_RATE_QUANTILE) {
+            (self.pace.typical_bytes_per_s, self.pace.is_measured) = (rate, true);
         } else if !self.pace.is_measured {
-            self.pace.typical_bytes_per_s =
-                MIN_ASSUMED_BYTES_PER_S.max(mean_bytes / ASSUMED_DOWNLOAD_S);
+            self.pace.typical_bytes_per_s = (mean_bytes / ASSUMED_DOWNLOAD_S)
+                .clamp(MIN_ASSUMED_BYTES_PER_S, MAX_ASSUMED_BYTES_PER_S);
         }
         let round_s = mean_bytes / self.pace.typical_bytes_per_s / self.settings.round_count;
+        let held_bytes: f64 = workers
+            .iter()
+            .map(|request| request.held_bytes as f64)
+            .sum();
+        let held_rounds =
+            self.settings.round_count * held_bytes / (mean_bytes * workers.len() as f64);
+        let scale = (FIRST_ROUND_SHARE + held_rounds / RAMP_ROUNDS).min(1.0);
+        let missing_bytes: f64 = workers
+            .iter()
+            .map(|request| request.get_missing_bytes())
+            .sum();
+        let download_s = missing_bytes / workers.len() as f64 / self.pace.typical_bytes_per_s;
+        let wait_factor = (self.pace.time_left_s / download_s)
+            .sqrt()
+            .clamp(1.0, MAX_WAIT_FACTOR);
+        self.pace.update_overload_factor();
+        let round_s = round_s * scale * wait_factor * self.pace.overload_factor;
         self.pace.round_s = round_s.max(self.settings.min_round_s).min(MAX_ROUND_S);
 
         let missing_bytes = workers.iter().map(|request| request.get_missing_bytes());
@@ -174,8 +237,11 @@ impl Planner {
         let download_times = (workers.iter())
             .map(|request| request.get_missing_bytes() / self.get_download_rate(request));
         let download_s = get_quantile(download_times.collect(), TIME_LEFT_QUANTILE);
-        let first_copy_times = (self.holders.keys())
-            .map(|holder| self.get_first_copy_bytes(holder) as f64 / self.get_upload_rate(holder));
+        for key in self.holders.keys().collect::<Vec<_>>() {
+            self.holders[key].first_copy_s =
+                self.get_first_copy_bytes(key) as f64 / self.get_upload_rate(key);
+        }
+        let first_copy_times = self.holders.values().map(|holder| holder.first_copy_s);
         self.pace.time_left_s = first_copy_times
             .chain(download_s)
             .fold(self.pace.round_s, f64::max);

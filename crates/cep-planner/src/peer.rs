@@ -87,6 +87,8 @@ impl Backoff {
 pub struct Uplink {
     /// The bytes that are assigned to this link and not reported complete.
     pub backlog_bytes: u64,
+    /// The time at which the link has sent the cells that its peer is still receiving.
+    pub forwarded_at: f64,
     /// The estimated capacity, or `None` while the link has not been saturated.
     measured_bytes_per_s: Option<f64>,
     /// A lower bound of the capacity.
@@ -152,7 +154,12 @@ pub struct Holder {
     /// The part of the backlog that is not served by a stage.
     pub direct_bytes: u64,
     pub stages: Vec<Stage>,
+    /// The time that the first copies which the flow gives to this holder take.
+    pub first_copy_s: f64,
     pub is_queued: bool,
+    /// The number of consecutive searches without a result, and the time of the next.
+    pub miss_count: u32,
+    pub retry_at: f64,
 }
 
 /// A cache on a holder that relays cells which the holder does not store.

@@ -16,7 +16,7 @@ use crate::settings::Settings;
 use crate::version::Versions;
 
 /// The number of holders or receivers that one step serves.
-const STEP_DISPATCH_COUNT: usize = 16;
+const STEP_DISPATCH_COUNT: usize = 8;
 
 /// A command for one peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,9 +146,15 @@ impl Planner {
         limit: usize,
     ) -> impl Iterator<Item = &'a T> + Clone + use<'a, T> {
         let start = self.draw_index(items.len());
-        let spacing = (items.len() / limit).max(1);
-        (0..limit.min(items.len()))
-            .map(move |index| &items[(start + index * spacing) % items.len()])
+        let spacing = (items.len() / limit.max(1)).max(1);
+        (0..limit.min(items.len())).map(move |index| {
+            let index = start + index * spacing;
+            &items[if index < items.len() {
+                index
+            } else {
+                index - items.len()
+            }]
+        })
     }
 
     /// Returns a pseudo-random index below `length`, or 0 if `length` is 0.

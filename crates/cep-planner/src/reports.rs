@@ -8,7 +8,7 @@ use cep_messages::dispatch::{
     WorkerReport,
 };
 
-use crate::assignments::Pieces;
+use crate::assignments::{ActiveAssignment, Pieces};
 use crate::cells::{self, CellMask, RegionId};
 use crate::peer::{Backoff, PeerKey};
 use crate::planner::Planner;
@@ -19,13 +19,18 @@ const MAX_TRANSIT_S: f64 = 1.0;
 /// The number of a snapshot's assignments that count as load. Cells of further ones are assigned
 /// again, which moves no byte twice.
 const MAX_ADOPTED_ASSIGNMENT_COUNT: usize = 256;
+/// The backlog from which a source takes no failed cells, which then wait like any others.
+const REASSIGNMENT_LIMIT_ROUNDS: f64 = 5.0;
 /// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
 const HOLDER_EXCLUSION_S: f64 = 5.0;
 /// The rounds over which an upload rate is averaged, and the least time.
 const UPLOAD_WINDOW_ROUNDS: f64 = 3.0;
 const MIN_UPLOAD_WINDOW_S: f64 = 0.5;
-/// The factor by which one report can lower the estimate of a download link.
-const DOWNLOAD_RATE_DECAY: f64 = 0.95;
+/// The delay of an assignment that suggests a slower download link than estimated, and the factors
+/// by which each round of it lowers the estimate's upper and lower bound.
+const LATE_ROUNDS: f64 = 0.5;
+const LIMIT_DECAY: f64 = 0.85;
+const PEAK_DECAY: f64 = 0.95;
 
 impl Planner {
     /// Applies a report of a worker or a stage.
@@ -145,17 +150,32 @@ impl Planner {
         let incomplete = self.remove_assignments(key, |assignment| {
             results.iter().any(|result| result.id == assignment.id)
         });
-        self.reassign(key, &incomplete);
+        self.reassign(key, &incomplete, REASSIGNMENT_LIMIT_ROUNDS);
         self.resume_indexing(key);
         self.queue_receiver(key);
     }
 
     fn record_rates(&mut self, key: PeerKey, progress: &Progress) {
+        let request = &self.requests[key];
+        let elapsed_rounds = ((self.now - request.progress_at) / self.pace.round_s).min(1.0);
+        let is_late = |assignment: &ActiveAssignment| {
+            assignment.depth == 0 && self.now > assignment.due_at + LATE_ROUNDS * self.pace.round_s
+        };
+        let max_bytes_per_s = match !self.is_underfilled(request)
+            && request.assignments.iter().any(is_late)
+            && request.peak_bytes_per_s > 0.0
+        {
+            true => self.get_download_rate(request) * LIMIT_DECAY.powf(elapsed_rounds),
+            false => request.max_bytes_per_s,
+        };
         let request = &mut self.requests[key];
-        if progress.download_bytes_per_s > 0 {
-            let floor = request.measured_bytes_per_s.unwrap_or(0.0) * DOWNLOAD_RATE_DECAY;
-            request.measured_bytes_per_s = Some(floor.max(progress.download_bytes_per_s as f64));
+        if max_bytes_per_s < request.max_bytes_per_s {
+            request.peak_bytes_per_s *= PEAK_DECAY;
         }
+        request.max_bytes_per_s = max_bytes_per_s;
+        request.peak_bytes_per_s = request
+            .peak_bytes_per_s
+            .max(progress.download_bytes_per_s as f64);
         let new_bytes = progress.held_bytes.saturating_sub(request.held_bytes) as f64
             * request.get_shape().overhead_factor;
         let window_s = self.pace.round_s.max(self.now - request.progress_at);

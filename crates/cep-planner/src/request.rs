@@ -42,8 +42,10 @@ pub struct Request {
     pub direct_bytes: u64,
     pub unsent_assignments: Vec<Assignment>,
     pub unsent_revocations: Vec<Revocation>,
-    /// The estimated capacity of the download link.
-    pub measured_bytes_per_s: Option<f64>,
+    /// The highest throughput so far, which is a lower bound of the link's capacity.
+    pub peak_bytes_per_s: f64,
+    /// An upper bound of the capacity, which falls while the receiver is late with a full queue.
+    pub max_bytes_per_s: f64,
     /// The throughput up to `progress_at`, the time of the last report.
     pub recent_bytes_per_s: f64,
     pub progress_at: f64,
@@ -78,6 +80,7 @@ pub struct Exclusion {
 #[derive(Debug, Default)]
 pub struct DispatchState {
     pub is_queued: bool,
+    pub queued_at: f64,
     /// Whether the last search ended without a source while the receiver had free capacity.
     pub is_underfilled: bool,
     /// The number of consecutive searches without a result.
@@ -108,7 +111,8 @@ impl Request {
             direct_bytes: 0,
             unsent_assignments: Vec::new(),
             unsent_revocations: Vec::new(),
-            measured_bytes_per_s: None,
+            peak_bytes_per_s: 0.0,
+            max_bytes_per_s: f64::INFINITY,
             recent_bytes_per_s: 0.0,
             progress_at: 0.0,
             connections: Vec::new(),

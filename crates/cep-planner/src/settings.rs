@@ -90,8 +90,10 @@ define_settings! {
     parallel_cost: f64 = 0.3,
     /// The cost of a source that is still receiving the cells.
     cut_through_cost: f64 = 0.7,
-    /// The delay that each relay adds to a cut-through chain.
-    hop_rounds: f64 = 0.2,
+    /// The length of a chain of relays that are all still receiving the same cells.
+    cut_through_depth: f64 = 16.0,
+    /// The delay that each relay adds to a cut-through chain, beyond the time of one block.
+    hop_rounds: f64 = 0.03,
     /// The cost of each doubling of the copies of a cell.
     rarity_cost: f64 = 0.3,
     /// The cost of a relay that has none of the receiver's bytes in a cell.

@@ -34,8 +34,8 @@ pub struct Share {
     pub damaged: MaskList,
     /// The index in `intact` at which the next search for first copies starts.
     pub cursor: usize,
-    /// The indexes in `intact` of the best regions of the previous search.
-    pub best_indexes: Vec<usize>,
+    /// The indexes in `intact` of the best regions so far, each with its last known value.
+    pub best_regions: Vec<(usize, f64)>,
 }
 
 impl Version {

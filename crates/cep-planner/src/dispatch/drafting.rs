@@ -1,21 +1,19 @@
 //! Turns a pick into an assignment: its size, its exact cells, its priority and its fallback.
 
 use super::{Pick, PickKind};
-use crate::assignments::{Draft, Piece, Pieces};
+use crate::assignments::{ActiveAssignment, Draft, Parent, Piece, Pieces};
 use crate::cells::{self, CellMask, RegionId};
-use crate::index::{Entry, EntryIndex, EntryRef};
+use crate::index::{EntryIndex, EntryRef};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
 
+/// Both ends serve equal priorities in the order of issue. More classes let old assignments starve.
 const SMALL_PRIORITY: u8 = 0;
-/// A holder's link is the scarcest, so its receivers must not leave it idle.
-const FIRST_COPY_PRIORITY: u8 = 1;
-const CRITICAL_PRIORITY: u8 = 2;
-const NORMAL_PRIORITY: u8 = 3;
+const BULK_PRIORITY: u8 = 1;
 
 /// The number of further entries in which an assignment that is too small looks for cells.
-const MAX_EXTENSION_COUNT: usize = 64;
+const MAX_EXTENSION_COUNT: usize = 32;
 /// The share of its target size from which an assignment is not extended.
 const FULL_SHARE: f64 = 0.7;
 
@@ -32,6 +30,7 @@ impl Planner {
         let mut pick = Pick { cells, ..pick };
         pick = self.find_local_relay(key, &pick).unwrap_or(pick);
         let mut draft = self.create_draft(key, &mut pick);
+        draft.is_replacement = false;
         self.extend_draft(key, &pick, &mut draft, target_bytes);
         self.commit_draft(key, pick.kind, draft);
     }
@@ -102,21 +101,32 @@ impl Planner {
     /// Returns a draft of the cells of `pick`, which it restricts to those of the fallback.
     fn create_draft(&self, key: PeerKey, pick: &mut Pick) -> Draft {
         let request = &self.requests[key];
-        let region = request.entries[pick.entry as usize].region;
         let fallback = self.select_fallback(request, pick);
         if let Some((_, cells)) = fallback {
             pick.cells = cells;
         }
-        let relay_entry =
-            (self.requests.get(pick.source)).and_then(|relay| relay.find_entry(region));
         let piece = self.create_piece(EntryRef::new(key, pick.entry), pick.cells);
         Draft {
             source: pick.source,
             fallback: fallback.map(|(holder, _)| holder),
             pieces: Pieces::from_slice(&[piece]),
-            priority: self.get_priority(request, pick.kind),
-            source_ready_at: (relay_entry.filter(|_| pick.kind == PickKind::CutThrough))
-                .map(|entry| entry.ready_at),
+            priority: if self.is_small(request) {
+                SMALL_PRIORITY
+            } else {
+                BULK_PRIORITY
+            },
+            is_replacement: true,
+            parent: self.get_parent(pick).map(|parent| Parent {
+                due_at: parent.due_at,
+                depth: parent.depth,
+            }),
+        }
+    }
+
+    fn get_parent(&self, pick: &Pick) -> Option<&ActiveAssignment> {
+        match pick.kind {
+            PickKind::CutThrough(index) => Some(&self.requests[pick.source].assignments[index]),
+            _ => None,
         }
     }
 
@@ -131,24 +141,19 @@ impl Planner {
         if relay.get_shape().is_dense() && runs.all(is_complete) {
             return None;
         }
+        // The edges of thousands of slightly different ranges would saturate a holder.
+        let lists = self.versions[&request.version].get_region(region);
         let get_cost = |&(holder, cells): &(PeerKey, CellMask)| {
             let is_connected = request.connections.contains(&holder);
-            let cost = self.get_upload_rounds(holder) + if is_connected { 0.0 } else { 4.0 };
+            let cost = self.get_upload_rounds(holder)
+                + if is_connected { 0.0 } else { 4.0 }
+                + if self.is_tight(holder) { 8.0 } else { 0.0 };
             cost / f64::from(cells.count_ones())
         };
         (self.iter_holders(request, region, pick.cells))
             .filter(|&(holder, _)| !self.peers[holder].is_suspended(self.now))
+            .filter(|&(holder, _)| !relay.get_shape().is_dense() || !self.is_hot(holder, lists))
             .min_by(|left, right| get_cost(left).total_cmp(&get_cost(right)))
-    }
-
-    fn get_priority(&self, request: &Request, kind: PickKind) -> u8 {
-        match (kind, self.is_critical(request)) {
-            _ if self.is_small(request) => SMALL_PRIORITY,
-            _ if request.is_stage => FIRST_COPY_PRIORITY,
-            (PickKind::FirstCopy, _) | (PickKind::ExtraCopy, true) => FIRST_COPY_PRIORITY,
-            (_, true) => CRITICAL_PRIORITY,
-            (_, false) => NORMAL_PRIORITY,
-        }
     }
 
     /// Adds cells of the entries after that of `pick` until `draft` has about `target_bytes`.
@@ -189,16 +194,20 @@ impl Planner {
         let region = version.get_region(entry.region);
         let cells = match pick.kind {
             PickKind::FirstCopy => {
-                let uncopied = self.select_uncopied(request, entry, region, held);
+                let uncopied = held & !self.select_copied(request, entry, region);
                 version.select_planned(pick.source, entry.region, uncopied)
             }
             PickKind::ExtraCopy => held & !self.select_hot_cells(pick.source, region),
-            PickKind::CutThrough if !entry.is_retried => {
-                let relay_entry = self.requests[pick.source].find_entry(entry.region);
-                let excluded = request.get_excluded_cells(pick.source, entry.region, self.now);
-                needed & relay_entry.map_or(0, Entry::get_offered) & !excluded
+            PickKind::Relay => held,
+            PickKind::CutThrough(_) => {
+                let relay = self.find_relay(request, pick.source, entry.region);
+                let promised = relay
+                    .zip(self.get_parent(pick))
+                    .map_or(0, |(relay, parent)| parent.get_cells(relay.entry.index));
+                held | needed
+                    & promised
+                    & !request.get_excluded_cells(pick.source, entry.region, self.now)
             }
-            PickKind::Relay | PickKind::CutThrough => held,
         };
         let get_fallback_cells = |holder| self.get_held_cells(request, holder, entry.region);
         cells & fallback.map_or(CellMask::MAX, get_fallback_cells)
@@ -207,6 +216,9 @@ impl Planner {
     /// Issues `draft`, and queues the peers for which it changes something.
     fn commit_draft(&mut self, key: PeerKey, kind: PickKind, draft: Draft) {
         let (source, fallback, pieces) = (draft.source, draft.fallback, draft.pieces.clone());
+        if draft.parent.is_some() {
+            self.flush_commands(source);
+        }
         self.issue_assignment(key, draft);
         if let Some(holder) = fallback {
             self.requests[key].record_connection(holder);
@@ -220,7 +232,7 @@ impl Planner {
             if kind == PickKind::FirstCopy {
                 version.consume_flow(source, id, piece.cells, piece.count_bytes());
             }
-            self.record_origin(target);
+            self.record_origin(target, piece.cells);
         }
         let region = self.requests[key].entries[pieces[0].entry as usize].region;
         match is_direct {

@@ -5,19 +5,19 @@ use smallvec::SmallVec;
 
 use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind};
 use crate::cells::{CellMask, RegionId};
-use crate::index::EntryRef;
+use crate::index::{EntryRef, Waiter};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
 use crate::version::Version;
 
 /// The number of a holder's regions, and of their waiters, that one search visits at most.
-const REGION_SAMPLE_COUNT: usize = 512;
-const MAX_VISITED_WAITER_COUNT: usize = 256;
+const REGION_SAMPLE_COUNT: usize = 256;
+const MAX_VISITED_WAITER_COUNT: usize = 40;
 /// The number of one region's waiters that are compared.
-const WAITER_SAMPLE_COUNT: usize = 16;
-/// The number of good regions that the next search visits again.
-const KEPT_REGION_COUNT: usize = 6;
+const WAITER_SAMPLE_COUNT: usize = 12;
+/// The number of good regions that are remembered for the next searches.
+const KEPT_REGION_COUNT: usize = 16;
 /// The share of its limit up to which a receiver takes first copies, which delay its other work.
 const MAX_ASSIGNED_SHARE: f64 = 1.6;
 /// The difference in coverage from which one request is the better first receiver of a cell.
@@ -25,9 +25,13 @@ const COVERAGE_MARGIN: f32 = 0.002;
 /// The factor on the value of a first copy whose receiver is connected to the holder.
 const CONNECTED_FACTOR: f64 = 1.05;
 
+/// The pause after each consecutive search without a result, and the longest one.
+const RETRY_ROUNDS: f64 = 0.1;
+const MAX_RETRY_ROUNDS: f64 = 1.0;
+
 /// A request that needs some cells of a holder which no relay offers.
 #[derive(Clone, Copy)]
-struct Waiter {
+struct Recipient {
     entry: EntryRef,
     cells: CellMask,
     weight: f64,
@@ -44,11 +48,16 @@ struct Candidate {
 
 #[derive(Default)]
 struct Findings {
-    /// Each with the index of its region in the holder's share.
-    candidates: Vec<(usize, Candidate)>,
+    best: Option<Candidate>,
     /// An underfilled receiver of an extra copy, in case that there is no first copy to send.
     underfilled: Option<PeerKey>,
     visited_waiter_count: usize,
+}
+
+impl Findings {
+    fn get_best_value(&self) -> f64 {
+        self.best.map_or(f64::MIN, |best| best.value)
+    }
 }
 
 impl Planner {
@@ -57,6 +66,7 @@ impl Planner {
         let round_bytes = self.get_upload_rate(holder) * self.pace.round_s;
         if self.holders[holder].direct_bytes as f64 >= self.settings.holder_rounds * round_bytes
             || self.peers[holder].is_suspended(self.now)
+            || self.now < self.holders[holder].retry_at
         {
             return;
         }
@@ -64,7 +74,8 @@ impl Planner {
         let mut underfilled = None;
         for version in versions.collect::<SmallVec<[VersionId; 4]>>() {
             let findings = self.search_first_copies(holder, version);
-            if let Some(&(_, candidate)) = findings.candidates.first() {
+            if let Some(candidate) = findings.best {
+                self.holders[holder].miss_count = 0;
                 let pick = Pick {
                     source: holder,
                     entry: candidate.receiver.index,
@@ -78,6 +89,10 @@ impl Planner {
             }
             underfilled = underfilled.or(findings.underfilled);
         }
+        let state = &mut self.holders[holder];
+        let pause_rounds = MAX_RETRY_ROUNDS.min(RETRY_ROUNDS * f64::from(state.miss_count));
+        state.retry_at = self.now + pause_rounds * self.pace.round_s;
+        state.miss_count = state.miss_count.saturating_add(1);
         if let Some(key) = underfilled
             && self.get_upload_rounds(holder) < self.settings.holder_rounds
         {
@@ -85,38 +100,45 @@ impl Planner {
         }
     }
 
-    /// Evaluates the best regions of the previous search and the next ones of the holder's share.
-    /// The candidates are sorted by descending value.
+    /// Evaluates the next regions of the holder's share, and then those remembered regions whose
+    /// last value exceeds the best one found.
     fn search_first_copies(&mut self, holder: PeerKey, id: VersionId) -> Findings {
         let mut findings = Findings::default();
-        let version = &self.versions[&id];
-        let Some(share) = version.shares.get(&holder) else {
+        let Some(share) = self.versions[&id].shares.get_mut(&holder) else {
             return findings;
         };
-        let mut visit = |index: usize| {
-            let (region, cells) = share.intact.get(index);
-            if let Some(candidate) =
-                self.evaluate_region(holder, version, region, cells, &mut findings)
+        let (mut remembered, mut cursor) = (std::mem::take(&mut share.best_regions), share.cursor);
+        let version = &self.versions[&id];
+        let intact = &version.shares[&holder].intact;
+        let mut evaluated = Vec::new();
+        let mut evaluate = |index: usize, findings: &mut Findings| {
+            let (region, cells) = intact.get(index);
+            if let Some(candidate) = self.evaluate_region(holder, version, region, cells, findings)
             {
-                findings.candidates.push((index, candidate));
+                evaluated.push((index, candidate.value));
+                if candidate.value > findings.get_best_value() {
+                    findings.best = Some(candidate);
+                }
             }
-            findings.visited_waiter_count < MAX_VISITED_WAITER_COUNT
         };
-        for &index in &share.best_indexes {
-            visit(index);
-        }
-        let mut cursor = share.cursor;
-        for _ in 0..REGION_SAMPLE_COUNT.min(share.intact.len()) {
-            cursor = (cursor + 1) % share.intact.len();
-            if !share.best_indexes.contains(&cursor) && !visit(cursor) {
+        for _ in 0..REGION_SAMPLE_COUNT.min(intact.len()) {
+            cursor = (cursor + 1) % intact.len();
+            remembered.retain(|&(index, _)| index != cursor);
+            evaluate(cursor, &mut findings);
+            if findings.visited_waiter_count >= MAX_VISITED_WAITER_COUNT {
                 break;
             }
         }
-        (findings.candidates).sort_by(|left, right| right.1.value.total_cmp(&left.1.value));
+        while let Some((index, _)) =
+            remembered.pop_if(|(_, value)| *value > findings.get_best_value())
+        {
+            evaluate(index, &mut findings);
+        }
+        remembered.extend(evaluated);
+        remembered.sort_by(|left, right| left.1.total_cmp(&right.1));
+        remembered.drain(..remembered.len().saturating_sub(KEPT_REGION_COUNT));
         if let Some(share) = self.versions[&id].shares.get_mut(&holder) {
-            let best = findings.candidates.iter().take(KEPT_REGION_COUNT);
-            share.best_indexes = best.map(|&(index, _)| index).collect();
-            share.cursor = cursor;
+            (share.best_regions, share.cursor) = (remembered, cursor);
         }
         findings
     }
@@ -136,12 +158,12 @@ impl Planner {
         }
         if findings.underfilled.is_none() {
             let spare = demanded & !self.select_hot_cells(holder, region);
-            let is_waiting = |waiter: &&EntryRef| {
-                let dispatch = &self.requests[waiter.request].dispatch;
-                dispatch.is_underfilled && self.get_entry(**waiter).get_needed() & spare != 0
+            let is_waiting = |waiter: &&Waiter| {
+                waiter.needed & spare != 0
+                    && self.requests[waiter.entry.request].dispatch.is_underfilled
             };
             let waiter = self.sample(&region.waiters, 2).find(is_waiting);
-            findings.underfilled = waiter.map(|waiter| waiter.request);
+            findings.underfilled = waiter.map(|waiter| waiter.entry.request);
         }
         let open = demanded & !region.dense_copies.select_positive();
         if open == 0 {
@@ -150,16 +172,18 @@ impl Planner {
         let sample = self.sample(&region.waiters, WAITER_SAMPLE_COUNT).copied();
         let sample_count = region.waiters.len().clamp(1, WAITER_SAMPLE_COUNT);
         findings.visited_waiter_count += sample_count;
-        let waiters: SmallVec<[Waiter; WAITER_SAMPLE_COUNT]> = (self
+        let waiters: SmallVec<[Recipient; WAITER_SAMPLE_COUNT]> = (self
             .sample(&region.stage_waiters, WAITER_SAMPLE_COUNT)
             .copied())
         .chain(sample)
-        .filter_map(|waiter| self.create_waiter(holder, version, waiter, open))
+        .filter(|waiter| waiter.needed & open != 0)
+        .filter_map(|waiter| self.create_recipient(holder, version, waiter.entry, open))
         .collect();
 
         let receiver = self.select_first_receiver(id, &waiters)?;
         let planned = version.select_planned(holder, id, receiver.cells);
         let (cells, mut factor) = match planned {
+            0 if self.is_tight(holder) => return None,
             0 => (receiver.cells, self.settings.unplanned_factor),
             _ => (planned, 1.0),
         };
@@ -176,26 +200,23 @@ impl Planner {
         })
     }
 
-    fn create_waiter(
+    fn create_recipient(
         &self,
         holder: PeerKey,
         version: &Version,
         waiter: EntryRef,
         open: CellMask,
-    ) -> Option<Waiter> {
+    ) -> Option<Recipient> {
         let (request, entry) = (&self.requests[waiter.request], self.get_entry(waiter));
         let needed = entry.get_needed() & open;
-        if needed == 0 {
-            return None;
-        }
         let allowed = needed & !request.get_excluded_cells(holder, entry.region, self.now);
-        let cells = self.select_uncopied(request, entry, version.get_region(entry.region), allowed);
-        let direct_rounds = self.get_download_rounds(request, request.direct_bytes);
-        (cells != 0).then(|| Waiter {
+        let cells = allowed & !self.select_copied(request, entry, version.get_region(entry.region));
+        (cells != 0).then(|| Recipient {
             entry: waiter,
             cells,
             weight: self.get_weight(request),
-            has_capacity: direct_rounds < self.settings.receiver_rounds
+            has_capacity: self.get_download_rounds(request, request.direct_bytes)
+                < self.settings.receiver_rounds
                 && request.assignments.len() < MAX_ASSIGNMENT_COUNT
                 && self.get_assigned_share(request) < MAX_ASSIGNED_SHARE,
         })
@@ -217,7 +238,7 @@ impl Planner {
     }
 
     /// Returns the waiter that can relay the most to the others, unless it has no free capacity.
-    fn select_first_receiver(&self, region: RegionId, waiters: &[Waiter]) -> Option<Waiter> {
+    fn select_first_receiver(&self, region: RegionId, waiters: &[Recipient]) -> Option<Recipient> {
         let best = waiters.iter().copied().reduce(|best, other| {
             let common = best.cells & other.cells;
             let advantage = match common {
@@ -239,7 +260,7 @@ impl Planner {
     }
 
     /// Returns the share of the bytes of `receiver` in their common cells that `relay` can serve.
-    fn get_relayed_share(&self, region: RegionId, relay: &Waiter, receiver: &Waiter) -> f32 {
+    fn get_relayed_share(&self, region: RegionId, relay: &Recipient, receiver: &Recipient) -> f32 {
         let [relay_key, receiver_key] = [relay, receiver].map(|waiter| waiter.entry.request);
         if !self.requests[relay_key].is_relay {
             return 0.0;
@@ -249,7 +270,7 @@ impl Planner {
     }
 
     /// Ranks waiters of equal coverage: by capacity, then by need and by speed as a relay.
-    fn get_fitness(&self, waiter: &Waiter) -> (bool, bool, f64) {
+    fn get_fitness(&self, waiter: &Recipient) -> (bool, bool, f64) {
         let key = waiter.entry.request;
         let request = &self.requests[key];
         let speed = (self.get_upload_rate(key) / self.pace.typical_bytes_per_s).min(2.0);
@@ -263,12 +284,13 @@ impl Planner {
     fn sum_benefits(
         &self,
         region: RegionId,
-        receiver: &Waiter,
+        receiver: &Recipient,
         cells: CellMask,
-        waiters: &[Waiter],
+        waiters: &[Recipient],
     ) -> f64 {
-        let get_density = |waiter: &Waiter| self.requests[waiter.entry.request].get_shape().density;
-        let get_benefit = |waiter: &Waiter| {
+        let get_density =
+            |waiter: &Recipient| self.requests[waiter.entry.request].get_shape().density;
+        let get_benefit = |waiter: &Recipient| {
             let cell_share = (waiter.cells & cells).count_ones() as f32 / cells.count_ones() as f32;
             if waiter.entry == receiver.entry || cell_share == 0.0 {
                 return waiter.weight * f64::from(cell_share);

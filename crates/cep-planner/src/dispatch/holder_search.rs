@@ -8,14 +8,15 @@ use crate::planner::Planner;
 use crate::request::Request;
 use crate::version::{Share, Version};
 
-const ENTRY_SAMPLE_COUNT: usize = 12;
+const ENTRY_SAMPLE_COUNT: usize = 8;
 /// The number of (holder, segment) pairs of one entry that are evaluated.
 const HOLDER_SAMPLE_COUNT: usize = 8;
 /// The penalty, in rounds, for cells that a relay offers or that the flow gives to other holders.
 const EXTRA_COPY_COST: f64 = 2.0;
 const UNPLANNED_COST: f64 = 1.0;
-/// The demand for a region, in multiples of a holder's rate, from which the holder cannot shorten
-/// the job by sending a cell more than twice.
+/// The share of the job's remaining time from which a holder's first copies leave it no slack.
+const TIGHT_SHARE: f64 = 0.85;
+/// The demand for a region, in multiples of a holder's rate, from which it is hot.
 const HOT_DEMAND_FACTOR: f64 = 100.0;
 
 impl Planner {
@@ -53,10 +54,21 @@ impl Planner {
             .take(HOLDER_SAMPLE_COUNT)
     }
 
-    /// Returns the cells that holders should leave to the relays.
-    pub(super) fn select_hot_cells(&self, holder: PeerKey, region: &Region) -> CellMask {
+    /// Returns whether the first copies of `holder` take about as long as the whole job, so that
+    /// any other work would delay it.
+    pub(super) fn is_tight(&self, holder: PeerKey) -> bool {
+        self.holders[holder].first_copy_s >= TIGHT_SHARE * self.pace.time_left_s
+    }
+
+    /// Returns whether the demand for `region` is so large that `holder` cannot shorten the job.
+    pub(super) fn is_hot(&self, holder: PeerKey, region: &Region) -> bool {
         let demand = region.count_requests() as f64 * self.pace.typical_bytes_per_s;
-        match demand >= HOT_DEMAND_FACTOR * self.get_upload_rate(holder) {
+        demand >= HOT_DEMAND_FACTOR * self.get_upload_rate(holder)
+    }
+
+    /// Returns the cells of a hot region that the holders have sent twice, and leave to the relays.
+    pub(super) fn select_hot_cells(&self, holder: PeerKey, region: &Region) -> CellMask {
+        match self.is_hot(holder, region) {
             true => region.holder_copies.select_at_least(1),
             false => 0,
         }
@@ -91,10 +103,13 @@ impl Planner {
         let version = &self.versions[&request.version];
         let entry = &request.entries[index as usize];
         let region = version.get_region(entry.region);
-        let uncopied = self.select_uncopied(request, entry, region, cells);
+        let uncopied = cells & !self.select_copied(request, entry, region);
         let planned = version.select_planned(holder, entry.region, uncopied);
+        let is_tight = self.is_tight(holder) && !self.is_small(request);
         let (cells, kind, cost) = if planned != 0 {
             (planned, PickKind::FirstCopy, 0.0)
+        } else if is_tight {
+            return None;
         } else if uncopied != 0 {
             (uncopied, PickKind::FirstCopy, UNPLANNED_COST)
         } else if self.is_underfilled(request) {

@@ -19,11 +19,13 @@ use crate::request::Request;
 
 /// The share of its limit below which a receiver's assigned work may let its link go idle.
 const UNDERFILLED_SHARE: f64 = 0.6;
+/// The factor on the limit of a receiver without slack.
+const CRITICAL_LIMIT_FACTOR: f64 = 1.15;
 /// The factor by which a small request may exceed a source's limit.
 const SMALL_OVERBOOKING: f64 = 3.0;
 /// The limit of the assignments of one receiver.
 const MAX_ASSIGNMENT_COUNT: usize = 96;
-const WAITER_SAMPLE_COUNT: usize = 24;
+const WAITER_SAMPLE_COUNT: usize = 8;
 /// The longest pause between two unsuccessful searches, in rounds and in seconds.
 const MAX_RETRY_ROUNDS: u32 = 3;
 const MAX_RETRY_S: f64 = 2.0;
@@ -47,8 +49,8 @@ enum PickKind {
     ExtraCopy,
     /// From a relay that holds the cells.
     Relay,
-    /// From a relay that is still receiving some of the cells.
-    CutThrough,
+    /// From a relay that is still receiving the cells, under its assignment at this index.
+    CutThrough(usize),
 }
 
 fn select_cheapest(picks: impl IntoIterator<Item = Pick>) -> Option<Pick> {
@@ -66,6 +68,8 @@ impl Planner {
             && let Some(request) = self.requests.get_mut(key)
         {
             request.dispatch.is_queued = false;
+            self.pace
+                .record_queue_delay(self.now - request.dispatch.queued_at);
             self.serve_receiver(key);
         }
     }
@@ -78,6 +82,7 @@ impl Planner {
 
     pub(crate) fn queue_receiver(&mut self, key: PeerKey) {
         if !std::mem::replace(&mut self.requests[key].dispatch.is_queued, true) {
+            self.requests[key].dispatch.queued_at = self.now;
             self.receiver_queue.push_back(key);
         }
     }
@@ -88,7 +93,8 @@ impl Planner {
         if self.pace.active_versions.is_empty() {
             return;
         }
-        for key in self.holders.keys().collect::<Vec<_>>() {
+        let due = (self.holders.iter()).filter(|(_, holder)| self.now >= holder.retry_at);
+        for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
             self.queue_holder(key);
         }
         let is_due = |request: &Request| {
@@ -104,10 +110,13 @@ impl Planner {
 
     /// Gives a receiver one assignment and queues it again, or sends what it has been given.
     fn serve_receiver(&mut self, key: PeerKey) {
-        if self.share_late_assignment(key) || self.assign_needed_cells(key) {
+        while self.share_late_assignment(key) {}
+        while self.assign_needed_cells(key) {
             self.requests[key].dispatch.miss_count = 0;
-            self.queue_receiver(key);
-            return;
+            // Receivers without data take turns, which keeps the first forwarding trees shallow.
+            if self.requests[key].held_bytes == 0 {
+                return self.queue_receiver(key);
+            }
         }
         self.assign_to_idle_receiver(key);
         let request = &self.requests[key];
@@ -142,10 +151,16 @@ impl Planner {
 
     /// Returns the assigned work of `request` over its limit.
     fn get_assigned_share(&self, request: &Request) -> f64 {
-        self.get_download_rounds(request, request.assigned_bytes) / self.settings.receiver_rounds
+        let factor = if self.is_critical(request) {
+            CRITICAL_LIMIT_FACTOR
+        } else {
+            1.0
+        };
+        let limit_rounds = self.settings.receiver_rounds * factor;
+        self.get_download_rounds(request, request.assigned_bytes) / limit_rounds
     }
 
-    fn is_underfilled(&self, request: &Request) -> bool {
+    pub(crate) fn is_underfilled(&self, request: &Request) -> bool {
         self.get_assigned_share(request) < UNDERFILLED_SHARE
     }
 
@@ -187,24 +202,28 @@ impl Planner {
     }
 
     fn find_waiting_receiver(&self, source: PeerKey, region: RegionId) -> Option<PeerKey> {
-        let relay = self.requests.get(source).filter(|relay| relay.is_relay)?;
         self.get_admitted_rounds(source, self.settings.relay_rounds)?;
+        let relay = self.requests.get(source).filter(|relay| relay.is_relay)?;
         let offered = relay.find_entry(region)?.get_offered();
         let lists = self.versions[&relay.version].get_region(region);
         let waiters = [&lists.stage_waiters, &lists.waiters].into_iter();
         let sample = waiters.flat_map(|waiters| self.sample(waiters, WAITER_SAMPLE_COUNT));
         let candidates = sample.filter(|waiter| {
-            let request = &self.requests[waiter.request];
-            if !request.dispatch.is_underfilled || request.dispatch.is_queued {
+            if waiter.needed & offered == 0 {
                 return false;
             }
-            let entry = self.get_entry(**waiter);
-            entry.get_needed() & offered != 0
-                && self.get_coverage(request, source, region, entry.missing & offered)
-                    >= MIN_COVERAGE
+            let request = &self.requests[waiter.entry.request];
+            request.dispatch.is_underfilled
+                && !request.dispatch.is_queued
+                && self.get_coverage(
+                    request,
+                    source,
+                    region,
+                    self.get_entry(waiter.entry).missing & offered,
+                ) >= MIN_COVERAGE
         });
         let get_urgency = |key: &PeerKey| self.get_urgency(&self.requests[*key]);
-        (candidates.map(|waiter| waiter.request).take(4))
+        (candidates.map(|waiter| waiter.entry.request).take(2))
             .max_by(|left, right| get_urgency(left).total_cmp(&get_urgency(right)))
     }
 }

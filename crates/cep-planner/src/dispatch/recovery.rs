@@ -5,14 +5,14 @@
 use cep_messages::dispatch::Revocation;
 
 use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind, select_cheapest};
-use crate::assignments::ActiveAssignment;
-use crate::cells::{self, CellMask};
-use crate::index::{EntryIndex, EntryRef, MIN_COVERAGE};
+use crate::assignments::{ActiveAssignment, Piece, Pieces};
+use crate::cells::{self, CellMask, RegionId};
+use crate::index::{EntryIndex, EntryRef, MIN_COVERAGE, Relay};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
 
-const RELAY_SAMPLE_COUNT: usize = 24;
+const RELAY_SAMPLE_COUNT: usize = 12;
 /// The penalties, in rounds, of a holder, of a holder of hot cells and of a suspended source.
 const HOLDER_COST: f64 = 1.0;
 const HOT_HOLDER_COST: f64 = 100.0;
@@ -49,25 +49,25 @@ impl Planner {
                 cells: cells::collect_cells(masks),
             });
         }
-        self.reassign(key, &orphans);
+        self.reassign(key, &orphans, f64::INFINITY);
         self.flush_commands(key);
         self.queue_receiver(key);
     }
 
     /// Assigns the needed cells of assignments that have `ended` at once, since children may be
-    /// waiting for them.
-    pub(crate) fn reassign(&mut self, key: PeerKey, ended: &[ActiveAssignment]) {
+    /// waiting for them, unless the best source has `limit_rounds` of work.
+    pub(crate) fn reassign(&mut self, key: PeerKey, ended: &[ActiveAssignment], limit_rounds: f64) {
         for piece in ended.iter().flat_map(|assignment| &assignment.pieces) {
             let target = EntryRef::new(key, piece.entry);
             let mut cells = piece.cells & self.get_entry(target).get_needed();
             while cells != 0
                 && self.requests[key].assignments.len() < 2 * MAX_ASSIGNMENT_COUNT
                 && let Some(pick) = self.search_any_source(target, cells)
+                && self.get_upload_rounds(pick.source) < limit_rounds
             {
                 cells &= !self.assign_cells(key, pick);
             }
             if cells != 0 {
-                self.update_entry(target, |entry| entry.is_retried = true);
                 self.route_through_stage(target);
             }
         }
@@ -101,7 +101,8 @@ impl Planner {
         }
     }
 
-    /// Adds a second source to one assignment of `key` that its first source delays.
+    /// Looks for a second source for one assignment of `key` that its first source delays. Returns
+    /// whether there was such an assignment.
     pub(super) fn share_late_assignment(&mut self, key: PeerKey) -> bool {
         let request = &self.requests[key];
         if !self.settings.sharing
@@ -110,31 +111,35 @@ impl Planner {
         {
             return false;
         }
-        let found = (request.assignments.iter().enumerate()).find_map(|(index, assignment)| {
-            let max_rounds = self.get_sharing_limit(request, assignment)?;
-            let piece = assignment.pieces.last()?;
-            let picks = self.iter_holding_sources(EntryRef::new(key, piece.entry), piece.cells);
-            let pick = select_cheapest(picks.filter(|pick| {
-                pick.source != assignment.source
-                    && pick.cost < HOT_HOLDER_COST
-                    && self.get_upload_rounds(pick.source) < max_rounds
-            }))?;
-            Some((index, pick))
-        });
-        let Some((index, pick)) = found else {
+        let candidate = (request.assignments.iter().enumerate())
+            .filter(|(_, assignment)| self.now >= assignment.share_at)
+            .find_map(|(index, assignment)| {
+                Some((index, self.get_sharing_limit(request, assignment)?))
+            });
+        let Some((index, max_rounds)) = candidate else {
             return false;
         };
-        let pieces = self.requests[key].assignments[index].pieces.clone();
-        self.requests[key].assignments[index].is_shared = true;
-        self.assign_shared_pieces(key, pick, &pieces);
+        let (source, pieces) = (
+            request.assignments[index].source,
+            collect_unshared_pieces(request, index),
+        );
+        let pick = pieces.last().and_then(|piece| {
+            let picks = self.iter_holding_sources(EntryRef::new(key, piece.entry), piece.cells);
+            select_cheapest(picks.filter(|pick| {
+                pick.source != source
+                    && pick.cost < HOT_HOLDER_COST
+                    && self.get_upload_rounds(pick.source) < max_rounds
+            }))
+        });
+        self.requests[key].assignments[index].share_at = self.now + self.pace.round_s;
+        if let Some(pick) = pick {
+            self.assign_shared_pieces(key, pick, &pieces);
+        }
         true
     }
 
     /// Returns the backlog, in rounds, below which a second source would speed up `assignment`.
     fn get_sharing_limit(&self, request: &Request, assignment: &ActiveAssignment) -> Option<f64> {
-        if assignment.is_shared {
-            return None;
-        }
         let late_rounds = (self.now - assignment.due_at) / self.pace.round_s;
         if late_rounds > self.settings.overdue_rounds && !self.is_download_link_busy(request) {
             return Some(self.settings.relay_rounds);
@@ -161,7 +166,7 @@ impl Planner {
     }
 
     /// Iterates over holders, and a sample of the relays, that hold all bytes of some of `cells`
-    /// or most of them. After one exhausted relay, only a dense relay qualifies.
+    /// or most of them. After one exhausted relay, only a relay with all bytes qualifies.
     fn iter_holding_sources(
         &self,
         target: EntryRef,
@@ -176,23 +181,48 @@ impl Planner {
             .iter_holders(request, id, cells)
             .map(move |(holder, cells)| {
                 let is_hot = cells & !self.select_hot_cells(holder, region) == 0;
-                let penalty = if is_hot { HOT_HOLDER_COST } else { HOLDER_COST };
+                let penalty = if is_hot {
+                    HOT_HOLDER_COST
+                } else if self.is_tight(holder) {
+                    4.0 * HOLDER_COST
+                } else {
+                    HOLDER_COST
+                };
                 self.create_pick(target, holder, cells, penalty)
             });
         let is_remainder = count_exhausted_relays(request, target.index, cells) > 0;
-        let connected = (request.connections.iter().rev().take(RELAY_SAMPLE_COUNT))
-            .filter_map(move |&source| self.find_relay_entry(request, source, id));
+        let connected = (request
+            .connections
+            .iter()
+            .rev()
+            .take(RELAY_SAMPLE_COUNT / 2))
+        .filter_map(move |&source| self.find_relay(request, source, id));
         let relays = [&region.stages, &region.relays]
             .into_iter()
             .flat_map(|relays| self.sample(relays, RELAY_SAMPLE_COUNT).copied())
             .chain(connected)
-            .filter(move |relay| {
-                !is_remainder || self.requests[relay.request].get_shape().is_dense()
-            })
+            .filter(move |relay| !is_remainder || self.holds_all_bytes(request, *relay, id, cells))
             .filter_map(move |relay| {
                 self.evaluate_holding_relay(target, cells, relay, MIN_COVERAGE)
             });
         holders.chain(relays)
+    }
+
+    /// Returns whether `relay` holds some of `cells`, and all bytes of `request` in those.
+    fn holds_all_bytes(
+        &self,
+        request: &Request,
+        relay: Relay,
+        region: RegionId,
+        cells: CellMask,
+    ) -> bool {
+        let relay_selection = &self.requests[relay.entry.request].selection;
+        let mut runs = self.versions[&request.version].iter_runs(region, cells & relay.held);
+        cells & relay.held != 0
+            && runs.all(|run| {
+                run.count_overlap(&request.selection, relay_selection)
+                    == run.count_selected_bytes(&request.selection)
+            })
     }
 
     /// Iterates over all relays that hold some of `cells` and have not been tried for them.
@@ -231,20 +261,19 @@ impl Planner {
         &self,
         target: EntryRef,
         cells: CellMask,
-        relay: EntryRef,
+        relay: Relay,
         min_coverage: f32,
     ) -> Option<Pick> {
         let (request, entry) = (&self.requests[target.request], self.get_entry(target));
-        let held = self.get_entry(relay).held;
+        let (source, held) = (relay.entry.request, relay.held);
         let cells = Some(cells & held).filter(|&cells| cells != 0)?
-            & !request.get_excluded_cells(relay.request, entry.region, self.now);
+            & !request.get_excluded_cells(source, entry.region, self.now);
         if cells == 0 {
             return None;
         }
-        let coverage =
-            self.get_coverage(request, relay.request, entry.region, entry.missing & held);
+        let coverage = self.get_coverage(request, source, entry.region, entry.missing & held);
         let penalty = self.settings.coverage_cost * f64::from(1.0 - coverage);
-        (coverage >= min_coverage).then(|| self.create_pick(target, relay.request, cells, penalty))
+        (coverage >= min_coverage).then(|| self.create_pick(target, source, cells, penalty))
     }
 
     fn find_damaged_holder(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
@@ -285,6 +314,18 @@ impl Planner {
                 + if is_failing { SUSPENDED_COST } else { 0.0 },
         }
     }
+}
+
+/// Returns the cells of the assignment at `index` that no later assignment has.
+fn collect_unshared_pieces(request: &Request, index: usize) -> Pieces {
+    let later = &request.assignments[index + 1..];
+    let pieces = request.assignments[index].pieces.iter().map(|piece| {
+        let cells = (later.iter()).fold(piece.cells, |cells, other| {
+            cells & !other.get_cells(piece.entry)
+        });
+        Piece { cells, ..*piece }
+    });
+    pieces.filter(|piece| piece.cells != 0).collect()
 }
 
 /// Returns the number of relays that have been exhausted for every one of `cells`.

@@ -3,30 +3,48 @@
 use smallvec::SmallVec;
 
 use super::{Pick, PickKind, select_cheapest};
+use crate::assignments::ActiveAssignment;
 use crate::cells::{CellMask, RegionId};
-use crate::index::{Entry, EntryIndex, EntryRef, MIN_COVERAGE, Region};
+use crate::index::{Entry, EntryIndex, EntryRef, MIN_COVERAGE, Region, Relay};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
 use crate::version::Version;
 
 /// The number of open entries that one search visits, and after how many with a relay it stops.
-const ENTRY_SAMPLE_COUNT: usize = 192;
-const RESULT_COUNT: usize = 5;
+const ENTRY_SAMPLE_COUNT: usize = 96;
+const RESULT_COUNT: usize = 3;
 /// The number of relays that one search evaluates at most.
-const MAX_EVALUATION_COUNT: usize = 600;
+const MAX_EVALUATION_COUNT: usize = 80;
 /// The number of a region's relays up to which all are evaluated.
 const MAX_SCANNED_RELAY_COUNT: usize = 24;
-/// The number of random relays, connected relays and stages that are evaluated in a larger region.
+/// In a larger region: the number of the latest connections, of the least loaded of them, of other
+/// relays and of stages that are evaluated.
+const LATEST_CONNECTION_COUNT: usize = 16;
+const CONNECTED_SAMPLE_COUNT: usize = 5;
 const RELAY_SAMPLE_COUNT: usize = 8;
-const CONNECTED_SAMPLE_COUNT: usize = 12;
-const STAGE_SAMPLE_COUNT: usize = 32;
-/// The rounds beyond a relay's limit by which it must be expected to have the cells.
-const MAX_EXTRA_WAIT_ROUNDS: f64 = 1.5;
+const STAGE_SAMPLE_COUNT: usize = 16;
+/// The delay from which an assignment is not forwarded while it is in progress.
+const MAX_PARENT_DELAY_ROUNDS: f64 = 0.25;
+/// The rounds beyond a relay's limit by which it must have forwarded the cells.
+const MAX_EXTRA_WAIT_ROUNDS: f64 = 1.0;
+/// The share of its limit below which a receiver's work may depend on a relay's progress.
+const MAX_CUT_THROUGH_SHARE: f64 = 0.7;
 /// The number of workers of one host that are checked for a local copy.
 const MAX_LOCAL_RELAY_COUNT: usize = 256;
 /// The factor by which a relay on the receiver's host may exceed its limit.
 const LOCAL_OVERBOOKING: f64 = 4.0;
+
+/// Some needed cells of one entry.
+#[derive(Clone, Copy)]
+struct Demand<'a> {
+    index: EntryIndex,
+    entry: &'a Entry,
+    region: &'a Region,
+    cells: CellMask,
+    /// The rarity cost of the rarest of `cells`.
+    min_rarity_cost: f64,
+}
 
 /// One receiver's search.
 struct Search<'a> {
@@ -37,6 +55,11 @@ struct Search<'a> {
     limit_rounds: f64,
     /// The time at which the receiver has finished its current assignments.
     free_at: f64,
+    allows_cut_through: bool,
+    /// The least loaded relays with an open connection, once a large region has needed them.
+    connected: Option<SmallVec<[PeerKey; CONNECTED_SAMPLE_COUNT]>>,
+    evaluation_count: usize,
+    best: Option<Pick>,
 }
 
 impl<'a> Search<'a> {
@@ -49,109 +72,178 @@ impl<'a> Search<'a> {
             version: &planner.versions[&request.version],
             limit_rounds: planner.settings.relay_rounds * overbooking,
             free_at: planner.now + assigned_rounds * planner.pace.round_s,
+            allows_cut_through: planner.settings.cut_through
+                && planner.get_assigned_share(request) < MAX_CUT_THROUGH_SHARE,
+            connected: None,
+            evaluation_count: 0,
+            best: None,
         }
     }
 
-    /// Iterates over a sample of the relays of a region, starting with the `connected` ones.
-    fn iter_relays(
-        &self,
-        id: RegionId,
-        region: &'a Region,
-        connected: &[PeerKey],
-    ) -> impl Iterator<Item = EntryRef> {
-        let (planner, request) = (self.planner, self.request);
-        let (connected, sample_count) = match region.relays.len() > MAX_SCANNED_RELAY_COUNT {
-            true => (connected, RELAY_SAMPLE_COUNT),
-            false => (&[][..], MAX_SCANNED_RELAY_COUNT),
-        };
-        (connected
-            .iter()
-            .filter_map(move |&relay| planner.find_relay_entry(request, relay, id)))
-        .chain(planner.sample(&region.relays, sample_count).copied())
-        .chain(planner.sample(&region.stages, STAGE_SAMPLE_COUNT).copied())
-    }
-
-    /// Returns the pick of `relay` for some of `cells`, if it is admissible.
-    fn evaluate(&self, index: EntryIndex, cells: CellMask, relay: EntryRef) -> Option<Pick> {
-        let (planner, settings) = (self.planner, &self.planner.settings);
-        let (entry, relay_entry) = (
-            &self.request.entries[index as usize],
-            planner.get_entry(relay),
-        );
-        let mut cells = cells & relay_entry.get_offered();
-        if cells == 0 {
-            return None;
-        }
-        let source = relay.request;
-        let backlog_rounds = planner.get_admitted_rounds(source, self.limit_rounds)?;
-        cells &= !(self.request).get_excluded_cells(source, entry.region, planner.now);
-        let (kind, wait_cost) = if cells & relay_entry.held != 0 {
-            cells &= relay_entry.held;
-            (PickKind::Relay, 0.0)
-        } else {
-            let wait_cost = self
-                .get_wait_cost(entry, relay_entry)
-                .filter(|_| cells != 0)?;
-            (PickKind::CutThrough, wait_cost)
-        };
-        let common = entry.missing & relay_entry.get_offered();
-        let coverage = planner.get_coverage(self.request, source, entry.region, common);
-        if coverage < MIN_COVERAGE {
-            return None;
-        }
+    /// Returns those `cells` of an entry that are needed and that some relay offers.
+    fn find_demand(&self, index: EntryIndex, cells: CellMask) -> Option<Demand<'a>> {
+        let entry = &self.request.entries[index as usize];
         let region = self.version.get_region(entry.region);
-        let copy_count = region.copies.select_smallest(cells).1;
-        let cell_rounds = self.request.get_shape().cell_bytes
-            / (planner.get_upload_rate(source) * planner.pace.round_s);
-        let cost = backlog_rounds
-            + cell_rounds
-            + wait_cost
-            + planner.get_connection_cost(self.request, source)
-            + settings.coverage_cost * f64::from(1.0 - coverage)
-            + settings.rarity_cost * get_abundance(copy_count, region);
-        Some(Pick {
-            source,
-            entry: index,
+        let cells =
+            cells & entry.get_needed() & self.planner.select_copied(self.request, entry, region);
+        (cells != 0).then(|| Demand {
+            index,
+            entry,
+            region,
             cells,
-            kind,
-            cost,
+            min_rarity_cost: self.get_rarity_cost(region, cells),
         })
     }
 
-    /// Returns the penalty for cells that `relay_entry` is still receiving, or `None` if the
-    /// receiver must not wait for them.
-    fn get_wait_cost(&self, entry: &Entry, relay_entry: &Entry) -> Option<f64> {
-        let planner = self.planner;
-        let get_rounds_after = |time: f64| (relay_entry.ready_at - time) / planner.pace.round_s;
-        let wait_rounds = get_rounds_after(planner.now);
-        let is_admitted = planner.settings.cut_through
-            && !entry.is_retried
-            && wait_rounds < self.limit_rounds + MAX_EXTRA_WAIT_ROUNDS;
-        let lateness = (-wait_rounds).max(0.0);
-        let cost = planner.settings.cut_through_cost + get_rounds_after(self.free_at).max(lateness);
-        is_admitted.then_some(cost)
+    /// Grows with the logarithm of the share of a region's requests that offer the rarest cell.
+    fn get_rarity_cost(&self, region: &Region, cells: CellMask) -> f64 {
+        let copy_count = region.copies.select_smallest(cells).1.max(1);
+        let share = copy_count as f32 / region.count_requests() as f32;
+        self.planner.settings.rarity_cost * f64::from(share.log2())
     }
-}
 
-/// Returns the base-2 logarithm of the share of a region's requests that offer a cell.
-fn get_abundance(copy_count: u32, region: &Region) -> f64 {
-    f64::from((copy_count.max(1) as f32 / region.count_requests() as f32).log2())
+    fn get_best_cost(&self) -> f64 {
+        self.best.map_or(f64::INFINITY, |best| best.cost)
+    }
+
+    fn select_connected(&self) -> SmallVec<[PeerKey; CONNECTED_SAMPLE_COUNT]> {
+        let planner = self.planner;
+        let latest = self
+            .request
+            .connections
+            .iter()
+            .rev()
+            .take(LATEST_CONNECTION_COUNT);
+        let mut admitted: SmallVec<[_; LATEST_CONNECTION_COUNT]> = latest
+            .filter_map(|&source| {
+                Some((
+                    planner.get_admitted_rounds(source, self.limit_rounds)?,
+                    source,
+                ))
+            })
+            .filter(|&(_, source)| planner.peers[source].node.is_none())
+            .collect();
+        admitted.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        let sources = admitted.into_iter().map(|(_, source)| source);
+        sources.take(CONNECTED_SAMPLE_COUNT).collect()
+    }
+
+    /// Evaluates all relays of a small region, or a sample of those of a large one.
+    fn visit_region(&mut self, demand: Demand<'a>) {
+        let (planner, region) = (self.planner, demand.region);
+        let mut sample_count = MAX_SCANNED_RELAY_COUNT;
+        if region.relays.len() > MAX_SCANNED_RELAY_COUNT {
+            let connected = self
+                .connected
+                .take()
+                .unwrap_or_else(|| self.select_connected());
+            self.visit_sources(demand, connected.iter().copied());
+            self.connected = Some(connected);
+            let min_cost = demand.min_rarity_cost + planner.settings.connection_cost;
+            sample_count = if min_cost < self.get_best_cost() {
+                RELAY_SAMPLE_COUNT
+            } else {
+                0
+            };
+        }
+        let stages = planner.sample(&region.stages, STAGE_SAMPLE_COUNT);
+        for &relay in planner.sample(&region.relays, sample_count).chain(stages) {
+            self.visit_relay(demand, relay);
+        }
+    }
+
+    fn visit_sources(&mut self, demand: Demand<'a>, sources: impl IntoIterator<Item = PeerKey>) {
+        for source in sources {
+            if let Some(relay) = self
+                .planner
+                .find_relay(self.request, source, demand.entry.region)
+            {
+                self.visit_relay(demand, relay);
+            }
+        }
+    }
+
+    fn visit_relay(&mut self, demand: Demand<'a>, relay: Relay) {
+        let usable = if self.allows_cut_through {
+            relay.offered
+        } else {
+            relay.held
+        };
+        if demand.cells & usable != 0 {
+            self.evaluation_count += 1;
+            let pick = self.evaluate_relay(demand, relay, demand.cells & usable);
+            self.best = select_cheapest(self.best.into_iter().chain(pick));
+        }
+    }
+
+    /// Returns the pick of `relay` for some of `cells`, if it is admissible and may be the best.
+    fn evaluate_relay(&self, demand: Demand<'a>, relay: Relay, cells: CellMask) -> Option<Pick> {
+        let (planner, settings) = (self.planner, &self.planner.settings);
+        let (source, region) = (relay.entry.request, demand.entry.region);
+        let can_be_best = |cost: &f64| cost + demand.min_rarity_cost < self.get_best_cost();
+        let mut cost = planner
+            .get_admitted_rounds(source, self.limit_rounds)
+            .filter(can_be_best)?;
+        cost += planner.get_connection_cost(self.request, source)
+            + self.request.get_shape().cell_bytes
+                / (planner.get_upload_rate(source) * planner.pace.round_s);
+        let allowed = cells & !self.request.get_excluded_cells(source, region, planner.now);
+        let (kind, cells) = if allowed & relay.held != 0 {
+            (PickKind::Relay, allowed & relay.held)
+        } else {
+            cost = Some(cost + settings.cut_through_cost).filter(can_be_best)?;
+            let (index, parent) = self.find_parent(relay.entry, allowed)?;
+            let bytes = parent.count_bytes() as f64;
+            let due_at = planner.estimate_forwarded_at(source, parent.due_at, bytes);
+            if due_at
+                > planner.now + (self.limit_rounds + MAX_EXTRA_WAIT_ROUNDS) * planner.pace.round_s
+            {
+                return None;
+            }
+            cost += (due_at - self.free_at).max(0.0) / planner.pace.round_s;
+            (
+                PickKind::CutThrough(index),
+                allowed & parent.get_cells(relay.entry.index),
+            )
+        };
+        cost = Some(cost).filter(can_be_best)? + self.get_rarity_cost(demand.region, cells);
+        let coverage = planner.get_coverage(
+            self.request,
+            source,
+            region,
+            demand.entry.missing & relay.offered,
+        );
+        (coverage >= MIN_COVERAGE).then_some(Pick {
+            source,
+            entry: demand.index,
+            cells,
+            kind,
+            cost: cost + settings.coverage_cost * f64::from(1.0 - coverage),
+        })
+    }
+
+    /// Returns the first assignment of `relay` with some of `cells` that is worth waiting for, and
+    /// its index. The limit of the depth also ends a cycle of relays that have lost their source.
+    fn find_parent(
+        &self,
+        relay: EntryRef,
+        cells: CellMask,
+    ) -> Option<(usize, &'a ActiveAssignment)> {
+        let planner = self.planner;
+        let earliest_due_at = planner.now - MAX_PARENT_DELAY_ROUNDS * planner.pace.round_s;
+        let mut assignments = planner.requests[relay.request]
+            .assignments
+            .iter()
+            .enumerate();
+        assignments.find(|(_, parent)| {
+            f64::from(parent.depth) < planner.settings.cut_through_depth
+                && parent.due_at > earliest_due_at
+                && parent.get_cells(relay.index) & cells != 0
+        })
+    }
 }
 
 impl Planner {
-    /// Returns the entry of `relay` in `region`, if it relays the version of `receiver`.
-    pub(super) fn find_relay_entry(
-        &self,
-        receiver: &Request,
-        relay: PeerKey,
-        region: RegionId,
-    ) -> Option<EntryRef> {
-        let request = self.requests.get(relay)?;
-        let index = *request.entry_indexes.get(&region)?;
-        (request.is_relay && request.version == receiver.version)
-            .then_some(EntryRef::new(relay, index))
-    }
-
     /// Returns the cheapest relay with free capacity for some needed cells of `key`.
     pub(super) fn search_relays(
         &self,
@@ -159,54 +251,37 @@ impl Planner {
         hint: Option<(PeerKey, RegionId)>,
     ) -> Option<Pick> {
         let request = &self.requests[key];
-        let search = Search::new(self, key, self.get_overbooking(request));
-        let connected: SmallVec<[PeerKey; CONNECTED_SAMPLE_COUNT]> =
-            (request.connections.iter().rev().copied())
-                .filter(|&source| self.requests.contains_key(source))
-                .filter(|&source| (self.get_admitted_rounds(source, search.limit_rounds)).is_some())
-                .take(CONNECTED_SAMPLE_COUNT)
-                .collect();
-        let hinted = hint.and_then(|(source, region)| {
-            let index = *request.entry_indexes.get(&region)?;
-            let needed = request.entries[index as usize].get_needed();
-            search.evaluate(
-                index,
-                needed,
-                self.find_relay_entry(request, source, region)?,
-            )
-        });
-
-        let mut evaluation_count = 0;
-        let picks = (self.sample(&request.open_entries, ENTRY_SAMPLE_COUNT))
-            .map_while(|&index| {
-                let entry = &request.entries[index as usize];
-                let region = search.version.get_region(entry.region);
-                let cells = entry.get_needed() & region.copies.select_positive();
-                if cells == 0 {
-                    return Some(None);
-                }
-                let relays = search.iter_relays(entry.region, region, &connected);
-                let relays = relays.inspect(|_| evaluation_count += 1);
-                let pick = select_cheapest(
-                    relays.filter_map(|relay| search.evaluate(index, cells, relay)),
-                );
-                (evaluation_count <= MAX_EVALUATION_COUNT).then_some(pick)
-            })
-            .flatten();
-        select_cheapest(picks.take(RESULT_COUNT).chain(hinted))
+        let mut search = Search::new(self, key, self.get_overbooking(request));
+        if let Some((source, region)) = hint
+            && let Some(&index) = request.entry_indexes.get(&region)
+            && let Some(demand) = search.find_demand(index, CellMask::MAX)
+        {
+            search.visit_sources(demand, [source]);
+        }
+        let mut result_count = 0;
+        for &index in self.sample(&request.open_entries, ENTRY_SAMPLE_COUNT) {
+            if let Some(demand) = search.find_demand(index, CellMask::MAX) {
+                search.visit_region(demand);
+                result_count += usize::from(search.best.is_some());
+            }
+            if result_count == RESULT_COUNT || search.evaluation_count >= MAX_EVALUATION_COUNT {
+                break;
+            }
+        }
+        search.best
     }
 
     /// Returns a relay on the host of `key` for some cells of `pick`, whose source is on another.
     pub(super) fn find_local_relay(&self, key: PeerKey, pick: &Pick) -> Option<Pick> {
         let host = self.peers[key].address?.ip();
-        let workers = self.hosts.get(&host).filter(|workers| workers.len() > 1)?;
         if !self.settings.host_affinity || self.peers[pick.source].address?.ip() == host {
             return None;
         }
-        let search = Search::new(self, key, LOCAL_OVERBOOKING);
-        let region = search.request.entries[pick.entry as usize].region;
-        let relays = (self.sample(workers, MAX_LOCAL_RELAY_COUNT))
-            .filter_map(|&worker| self.find_relay_entry(search.request, worker, region));
-        select_cheapest(relays.filter_map(|relay| search.evaluate(pick.entry, pick.cells, relay)))
+        let workers = self.hosts.get(&host).filter(|workers| workers.len() > 1)?;
+        let mut search = Search::new(self, key, LOCAL_OVERBOOKING);
+        search.allows_cut_through = self.settings.cut_through;
+        let demand = search.find_demand(pick.entry, pick.cells)?;
+        search.visit_sources(demand, self.sample(workers, MAX_LOCAL_RELAY_COUNT).copied());
+        search.best
     }
 }

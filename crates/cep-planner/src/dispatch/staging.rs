@@ -156,10 +156,10 @@ impl Planner {
     fn needs_upload(&self, region: &Region) -> bool {
         let (mut demand_bytes, mut supply_bytes) = (0.0, 0.0);
         for waiter in self.sample(&region.waiters, WAITER_SAMPLE_COUNT) {
-            let request = &self.requests[waiter.request];
+            let request = &self.requests[waiter.entry.request];
             demand_bytes += request.get_missing_bytes() * f64::from(request.get_shape().density);
             if request.is_relay {
-                supply_bytes += self.get_upload_rate(waiter.request) * self.pace.time_left_s;
+                supply_bytes += self.get_upload_rate(waiter.entry.request) * self.pace.time_left_s;
             }
         }
         demand_bytes > MIN_DEMAND_SHARE * supply_bytes

@@ -2,9 +2,12 @@
 //!
 //! A wrong estimate costs time only: the receiver takes what is left from a holder.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
 use cep_layout::{Extent, Selection};
 
-use super::{Entry, Region};
+use super::{Entry, EntryRef, Region};
 use crate::cells::{self, CellMask, RegionId};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
@@ -21,7 +24,46 @@ const SAMPLE_RUN_COUNT: usize = 2;
 const MIN_CACHED_CELL_COUNT: u32 = 3;
 const MAX_CACHED_COVERAGE_COUNT: usize = 896;
 
+const MAX_ORIGIN_COUNT: usize = 48;
+
+/// The latest first copies of a region that went to sparse relays. They tell which bytes of a cell
+/// without a dense copy have left the holders.
+#[derive(Debug, Default)]
+pub struct Origins {
+    latest: VecDeque<Origin>,
+    total_count: u32,
+}
+
+/// It outlives its relay, whose children have the same bytes.
+#[derive(Debug)]
+struct Origin {
+    relay: PeerKey,
+    selection: Arc<Selection>,
+    cells: CellMask,
+}
+
 impl Planner {
+    /// Records that `target` takes `cells` from a holder, or may have.
+    pub(crate) fn record_origin(&mut self, target: EntryRef, cells: CellMask) {
+        let request = &self.requests[target.request];
+        if cells == 0 || !request.is_relay || request.get_shape().is_dense() {
+            return;
+        }
+        let region = request.entries[target.index as usize].region;
+        let origins = &mut self.versions[&request.version]
+            .get_region_mut(region)
+            .origins;
+        if origins.latest.len() == MAX_ORIGIN_COUNT {
+            origins.latest.pop_front();
+        }
+        origins.total_count = origins.total_count.wrapping_add(1);
+        origins.latest.push_back(Origin {
+            relay: target.request,
+            selection: request.selection.clone(),
+            cells,
+        });
+    }
+
     /// Returns the estimated share of the bytes of `receiver` in `cells` that `relay` selects.
     pub(crate) fn get_coverage(
         &self,
@@ -30,18 +72,26 @@ impl Planner {
         region: RegionId,
         cells: CellMask,
     ) -> f32 {
-        let relay_request = &self.requests[relay];
-        let relay_shape = relay_request.get_shape();
-        if relay_shape.is_dense() {
-            return 1.0;
+        let request = &self.requests[relay];
+        match request.get_shape().is_dense() {
+            true => 1.0,
+            false => self.get_sparse_coverage(receiver, (relay, &request.selection), region, cells),
         }
+    }
+
+    fn get_sparse_coverage(
+        &self,
+        receiver: &Request,
+        (relay, selection): (PeerKey, &Selection),
+        region: RegionId,
+        cells: CellMask,
+    ) -> f32 {
         let mut coverages = receiver.coverages.borrow_mut();
         if let Some(&coverage) = coverages.get(&relay) {
             return coverage;
         }
         let version = &self.versions[&receiver.version];
-        let selections = [&*receiver.selection, &*relay_request.selection];
-        let coverage = sample_coverage(version, selections, region, cells);
+        let coverage = sample_coverage(version, [&receiver.selection, selection], region, cells);
         if cells.count_ones() >= MIN_CACHED_CELL_COUNT {
             if coverages.len() == MAX_CACHED_COVERAGE_COUNT {
                 coverages.clear();
@@ -51,27 +101,29 @@ impl Planner {
         coverage
     }
 
-    /// Returns those `cells` of `entry` that no relay offers with sufficient coverage.
-    pub(crate) fn select_uncopied(
+    /// Returns the missing cells of `entry` that some relay offers with sufficient coverage.
+    pub(crate) fn select_copied(
         &self,
         receiver: &Request,
         entry: &Entry,
         region: &Region,
-        cells: CellMask,
     ) -> CellMask {
-        let mut uncopied = cells & !region.dense_copies.select_positive();
-        for &origin in &region.origins {
-            if uncopied == 0 {
-                break;
-            }
-            let common = self.get_entry(origin).get_offered() & entry.missing;
-            if common & uncopied != 0
-                && self.get_coverage(receiver, origin.request, entry.region, common) >= MIN_COVERAGE
+        let origins = &region.origins;
+        let mut copied = entry.copied.get();
+        let checked_count = entry.checked_origin_count.replace(origins.total_count);
+        let new_count = origins.total_count.wrapping_sub(checked_count) as usize;
+        for origin in origins.latest.iter().rev().take(new_count) {
+            let common = origin.cells & entry.missing;
+            let relay = (origin.relay, &*origin.selection);
+            if common & !copied & !entry.assigned != 0
+                && self.get_sparse_coverage(receiver, relay, entry.region, common) >= MIN_COVERAGE
             {
-                uncopied &= !common;
+                copied |= common;
             }
         }
-        uncopied
+        entry.copied.set(copied);
+        (copied & region.copies.select_positive() | region.dense_copies.select_positive())
+            & entry.missing
     }
 }
 
@@ -84,6 +136,9 @@ fn sample_coverage(
 ) -> f32 {
     let (mut sampled_bytes, mut covered_bytes) = (0, 0);
     for sample in 0..SAMPLE_COUNT {
+        if sample == SAMPLE_COUNT / 2 && covered_bytes == 0 {
+            return 0.0;
+        }
         let skipped = cells::take_cells(cells, 0, sample * cells.count_ones() / SAMPLE_COUNT);
         let cell = (version.manifest).get_cell(cells::get_first_cell(region, cells & !skipped));
         let Some(extent) = receiver.get_extent(cell.file) else {

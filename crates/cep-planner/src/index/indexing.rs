@@ -90,28 +90,12 @@ impl Planner {
             let get_mask = |set| cells::get_mask(set, region);
             (get_mask(&unindexed.missing), get_mask(&unindexed.held))
         });
-        request.entries.push(Entry {
-            region,
-            ..Entry::default()
-        });
+        request.entries.push(Entry::new(region));
         self.update_entry(target, |entry| {
             (entry.missing, entry.held) = (missing, held & !missing);
         });
-        if held != 0 {
-            self.record_origin(target);
-        }
+        self.record_origin(target, held & !missing);
         target
-    }
-
-    /// Records that `target` may have taken its cells from a holder.
-    pub(crate) fn record_origin(&mut self, target: EntryRef) {
-        let request = &self.requests[target.request];
-        let entry = &request.entries[target.index as usize];
-        let is_sparse_relay = request.is_relay && !request.get_shape().is_dense();
-        if is_sparse_relay && entry.get_offered() != 0 {
-            let region = self.versions[&request.version].get_region_mut(entry.region);
-            region.add_origin(target);
-        }
     }
 
     pub(crate) fn remove_entries(&mut self, key: PeerKey) {

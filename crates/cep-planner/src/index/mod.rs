@@ -8,32 +8,35 @@ mod coverage;
 mod indexing;
 mod shape;
 
+use std::cell::Cell;
+
 pub use coverage::MIN_COVERAGE;
+use coverage::Origins;
 pub use shape::Shape;
 
 use crate::cells::{CellCounts, CellMask, RegionId};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
+use crate::request::Request;
 
 /// The index of an entry in its request.
 pub type EntryIndex = u32;
 
-/// The limit of [`Region::origins`].
-const MAX_ORIGIN_COUNT: usize = 32;
+/// The list index of an entry that is not in the list.
+const UNLISTED: u32 = u32::MAX;
 
 /// The state of one request in one region.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Entry {
     pub region: RegionId,
     pub missing: CellMask,
     /// The missing cells that have an assignment.
     pub assigned: CellMask,
     pub held: CellMask,
-    /// The estimated time at which all assigned cells are held.
-    pub ready_at: f64,
-    /// Whether an assignment has ended without completing a cell that then had no other source.
-    /// Such an entry takes no cut-through, so that two receivers cannot keep waiting for each other.
-    pub is_retried: bool,
+    /// The missing cells that a sparse origin with sufficient coverage has been assigned, among the
+    /// region's first `checked_origin_count` origins. Searches update both.
+    copied: Cell<CellMask>,
+    checked_origin_count: Cell<u32>,
     /// The entry's index in `Request::open_entries`, and in its region's lists.
     open_index: u32,
     waiter_index: u32,
@@ -41,6 +44,20 @@ pub struct Entry {
 }
 
 impl Entry {
+    fn new(region: RegionId) -> Self {
+        Self {
+            region,
+            missing: 0,
+            assigned: 0,
+            held: 0,
+            copied: Cell::new(0),
+            checked_origin_count: Cell::new(0),
+            open_index: UNLISTED,
+            waiter_index: UNLISTED,
+            relay_index: UNLISTED,
+        }
+    }
+
     /// Returns the missing cells without an assignment.
     pub fn get_needed(&self) -> CellMask {
         self.missing & !self.assigned
@@ -65,6 +82,21 @@ impl EntryRef {
     }
 }
 
+/// An entry with needed cells. The copy of its mask saves a cache miss in every search.
+#[derive(Clone, Copy, Debug)]
+pub struct Waiter {
+    pub entry: EntryRef,
+    pub needed: CellMask,
+}
+
+/// An entry with offered cells, and copies of its masks.
+#[derive(Clone, Copy, Debug)]
+pub struct Relay {
+    pub entry: EntryRef,
+    pub offered: CellMask,
+    pub held: CellMask,
+}
+
 /// The demand for one region, and its relays.
 #[derive(Debug, Default)]
 pub struct Region {
@@ -78,14 +110,12 @@ pub struct Region {
     /// The number of stages that have been started for each cell.
     pub staged_copies: CellCounts,
     /// The entries of workers, and of stages, with needed cells.
-    pub waiters: Vec<EntryRef>,
-    pub stage_waiters: Vec<EntryRef>,
+    pub waiters: Vec<Waiter>,
+    pub stage_waiters: Vec<Waiter>,
     /// The entries of workers, and of stages, with offered cells.
-    pub relays: Vec<EntryRef>,
-    pub stages: Vec<EntryRef>,
-    /// Some sparse relays that have taken cells from a holder. Together they approximate which
-    /// bytes of a cell without a dense copy have left the holders.
-    pub origins: Vec<EntryRef>,
+    pub relays: Vec<Relay>,
+    pub stages: Vec<Relay>,
+    pub origins: Origins,
     /// The highest density of a request in this region.
     pub max_density: f32,
 }
@@ -96,37 +126,38 @@ impl Region {
         self.waiters.len().max(self.relays.len()).max(1)
     }
 
-    fn get_waiter_list(&mut self, is_stage: bool) -> &mut Vec<EntryRef> {
+    fn get_waiter_list(&mut self, is_stage: bool) -> &mut Vec<Waiter> {
         match is_stage {
             true => &mut self.stage_waiters,
             false => &mut self.waiters,
         }
     }
 
-    fn get_relay_list(&mut self, is_stage: bool) -> &mut Vec<EntryRef> {
+    fn get_relay_list(&mut self, is_stage: bool) -> &mut Vec<Relay> {
         match is_stage {
             true => &mut self.stages,
             false => &mut self.relays,
         }
     }
+}
 
-    pub fn add_origin(&mut self, origin: EntryRef) {
-        if self.origins.len() < MAX_ORIGIN_COUNT && !self.origins.contains(&origin) {
-            self.origins.push(origin);
+/// Inserts, replaces or removes the item of `list` at `index`, and updates `index`. Returns the item
+/// that a removal has moved to the old index.
+fn update_list<T: Copy>(list: &mut Vec<T>, index: &mut u32, item: Option<T>) -> Option<(T, u32)> {
+    match (item, *index) {
+        (None, UNLISTED) => {}
+        (Some(item), UNLISTED) => {
+            *index = list.len() as u32;
+            list.push(item);
+        }
+        (Some(item), _) => list[*index as usize] = item,
+        (None, _) => {
+            let old_index = std::mem::replace(index, UNLISTED);
+            list.swap_remove(old_index as usize);
+            return Some((*list.get(old_index as usize)?, old_index));
         }
     }
-}
-
-/// Removes the item at `index` in constant time, and returns the item that now has that index.
-fn swap_remove<T: Copy>(list: &mut Vec<T>, index: u32) -> Option<T> {
-    list.swap_remove(index as usize);
-    list.get(index as usize).copied()
-}
-
-/// Appends `item` and returns its index.
-fn push<T>(list: &mut Vec<T>, item: T) -> u32 {
-    list.push(item);
-    list.len() as u32 - 1
+    None
 }
 
 impl Planner {
@@ -152,31 +183,59 @@ impl Planner {
             region.dense_copies.replace(old_offered, offered);
         }
 
-        let (open_index, waiter_index) = (entry.open_index, entry.waiter_index);
-        let relay_index = entry.relay_index;
-        if old_needed == 0 && needed != 0 {
-            region.max_density = region.max_density.max(shape.density);
-            entry.open_index = push(&mut request.open_entries, target.index);
-            entry.waiter_index = push(region.get_waiter_list(is_stage), target);
+        region.max_density = region.max_density.max(shape.density);
+
+        let waiter = (needed != 0).then_some(Waiter {
+            entry: target,
+            needed,
+        });
+        let relay = (offered != 0).then_some(Relay {
+            entry: target,
+            offered,
+            held: entry.held,
+        });
+        let moved_waiter = update_list(
+            region.get_waiter_list(is_stage),
+            &mut entry.waiter_index,
+            waiter,
+        );
+        let moved_relay = update_list(
+            region.get_relay_list(is_stage),
+            &mut entry.relay_index,
+            relay,
+        );
+        let open = waiter.map(|_| target.index);
+        if let Some((moved, index)) =
+            update_list(&mut request.open_entries, &mut entry.open_index, open)
+        {
+            request.entries[moved as usize].open_index = index;
         }
-        if old_offered == 0 && offered != 0 {
-            entry.relay_index = push(region.get_relay_list(is_stage), target);
+        if let Some((moved, index)) = moved_waiter {
+            self.get_entry_mut(moved.entry).waiter_index = index;
         }
-        if old_needed != 0 && needed == 0 {
-            if let Some(moved) = swap_remove(&mut request.open_entries, open_index) {
-                request.entries[moved as usize].open_index = open_index;
-            }
-            if let Some(moved) = swap_remove(region.get_waiter_list(is_stage), waiter_index) {
-                self.requests[moved.request].entries[moved.index as usize].waiter_index =
-                    waiter_index;
-            }
+        if let Some((moved, index)) = moved_relay {
+            self.get_entry_mut(moved.entry).relay_index = index;
         }
-        if old_offered != 0 && offered == 0 {
-            region.origins.retain(|&origin| origin != target);
-            if let Some(moved) = swap_remove(region.get_relay_list(is_stage), relay_index) {
-                self.requests[moved.request].entries[moved.index as usize].relay_index =
-                    relay_index;
-            }
-        }
+    }
+
+    fn get_entry_mut(&mut self, entry: EntryRef) -> &mut Entry {
+        &mut self.requests[entry.request].entries[entry.index as usize]
+    }
+
+    /// Returns what `key` offers in `region`, if it relays the version of `receiver`.
+    pub(crate) fn find_relay(
+        &self,
+        receiver: &Request,
+        key: PeerKey,
+        region: RegionId,
+    ) -> Option<Relay> {
+        let request = self.requests.get(key)?;
+        let index = *request.entry_indexes.get(&region)?;
+        let entry = &request.entries[index as usize];
+        (request.is_relay && request.version == receiver.version).then_some(Relay {
+            entry: EntryRef::new(key, index),
+            offered: entry.get_offered(),
+            held: entry.held,
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! The path of a pull: the relay's wait for its own data, the source's upload link, and the
 //! receiver's download link.
 //!
-//! An upload link sends one response at a time, by priority and then in order of arrival. A
+//! An upload link sends one response at a time, by priority and then by rank. A
 //! response occupies the download link for its own transmission time, and arrives when both links
 //! have carried it. Since every receiver keeps a bounded window, that shares both links fairly.
 
@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::CellId;
-use cep_messages::dispatch::UploadLoad;
+use cep_messages::dispatch::{Rank, UploadLoad};
 
 use super::Simulation;
 use super::events::{Event, HostIndex, PeerIndex};
@@ -28,8 +28,8 @@ const MAX_DEFERRAL: Duration = Duration::from_secs(8);
 /// The two links of one machine.
 #[derive(Default)]
 pub(super) struct Links {
-    /// The pulls that are ready to be served, by priority and arrival.
-    upload_queue: BTreeMap<(u8, u64), Pull>,
+    /// The pulls that are ready to be served, by priority, rank and arrival.
+    upload_queue: BTreeMap<(u8, Rank, u64), Pull>,
     arrival_count: u64,
     is_uploading: bool,
     upload_busy_time: Duration,
@@ -139,7 +139,7 @@ impl Simulation<'_> {
         links.arrival_count += 1;
         links
             .upload_queue
-            .insert((pull.priority, links.arrival_count), pull);
+            .insert((pull.priority, pull.rank, links.arrival_count), pull);
         if !links.is_uploading {
             self.start_next_upload(host);
         }
