@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use cep_core::leader::ABANDON_TIMEOUT;
-use cep_layout::{RequestId, SegmentId};
+use cep_layout::{NodeId, RequestId, SegmentId};
 use cep_messages::admin::RequestState;
 use cep_messages::session::Outcome;
 
 use super::Promise;
 use super::dataset::{Leaves, extend_to_groups, get_segment_keys};
 use super::network::{Event, HostId, ProcessId};
+use super::scheduler::VERSION;
 use super::world::World;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -70,7 +71,8 @@ impl World {
 
     /// Checks the store of a worker that has declared `outcome`.
     pub fn check_outcome(&mut self, process: ProcessId, outcome: Outcome) {
-        let corrupt = self.get_store(process).corrupt.clone();
+        let store = self.get_store(process);
+        let corrupt = store.corrupt.intersect(&store.held);
         let unavailable = if outcome == Outcome::Complete {
             Leaves::new()
         } else {
@@ -132,6 +134,8 @@ impl World {
                 (None, _)
                 | (Some(Outcome::Complete), Some(RequestState::Complete))
                 | (Some(Outcome::Unavailable), Some(RequestState::Unavailable)) => {}
+                (_, Some(RequestState::VersionRemoved))
+                    if self.cluster.state.catalog.get_sealed(VERSION).is_none() => {}
                 (_, Some(RequestState::Cancelled)) if job.was_cancelled => {}
                 (outcome, state) => {
                     let detail = format!(
@@ -210,7 +214,7 @@ impl World {
             let Some(acknowledged_at) = run.acknowledged_at else {
                 return;
             };
-            let get_outage_start = |node: &cep_layout::NodeId| {
+            let get_outage_start = |node: &NodeId| {
                 let outage = &self.hosts[node.0 as HostId].outage;
                 if outage.contains(&now) {
                     outage.start

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use cep_layout::RequestId;
-use cep_messages::log::RequestCommand;
+use cep_layout::{NodeId, RequestId};
+use cep_messages::catalog::CatalogCommand;
+use cep_messages::log::{Command, RequestCommand};
 use rand::Rng;
 
 use super::Counter;
-use super::dataset::{Leaves, select_segment_leaves};
+use super::dataset::{Leaves, get_segment_keys, select_segment_leaves};
 use super::host::{Store, extend_period};
 use super::network::{Event, HostId, NEVER, ProcessId};
 use super::schedule::{DiskFault, Fault, FaultKind};
+use super::scheduler::{VERSION, create_version_name};
 use super::world::World;
 
 impl World {
@@ -49,19 +51,64 @@ impl World {
                 self.hosts[host].record_disturbance(until);
             }
             FaultKind::RepeatedCommands(host) => self.repeat_commands(host),
-            FaultKind::Cancellation(host) => {
-                let command = RequestCommand::Cancel {
-                    owner: None,
-                    request: RequestId(host as u64),
+            FaultKind::Cancellation(host) => self.cancel_request(host),
+            FaultKind::NewReplica(holder) => self.add_replica(holder),
+            FaultKind::VersionRemoval => {
+                let command = CatalogCommand::Remove {
+                    name: create_version_name(),
+                    nonce: 0,
                 };
-                if let (Ok(_), Some(job)) = (
-                    self.commit_operator_command(command),
-                    &mut self.hosts[host].job,
-                ) {
-                    job.was_cancelled = true;
-                }
+                // Without a leader, the operator's command fails and changes nothing.
+                let _ = self.commit_operator_command(Command::Catalog(command));
             }
         }
+    }
+
+    fn cancel_request(&mut self, host: HostId) {
+        let command = RequestCommand::Cancel {
+            owner: None,
+            request: RequestId(host as u64),
+        };
+        let result = self.commit_operator_command(Command::Request {
+            time: self.network.now.as_secs(),
+            command,
+        });
+        if let (Ok(_), Some(job)) = (result, &mut self.hosts[host].job) {
+            job.was_cancelled = true;
+        }
+    }
+
+    fn add_replica(&mut self, holder: HostId) {
+        let (node, segment) = (
+            NodeId(holder as u64),
+            self.rng
+                .random_range(0..self.dataset.manifest.segment_count()),
+        );
+        let segments = (u64::from(segment)..u64::from(segment) + 1).into();
+        let command = Command::Catalog(CatalogCommand::AddReplica {
+            version: VERSION,
+            node,
+            segments,
+        });
+        if self.hosts[holder].outage.contains(&self.network.now)
+            || self.commit_operator_command(command).is_err()
+        {
+            return;
+        }
+        self.dataset.placement = self
+            .dataset
+            .placement
+            .map_holders(|id, holders| holders.extend((id == segment).then_some(node)));
+        let host = &mut self.hosts[holder];
+        host.store.held = host.store.held.union(
+            &self
+                .dataset
+                .get_placed_leaves(holder)
+                .clip(get_segment_keys(segment)),
+        );
+        // A worker hears of the replica only from a leader, which it may not reach until then.
+        host.record_disturbance(self.faults_end_at);
+        self.announce_holdings(self.hosts[holder].process);
     }
 
     /// Kills the processes of a running host, and restarts it at `until`.

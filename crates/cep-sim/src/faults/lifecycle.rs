@@ -179,6 +179,17 @@ impl World {
         self.rerun_worker(process, self.network.now);
     }
 
+    /// Ends a worker or a stage for good.
+    pub fn handle_version_removal(&mut self, process: ProcessId) {
+        assert!(
+            self.cluster.state.catalog.get_sealed(VERSION).is_none(),
+            "process {process} was told that the version is gone"
+        );
+        let host = &mut self.hosts[self.network.get_host(process)];
+        host.is_lost |= host.job.is_some();
+        self.stop_process(process);
+    }
+
     fn rerun_worker(&mut self, process: ProcessId, time: Duration) {
         if self.get_job(process).final_outcome.is_none() {
             self.network.schedule(

@@ -64,7 +64,7 @@ pub enum InjectedBug {
     ForgetHolderAddresses,
     /// A restarted worker ignores its journal.
     IgnoreJournal,
-    /// A worker does not send its state to a second leader.
+    /// A worker tells a second leader that it needs nothing, and then stays silent.
     SkipSnapshotAfterFailover,
 }
 

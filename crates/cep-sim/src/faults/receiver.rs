@@ -5,17 +5,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{Action, Delivery, PlannedPull, Worker};
+use cep_core::worker::{Action, ClaimedBlock, Delivery, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RecordCursor, RequestLayout, Selection};
-use cep_messages::dispatch::WorkerCommand;
+use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::pull::BlockOutcome;
 use cep_messages::session::{Registration, Report};
 
-use super::dataset::{Leaves, Query, join_leaves, select_segment_leaves};
+use super::dataset::{Dataset, Leaves, Query, join_leaves, select_segment_leaves};
 use super::host::{Store, find_host, get_address};
 use super::lifecycle::Run;
 use super::network::{ConnectionId, FromSource, Message, ProcessId, Timer, ToSource};
-use super::scheduler::VERSION;
+use super::scheduler::{VERSION, create_version_name};
 use super::world::World;
 use super::{Counter, InjectedBug};
 
@@ -41,13 +41,9 @@ impl World {
     pub fn start_receiver(&mut self, process: ProcessId, query: Query, registration: Registration) {
         let now = self.network.now;
         let info = self
-            .cluster
-            .state
-            .catalog
-            .get_sealed(VERSION)
-            .expect("the version is sealed")
-            .info
-            .clone();
+            .dataset
+            .manifest
+            .get_version_info(VERSION, create_version_name());
         let records = self.dataset.manifest.list_records(
             &self.dataset.placement,
             &query.selection,
@@ -61,16 +57,8 @@ impl World {
             records.segments,
         );
         let layout = Arc::new(layout.expect("the records match the selection"));
-        let mut worker = Worker::new(now, layout.clone(), None);
-        let known_holders =
-            (0..self.holder_count).filter(|_| !self.has_bug(InjectedBug::ForgetHolderAddresses));
-        worker.set_holders(
-            now,
-            layout.segments(),
-            known_holders.map(|holder| (NodeId(holder as u64), get_address(holder))),
-        );
         let receiver = Receiver {
-            worker,
+            worker: Worker::new(now, layout.clone(), None),
             layout,
             query,
             run: None,
@@ -82,7 +70,32 @@ impl World {
         };
         self.receivers.insert(process, receiver);
         self.open_session(process, registration);
+        self.refresh_holders(process);
         self.network.set_timer(process, Timer::Step, now);
+    }
+
+    fn refresh_holders(&mut self, process: ProcessId) {
+        let (
+            now,
+            Dataset {
+                manifest,
+                placement,
+                ..
+            },
+        ) = (self.network.now, &self.dataset);
+        let segments = self.receivers[&process].layout.segments().iter();
+        let records: Vec<_> = segments
+            .map(|segment| manifest.get_segment_record(segment.id, placement))
+            .collect();
+        let known_count = if self.has_bug(InjectedBug::ForgetHolderAddresses) {
+            0
+        } else {
+            self.holder_count
+        };
+        let addresses = (0..known_count).map(|holder| (NodeId(holder as u64), get_address(holder)));
+        self.get_receiver(process)
+            .worker
+            .set_holders(now, &records, addresses);
     }
 
     pub fn get_receiver(&mut self, process: ProcessId) -> &mut Receiver {
@@ -118,9 +131,7 @@ impl World {
         } else {
             self.send_report(
                 process,
-                Report::Worker(cep_messages::dispatch::WorkerReport::Snapshot(
-                    Default::default(),
-                )),
+                Report::Worker(WorkerReport::Snapshot(Default::default())),
             );
         }
         self.step_receiver(process);
@@ -186,7 +197,10 @@ impl World {
             Action::Probe(address) => self.send_to_source(process, address, ToSource::Probe),
             Action::Disconnect(address) => self.disconnect_source(process, address),
             Action::Report(report) => self.send_report(process, Report::Worker(report)),
-            // The placement and the addresses do not change, and the checkers poll the ranges.
+            Action::RefreshHolders if self.sessions[&process].is_attached => {
+                self.refresh_holders(process)
+            }
+            // A detached worker cannot refresh, and the checkers poll the unavailable ranges.
             Action::RefreshHolders | Action::AnnounceUnavailable => {}
         }
     }
@@ -276,11 +290,10 @@ impl World {
             .pulls
             .remove(&delivery.id)
             .expect("a source answers each pull once");
-        let list_served =
-            |(block, outcome): (&cep_core::worker::ClaimedBlock, &BlockOutcome)| match outcome {
-                BlockOutcome::Complete => join_leaves(block.segment, &block.leaves),
-                BlockOutcome::Partial { served, .. } => join_leaves(block.segment, served),
-            };
+        let list_served = |(block, outcome): (&ClaimedBlock, &BlockOutcome)| match outcome {
+            BlockOutcome::Complete => join_leaves(block.segment, &block.leaves),
+            BlockOutcome::Partial { served, .. } => join_leaves(block.segment, served),
+        };
         let mut served: Leaves = pull
             .blocks
             .iter()

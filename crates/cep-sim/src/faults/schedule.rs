@@ -56,6 +56,9 @@ pub enum FaultKind {
     RepeatedCommands(HostId),
     /// An operator cancels a worker's request, and the worker is run again later.
     Cancellation(HostId),
+    /// A holder publishes a replica of one more segment.
+    NewReplica(HostId),
+    VersionRemoval,
 }
 
 #[derive(Clone, Debug)]
@@ -93,7 +96,7 @@ pub fn generate_fault(rng: &mut SmallRng, holders: Range<HostId>, workers: Range
         DiskFault::Corruption,
         DiskFault::Erasure,
     ];
-    let kind = match rng.random_range(0..100) {
+    let kind = match rng.random_range(0..106) {
         0..20 => FaultKind::Leader(generate_leader_fault(rng)),
         20..44 => FaultKind::Crash(
             host,
@@ -115,7 +118,9 @@ pub fn generate_fault(rng: &mut SmallRng, holders: Range<HostId>, workers: Range
         85..91 => FaultKind::BitRot(host),
         91..94 => FaultKind::BlockedDisk(holder),
         94..98 => FaultKind::RepeatedCommands(worker),
-        _ => FaultKind::Cancellation(worker),
+        98..100 => FaultKind::Cancellation(worker),
+        100 if rng.random_bool(0.3) => FaultKind::VersionRemoval,
+        _ => FaultKind::NewReplica(holder),
     };
     Fault { kind, duration }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cep_core::catalog::SealedContent;
 use cep_core::leader::{self, Attachment, Leader, Output};
 use cep_core::state::ClusterState;
-use cep_layout::VersionId;
+use cep_layout::{VersionId, VersionName};
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
 use cep_messages::publication::TaskId;
@@ -61,7 +61,7 @@ impl Cluster {
         let (version, attempt) = (VERSION, TaskId::default());
         let commands = [
             CatalogCommand::Open {
-                name: "ocean@v1".parse().expect("the name is valid"),
+                name: create_version_name(),
             },
             CatalogCommand::AddManifestChunk {
                 version,
@@ -192,9 +192,9 @@ impl World {
     }
 
     /// Commits a command of an operator, if there is a leader.
-    pub fn commit_operator_command(&mut self, command: RequestCommand) -> CommandResult {
+    pub fn commit_operator_command(&mut self, command: Command) -> CommandResult {
         let term_index = self.cluster.terms.len() - 1;
-        let result = self.commit_request_command(term_index, command);
+        let result = self.commit(term_index, command);
         self.step_leader(term_index);
         result
     }
@@ -383,6 +383,10 @@ impl World {
         self.cluster.log_index += 1;
         self.cluster.state.apply(self.cluster.log_index, command)
     }
+}
+
+pub fn create_version_name() -> VersionName {
+    "ocean@v1".parse().expect("the name is valid")
 }
 
 fn describe_missing_quorum() -> CallError {

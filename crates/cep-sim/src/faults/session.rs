@@ -20,7 +20,7 @@ pub struct SessionClient {
     pub registration: Registration,
     pub peer: Option<PeerId>,
     can_reattach: bool,
-    is_attached: bool,
+    pub is_attached: bool,
     /// The connection, and the leader at its other end.
     link: Option<(ConnectionId, ProcessId)>,
     sent_at: Duration,
@@ -89,6 +89,9 @@ impl World {
             FromScheduler::Notice(Notice::Closed(CloseReason::Cancelled)) => {
                 self.handle_cancellation(process)
             }
+            FromScheduler::Notice(Notice::Closed(CloseReason::VersionRemoved)) => {
+                self.handle_version_removal(process)
+            }
             FromScheduler::Notice(Notice::Closed(_)) if session.is_attached => {
                 self.detach_session(process);
                 self.request_attachment(process);
@@ -127,6 +130,7 @@ impl World {
                 session.can_reattach = false;
                 self.request_attachment(process);
             }
+            Err(CallError::NotFound(_)) => self.handle_version_removal(process),
             result => panic!("the leader has answered process {process} with {result:?}"),
         }
     }

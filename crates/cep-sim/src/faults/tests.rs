@@ -39,6 +39,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_mechanism() {
         Counter::RelayedPulls,
         Counter::DeferredPulls,
         Counter::DirectPulls,
+        Counter::StagedPulls,
     ] {
         assert!(
             reached.contains(&counter),
