@@ -21,6 +21,7 @@ mod block_index;
 mod blocks;
 mod error;
 mod finish;
+mod huge_pages;
 mod journal;
 mod leaf_spans;
 mod open;

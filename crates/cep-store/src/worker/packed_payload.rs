@@ -6,8 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::error::{IoContext, StoreError};
+use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
-use super::write_hints::{HugePages, prepare_file, write_and_start_writeback};
+use super::write_hints::{prepare_file, write_and_start_writeback};
 
 pub(super) struct PackedPayload {
     file: File,
@@ -39,10 +40,11 @@ impl PackedPayload {
     }
 
     pub fn write(&self, offset: u64, data: &[u8]) -> Result<(), StoreError> {
-        if let Some(huge_pages) = &self.huge_pages {
-            huge_pages.allocate(&self.file, offset..offset + data.len() as u64);
-        }
-        write_and_start_writeback(&self.file, offset, data).context("write", &self.path)
+        let result = match &self.huge_pages {
+            Some(huge_pages) => huge_pages.write(&self.file, offset, data),
+            None => write_and_start_writeback(&self.file, offset, data),
+        };
+        result.context("write", &self.path)
     }
 
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
