@@ -31,6 +31,7 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The result of a step on a blocking thread.
 enum DiskResult {
+    RequestSynced,
     Synced {
         durable_bytes: u64,
     },
@@ -49,7 +50,8 @@ struct Driver {
     disk_tasks: JoinSet<Result<DiskResult, StoreError>>,
     destination: Destination,
     is_syncing: bool,
-    is_acknowledged: bool,
+    is_request_synced: bool,
+    is_registered: bool,
     /// Whether the unavailable ranges have changed since `announced_at`.
     has_announcement: bool,
     announced_at: Option<Instant>,
@@ -90,7 +92,8 @@ pub(super) async fn run_transfer(
                     disk_tasks: JoinSet::new(),
                     destination: request.destination,
                     is_syncing: false,
-                    is_acknowledged: false,
+                    is_request_synced: false,
+                    is_registered: false,
                     has_announcement: false,
                     announced_at: None,
                 };
@@ -140,6 +143,9 @@ impl Driver {
     ) -> Option<Result<(), Error>> {
         let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let store = self.store.clone();
+        (self.disk_tasks)
+            .spawn_blocking(move || store.sync_request().map(|()| DiskResult::RequestSynced));
         if !self.store.get_unverified_leaves().is_empty() {
             self.start_verification();
         }
@@ -160,7 +166,7 @@ impl Driver {
                 (_, Some(Completion::Unavailable)) => {
                     return Some(Err(self.describe_unavailable()));
                 }
-                (_, Some(Completion::Complete)) if self.is_acknowledged => {
+                (_, Some(Completion::Complete)) if self.is_acknowledged() => {
                     match self.finish_output().await {
                         Ok(false) => {}
                         result => return Some(result.map(drop)),
@@ -173,9 +179,9 @@ impl Driver {
 
     fn handle_event(&mut self, event: AttachmentEvent) -> Result<(), Error> {
         match event {
-            AttachmentEvent::Attached(_) if !self.is_acknowledged => {
-                self.is_acknowledged = true;
-                self.emit(TransferEvent::Acknowledged);
+            AttachmentEvent::Attached(_) if !self.is_registered => {
+                self.is_registered = true;
+                self.announce_acknowledgement();
             }
             AttachmentEvent::UnavailableChanged => {
                 self.has_announcement = true;
@@ -187,8 +193,20 @@ impl Driver {
         Ok(())
     }
 
+    /// Returns whether the request ID is durable in the cluster and here, so that a rerun after any
+    /// failure continues the same request.
+    fn is_acknowledged(&self) -> bool {
+        self.is_registered && self.is_request_synced
+    }
+
+    fn announce_acknowledgement(&mut self) {
+        if self.is_acknowledged() {
+            self.emit(TransferEvent::Acknowledged);
+        }
+    }
+
     fn handle_tick(&mut self, deadline: Instant) -> Result<(), Error> {
-        if !self.is_acknowledged && Instant::now() >= deadline {
+        if !self.is_registered && Instant::now() >= deadline {
             return Err(Error::retry(format_args!(
                 "no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}"
             )));
@@ -201,7 +219,7 @@ impl Driver {
                     durable_bytes: store.sync()?,
                 })
             });
-        } else if self.is_acknowledged {
+        } else if self.is_acknowledged() {
             self.emit(TransferEvent::Progress);
         }
         self.announce_unavailable();
@@ -210,10 +228,14 @@ impl Driver {
 
     fn handle_disk_result(&mut self, result: DiskResult) {
         match result {
+            DiskResult::RequestSynced => {
+                self.is_request_synced = true;
+                self.announce_acknowledgement();
+            }
             DiskResult::Synced { durable_bytes } => {
                 self.is_syncing = false;
                 self.summary.durable_bytes = durable_bytes;
-                if self.is_acknowledged {
+                if self.is_acknowledged() {
                     self.emit(TransferEvent::Progress);
                 }
             }
@@ -287,6 +309,7 @@ impl Driver {
                 DiskResult::Verified { resumed_bytes } => {
                     self.summary.resumed_bytes += resumed_bytes.unwrap_or(0)
                 }
+                DiskResult::RequestSynced => self.is_request_synced = true,
                 DiskResult::Synced { .. } => self.is_syncing = false,
             }
         }

@@ -15,13 +15,19 @@ pub(super) struct Durability {
     /// The generation of the block index that the last fsync covered.
     generation: u64,
     is_request_synced: bool,
-    are_directories_synced: bool,
     /// After a failed fsync the kernel may drop dirty pages and let the next fsync succeed.
     has_failed: bool,
     is_finished: bool,
 }
 
 impl WorkerStore {
+    /// Makes the request and its ID durable. It must precede the report of an acknowledgement.
+    pub fn sync_request(&self) -> Result<(), StoreError> {
+        let mut durability = self.durability.lock();
+        let mut output = self.output.iter();
+        output.try_for_each(|output| output.sync_request(&mut durability))
+    }
+
     /// Makes every block written so far durable, and returns the number of durable requested bytes.
     pub fn sync(&self) -> Result<u64, StoreError> {
         let mut durability = self.durability.lock();
@@ -34,10 +40,6 @@ impl WorkerStore {
             && durability.generation != generation
         {
             self.sync_files(output, &mut durability)?;
-            if !durability.are_directories_synced {
-                output.sync_directories()?;
-                durability.are_directories_synced = true;
-            }
             durability.generation = generation;
         }
         Ok(held_bytes)
@@ -92,22 +94,29 @@ impl WorkerStore {
             return Err(StoreError::SyncFailed { path });
         }
         self.journal.flush()?;
+        output.sync_request(durability)?;
         durability.has_failed = true;
         self.payload.sync()?;
         self.journal.sync()?;
-        if !durability.is_request_synced {
-            let path = &output.paths.request;
-            File::open(path)
-                .and_then(|file| file.sync_data())
-                .context("fsync", path)?;
-            durability.is_request_synced = true;
-        }
         durability.has_failed = false;
         Ok(())
     }
 }
 
 impl OutputLock {
+    /// Fsyncs the request file and the entries of all state files, once.
+    fn sync_request(&self, durability: &mut Durability) -> Result<(), StoreError> {
+        if !durability.is_request_synced {
+            let path = &self.paths.request;
+            File::open(path)
+                .and_then(|file| file.sync_data())
+                .context("fsync", path)?;
+            self.sync_directories()?;
+            durability.is_request_synced = true;
+        }
+        Ok(())
+    }
+
     fn sync_directories(&self) -> Result<(), StoreError> {
         [
             &self.paths.directory,

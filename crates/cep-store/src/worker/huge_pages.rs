@@ -60,7 +60,9 @@ impl HugePages {
             return;
         }
         let start = Instant::now();
-        if collapse_region(file, (index * HUGE_PAGE_BYTES) as i64) && start.elapsed() < SLOW_ALLOCATION {
+        if collapse_region(file, (index * HUGE_PAGE_BYTES) as i64)
+            && start.elapsed() < SLOW_ALLOCATION
+        {
             self.slow_count.store(0, Ordering::Relaxed);
         } else {
             self.slow_count.fetch_add(1, Ordering::Relaxed);
@@ -112,7 +114,9 @@ mod tests {
 
     #[test]
     fn writes_keep_earlier_content_and_the_length() {
-        let file = tempfile::tempfile_in("/dev/shm").or_else(|_| tempfile::tempfile()).unwrap();
+        let file = tempfile::tempfile_in("/dev/shm")
+            .or_else(|_| tempfile::tempfile())
+            .unwrap();
         let length = 2 * HUGE_PAGE_BYTES as u64 + 5;
         file.set_len(length).unwrap();
         file.write_all_at(&[7], 9_000).unwrap();
@@ -121,6 +125,9 @@ mod tests {
         huge_pages.write(&file, length - 10, &[9; 10]).unwrap();
         let mut bytes = [1; 4];
         file.read_exact_at(&mut bytes, 8_999).unwrap();
-        assert_eq!((bytes, file.metadata().unwrap().len()), ([0, 7, 8, 0], length));
+        assert_eq!(
+            (bytes, file.metadata().unwrap().len()),
+            ([0, 7, 8, 0], length)
+        );
     }
 }

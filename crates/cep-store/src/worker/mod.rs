@@ -13,9 +13,10 @@
 //! **Integrity** does not depend on the order of writes: each journal record has its own path to
 //! the sealed root, and a later run trusts a record only after hashing the payload again.
 //!
-//! **Durability:** [`WorkerStore::sync`] counts a block once the payload, the journal, the request
-//! file and their directory entries are fsynced. [`WorkerStore::finish`] fsyncs the files, renames
-//! `payload` to `OUTPUT`, and fsyncs both directories. That rename is the commit point.
+//! **Durability:** [`WorkerStore::sync_request`] fsyncs the request file and all directory entries.
+//! [`WorkerStore::sync`] counts a block once the payload and the journal are fsynced too.
+//! [`WorkerStore::finish`] fsyncs them, renames `payload` to `OUTPUT`, and fsyncs both directories.
+//! That rename is the commit point.
 
 mod block_index;
 mod blocks;

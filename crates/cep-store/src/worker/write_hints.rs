@@ -22,7 +22,6 @@ pub(super) fn prepare_file(file: &File, length: u64) -> Option<HugePages> {
     if length < MIN_PREPARED_BYTES {
         return None;
     }
-    if std::env::var_os("XNOHINT").is_some() { return None; }
     let filesystem = rustix::fs::fstatfs(file).ok()?;
     // A reservation that fails halfway would fill the disk at once.
     if filesystem
@@ -42,7 +41,7 @@ pub(super) fn prepare_file(file: &File, length: u64) -> Option<HugePages> {
 /// Writes `data` at `offset`. If it is large, the disk starts on it before the next fsync.
 pub(super) fn write_and_start_writeback(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
     file.write_all_at(data, offset)?;
-    if std::env::var_os("XNOWB").is_none() && data.len() >= MIN_WRITEBACK_BYTES {
+    if data.len() >= MIN_WRITEBACK_BYTES {
         start_writeback(file, offset..offset + data.len() as u64);
     }
     Ok(())
