@@ -9,6 +9,7 @@ mod sessions;
 
 use std::{net::SocketAddr, path::PathBuf};
 
+pub use cep_core::leader::PlannerSettings;
 use cep_transport::{Config, Endpoint, Role};
 
 pub use error::Error;
@@ -32,6 +33,8 @@ pub struct SchedulerOptions {
     pub http_address: Option<SocketAddr>,
     /// The log is compacted when it has outgrown both this size and the last snapshot.
     pub snapshot_threshold_bytes: u64,
+    /// The dispatch policy while this replica is the leader.
+    pub planner_settings: PlannerSettings,
 }
 
 /// Runs a replica until it fails or the future is dropped. Needs a multi-thread runtime.
@@ -52,7 +55,8 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
     let listener = listener::bind_address(&address).await;
     tracing::info!(name = options.name, address, "starting the scheduler");
     let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
-    let sessions = Sessions::start(node.get_handle()).map_err(Error::LeaderThread)?;
+    let sessions = Sessions::start(node.get_handle(), options.planner_settings.clone())
+        .map_err(Error::LeaderThread)?;
     let serve_session = {
         let sessions = sessions.clone();
         move |connection| sessions.clone().serve(connection)

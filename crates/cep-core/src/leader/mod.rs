@@ -27,6 +27,7 @@ use rustc_hash::FxHashMap;
 pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
 pub use attach::Attachment;
+pub use cep_planner::Settings as PlannerSettings;
 pub use liveness::LEASE_TIMEOUT;
 pub use observation::{HolderObservation, Observation};
 use versions::VersionEntry;
@@ -97,8 +98,13 @@ pub struct Leader {
 impl Leader {
     /// Creates the leader of `term`, without sessions.
     pub fn new(now: Duration, term: u64) -> Self {
+        Self::with_settings(now, term, PlannerSettings::default())
+    }
+
+    /// Creates a leader whose planner has another policy than the default.
+    pub fn with_settings(now: Duration, term: u64, settings: PlannerSettings) -> Self {
         Self {
-            planner: Planner::new(term),
+            planner: Planner::with_settings(term, settings),
             sessions: FxHashMap::default(),
             by_subject: BTreeMap::new(),
             by_peer: FxHashMap::default(),

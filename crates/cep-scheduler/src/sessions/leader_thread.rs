@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::leader::{Attachment, ConnectionId, LEASE_TIMEOUT, Leader, Output};
+use cep_core::leader::{Attachment, ConnectionId, LEASE_TIMEOUT, Leader, Output, PlannerSettings};
 use cep_messages::session::{
     CallError, CallId, CloseReason, FromScheduler, Leadership, Notice, Report,
 };
@@ -44,7 +44,7 @@ pub(super) struct LeaderHandle(mpsc::Sender<Event>);
 
 impl LeaderHandle {
     /// Starts the thread. It ends when the handle is dropped or Raft stops.
-    pub(super) fn start(raft: RaftHandle) -> io::Result<Self> {
+    pub(super) fn start(raft: RaftHandle, settings: PlannerSettings) -> io::Result<Self> {
         let (sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
         let replica_runtime = runtime::Handle::current();
         let thread_runtime = runtime::Builder::new_current_thread()
@@ -56,6 +56,7 @@ impl LeaderHandle {
                 let thread = LeaderThread {
                     raft,
                     replica_runtime,
+                    settings,
                     origin: Instant::now(),
                     leader: None,
                     is_serving: false,
@@ -95,6 +96,7 @@ pub(super) fn describe_not_serving() -> CallError {
 struct LeaderThread {
     raft: RaftHandle,
     replica_runtime: runtime::Handle,
+    settings: PlannerSettings,
     origin: Instant,
     /// The term and its leader, which outlasts a temporary loss of the quorum.
     leader: Option<(u64, Leader)>,
@@ -152,8 +154,12 @@ impl LeaderThread {
         self.is_serving = leadership.is_serving;
         self.flush_outputs();
         if self.is_serving {
-            self.leader
-                .get_or_insert_with(|| (leadership.term, Leader::new(now, leadership.term)));
+            self.leader.get_or_insert_with(|| {
+                (
+                    leadership.term,
+                    Leader::with_settings(now, leadership.term, self.settings.clone()),
+                )
+            });
         }
     }
 

@@ -19,6 +19,7 @@ use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_transport::Connection;
 use tokio::sync::Semaphore;
 
+use crate::PlannerSettings;
 use crate::catalog::CatalogService;
 use crate::raft::RaftHandle;
 use leader_thread::LeaderHandle;
@@ -42,10 +43,10 @@ struct Shared {
 
 impl Sessions {
     /// Starts the leader thread, which ends when the last clone is dropped.
-    pub fn start(raft: RaftHandle) -> io::Result<Self> {
+    pub fn start(raft: RaftHandle, settings: PlannerSettings) -> io::Result<Self> {
         Ok(Self(Arc::new(Shared {
             catalog: CatalogService::new(raft.clone()),
-            leader: LeaderHandle::start(raft.clone())?,
+            leader: LeaderHandle::start(raft.clone(), settings)?,
             raft,
             next_connection_id: AtomicU64::new(0),
             connection_slots: Semaphore::new(MAX_CONNECTIONS),

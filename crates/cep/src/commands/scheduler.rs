@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use cep_layout::parse_size;
-use cep_scheduler::{DEFAULT_SNAPSHOT_THRESHOLD_BYTES, SchedulerOptions};
+use cep_scheduler::{DEFAULT_SNAPSHOT_THRESHOLD_BYTES, PlannerSettings, SchedulerOptions};
 
 use crate::arguments::{ConfigArguments, parse_address};
 
@@ -29,6 +29,9 @@ pub struct Arguments {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     #[arg(default_value_t = DEFAULT_SNAPSHOT_THRESHOLD_BYTES)]
     snapshot_threshold: u64,
+    /// Change the dispatch policy, for example `staging=false,round_count=90`
+    #[arg(long, value_name = "NAME=VALUE,...", env = "CEP_PLANNER_SETTINGS")]
+    planner_settings: Option<PlannerSettings>,
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
@@ -38,6 +41,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         data_directory: arguments.data_directory,
         listen_address: arguments.listen,
         snapshot_threshold_bytes: arguments.snapshot_threshold,
+        planner_settings: arguments.planner_settings.unwrap_or_default(),
         http_address: Some(arguments.http),
     };
     Ok(cep_scheduler::run(options).await?)
