@@ -92,11 +92,6 @@ impl Connection {
         let service = (Service::ALL.into_iter())
             .find(|service| session.alpn_protocol() == Some(&service.to_alpn()))
             .ok_or(Error::ProtocolVersion)?;
-        if service == Service::Session {
-            // Without exponential backoff, a heartbeat gets through a lossy link within its lease.
-            // The option only shortens delays, so a kernel without it is no error.
-            let _ = socket2::SockRef::from(socket).set_tcp_thin_linear_timeouts(true);
-        }
         let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr()?);
         let stream = SharedStream::new(stream);
         Ok(Self {
