@@ -122,6 +122,10 @@ fn run_download(
 /// Most requests overlap in the hot region, so that workers stream from each other in chains.
 fn choose_bulk_request(cluster: &Cluster, rng: &mut StdRng) -> (Arc<Version>, Selection) {
     let version = cluster.versions[usize::from(rng.random_bool(0.15))].clone();
+    if rng.random_bool(0.04) {
+        // This takes longer than 30 s, so a holder can be lost while its ranges are still queued.
+        return (version, vec![vec![0, DATASET_BYTES]]);
+    }
     let hot_probability = if cluster.has_weak_uplinks { 0.7 } else { 0.45 };
     if rng.random_bool(hot_probability) {
         let [head, tail] = [(); 2].map(|()| rng.random_range(0..400_000));
