@@ -100,13 +100,20 @@ impl TaskRunner {
     }
 
     async fn complete_task(&self, id: TaskId, task: Task) {
-        let result = self.run_task(task).await.map_err(convert_error);
-        let call = CatalogCall::CompleteTask {
-            node: self.node,
-            task: id,
-            result,
+        let deliver = |result: Result<TaskOutput, Error>| {
+            let result = result.map_err(convert_error);
+            self.client.call_catalog(CatalogCall::CompleteTask {
+                node: self.node,
+                task: id,
+                result,
+            })
         };
-        if let Err(error) = self.client.call_catalog(call).await {
+        let delivery = match deliver(self.run_task(task).await).await {
+            // The output exceeds a frame, so running the task again cannot help.
+            Err(error) if error.kind() == ErrorKind::Invalid => deliver(Err(error)).await,
+            delivery => delivery,
+        };
+        if let Err(error) = delivery {
             tracing::warn!("cannot deliver the result of a task: {error}");
         }
         self.running.lock().remove(&id);

@@ -84,7 +84,7 @@ impl SealedRecords<'_> {
             .into_iter()
             .map(|(index, record)| {
                 let segment = BoundSegment::new(record, &table.entries[index], end_offset);
-                end_offset = segment.get_tree().get_end_offset();
+                end_offset = segment.locate_tree().get_end_offset();
                 (index, segment)
             });
         let mut segments: Vec<_> = segments.collect();
@@ -96,7 +96,7 @@ impl SealedRecords<'_> {
                 .inspect_err(|error| tracing::warn!("{error}"))
                 .ok();
             segments.par_iter_mut().try_for_each(|(_, segment)| {
-                let tree = segment.get_tree();
+                let tree = segment.locate_tree();
                 let (rows, root) = tree.fold_rows(segment.get_groups(part_tree.as_ref()));
                 segment.is_verified = root == segment.root;
                 tree.write_rows(&file, &rows)
@@ -126,7 +126,8 @@ impl BoundSegment {
         }
     }
 
-    pub(super) fn get_tree(&self) -> StoredTree {
+    /// Computes the positions of the segment's stored hashes.
+    pub(super) fn locate_tree(&self) -> StoredTree {
         StoredTree::new(&self.extent, self.tree_offset)
     }
 

@@ -59,15 +59,15 @@ impl HeldSegment {
 
     fn find_damaged_groups(&self, checked: RangeSet, known_damage: &RangeSet) -> RangeSet {
         let bound = &self.bound;
-        let tree = bound.get_tree();
-        let stored = self.read_stored_rows(&tree);
+        let tree = self.get_tree();
+        let stored = tree.read_rows(File::open(&self.trees_path).ok().as_ref(), &bound.extent);
         let expected = match stored.first() {
             Some(groups) => groups.clone(),
             None => Row::new(GROUP_LEVEL, list_groups(&bound.extent), vec![bound.root]),
         };
         let (rows, root) = tree.fold_rows(expected.clone());
         if root != bound.root || rows != stored {
-            return self.rebuild_tree(&tree, &stored);
+            return self.rebuild_tree(tree, &stored);
         }
         let expected = expected
             .iter()
@@ -77,23 +77,6 @@ impl HeldSegment {
         let unchecked_damage = known_damage.subtract(&checked);
         let actual = hash_readable_groups(&bound.source, &bound.extent, checked);
         find_differences(&expected, &actual).union(&unchecked_damage)
-    }
-
-    fn read_stored_rows(&self, tree: &StoredTree) -> Vec<Row> {
-        let file = File::open(&self.trees_path).ok();
-        let mut indexes = list_groups(&self.bound.extent);
-        let rows = tree.get_levels().map(|level| {
-            let parents = indexes
-                .iter()
-                .map(|run| run.start / 2..run.end.div_ceil(2))
-                .collect();
-            tree.read_row(
-                file.as_ref(),
-                level,
-                std::mem::replace(&mut indexes, parents),
-            )
-        });
-        rows.collect()
     }
 
     /// Hashes the whole segment, stores every hash that the root confirms, and returns the groups

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cep_layout::{Hash, RangeSet};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
@@ -34,6 +34,7 @@ pub(super) struct HeldSegment {
     pub health: Mutex<Health>,
     /// Held during a check, so that many reports of one fault cause one repair.
     pub check_lock: Mutex<()>,
+    tree: OnceLock<StoredTree>,
 }
 
 impl HeldSegment {
@@ -45,7 +46,13 @@ impl HeldSegment {
             trees_path,
             health,
             check_lock: Mutex::new(()),
+            tree: OnceLock::new(),
         }
+    }
+
+    /// Returns the positions of the stored hashes, which are computed on first use.
+    pub(super) fn get_tree(&self) -> &StoredTree {
+        self.tree.get_or_init(|| self.bound.locate_tree())
     }
 
     /// Returns the health, if a check has changed it since the binding.
@@ -70,7 +77,7 @@ impl HeldSegment {
             return Ok(BlockOutcome::absent(Absence::NotHeld));
         };
         let data_file = files.open(&self.bound.source.path)?;
-        let tree = self.bound.get_tree();
+        let tree = self.get_tree();
         let has_levels = !tree.get_levels().is_empty();
         let trees_file = has_levels
             .then(|| files.open(&self.trees_path))
@@ -116,7 +123,7 @@ fn get_initial_health(bound: &BoundSegment) -> Health {
 /// The open files of a segment, as the proof encoder reads them.
 struct SegmentSource<'a> {
     reader: SourceReader<'a>,
-    tree: StoredTree,
+    tree: &'a StoredTree,
     trees_file: Option<Arc<File>>,
 }
 

@@ -1,7 +1,7 @@
 //! The stored levels of a segment's tree: from the groups up to the children of the root.
 //!
-//! Each level is an array over the segment's bounds, so a lookup is one read at a computed offset.
-//! The nodes in which a strided segment has no byte are holes. A segment within one group stores
+//! Each level is stored as arrays of consecutive nodes, one array for a contiguous segment. Their
+//! positions follow from the extent, so a lookup is one read. A segment within one group stores
 //! nothing.
 
 use std::fs::File;
@@ -10,38 +10,64 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use cep_layout::{Extent, Hash, RangeSet};
-use cep_proof::{GROUP_LEVEL, Node, Row, Tree, get_covering_leaves};
+use cep_proof::{GROUP_LEVEL, Node, Row, Tree};
+
+use super::groups::list_groups;
 
 const HASH_BYTES: u64 = size_of::<Hash>() as u64;
-/// Runs of hashes that are closer than this, one page, are read or written with one call.
-const MAX_HOLE_NODE_COUNT: u64 = 4096 / HASH_BYTES;
+/// An array continues across fewer missing nodes than this. That bounds the number of arrays of a
+/// strided segment to about 4,000.
+const MIN_SKIPPED_NODE_COUNT: u64 = 32;
 
-/// The position of a segment's hashes in a tree file.
+/// The positions of a segment's hashes in a tree file.
 pub(super) struct StoredTree {
-    leaves: Range<u64>,
-    root_level: u8,
+    /// In the order of the nodes, which is also their order in the file.
+    arrays: Vec<HashArray>,
+    levels: Range<u8>,
+    offsets: Range<u64>,
+}
+
+struct HashArray {
+    first: Node,
     offset: u64,
 }
 
 impl StoredTree {
     /// Describes the tree of the nonempty `extent` that is stored at `offset`.
     pub(super) fn new(extent: &Extent, offset: u64) -> Self {
-        let leaves = get_covering_leaves(extent.bounds());
+        let levels = GROUP_LEVEL..Tree::new(extent).get_root().level.max(GROUP_LEVEL);
+        let (mut arrays, mut end_offset) = (Vec::new(), offset);
+        for (level, indexes) in iter_levels(extent, levels.clone()) {
+            let is_close = |left: &Range<u64>, right: &Range<u64>| {
+                right.start - left.end < MIN_SKIPPED_NODE_COUNT
+            };
+            for runs in indexes.ranges().chunk_by(is_close) {
+                let first = Node {
+                    level,
+                    index: runs[0].start,
+                };
+                arrays.push(HashArray {
+                    first,
+                    offset: end_offset,
+                });
+                end_offset += HASH_BYTES * (runs[runs.len() - 1].end - first.index);
+            }
+        }
         Self {
-            leaves,
-            root_level: Tree::new(extent).get_root().level,
-            offset,
+            arrays,
+            levels,
+            offsets: offset..end_offset,
         }
     }
 
     /// Returns the stored levels.
     pub(super) fn get_levels(&self) -> Range<u8> {
-        GROUP_LEVEL..self.root_level.max(GROUP_LEVEL)
+        self.levels.clone()
     }
 
     /// Returns the offset at which the next tree can start.
     pub(super) fn get_end_offset(&self) -> u64 {
-        self.get_level_offset(self.get_levels().end)
+        self.offsets.end
     }
 
     /// Returns the rows of the stored levels and the root, given the group hashes.
@@ -55,61 +81,73 @@ impl StoredTree {
         (rows, row.hashes()[0])
     }
 
-    /// Reads the hash of `node`, which is on a stored level and within the segment's bounds.
+    /// Reads the hash of `node`, which exists and is on a stored level.
     pub(super) fn read_hash(&self, file: &File, node: Node) -> io::Result<Hash> {
         let mut hash = Hash::default();
-        file.read_exact_at(&mut hash, self.get_offset(node.level, node.index))?;
+        file.read_exact_at(&mut hash, self.get_offset(node))?;
         Ok(hash)
     }
 
-    /// Reads the hashes at `indexes` of a stored level. An unreadable hash becomes zeros.
-    pub(super) fn read_row(&self, file: Option<&File>, level: u8, indexes: RangeSet) -> Row {
-        let mut hashes = Vec::new();
-        for runs in indexes.ranges().chunk_by(is_close) {
-            let span = runs[0].start..runs[runs.len() - 1].end;
-            let mut buffer = vec![Hash::default(); (span.end - span.start) as usize];
-            if let Some(file) = file {
-                let offset = self.get_offset(level, span.start);
-                // The caller checks every hash, and keeps those that precede a failure.
-                let _ = file.read_exact_at(buffer.as_flattened_mut(), offset);
-            }
-            let members = runs.iter().flat_map(Range::clone);
-            hashes.extend(members.map(|index| buffer[(index - span.start) as usize]));
+    /// Reads the rows of the stored levels of `extent`. An unreadable hash becomes zeros.
+    pub(super) fn read_rows(&self, file: Option<&File>, extent: &Extent) -> Vec<Row> {
+        let mut buffer = self.create_buffer();
+        if let Some(file) = file {
+            // The caller checks every hash, and keeps those that precede a failure.
+            let _ = file.read_exact_at(buffer.as_flattened_mut(), self.offsets.start);
         }
-        Row::new(level, indexes, hashes)
+        let rows = iter_levels(extent, self.get_levels()).map(|(level, indexes)| {
+            let runs = indexes
+                .iter()
+                .map(|run| &buffer[self.get_positions(level, run)]);
+            let hashes = runs.flatten().copied().collect();
+            Row::new(level, indexes, hashes)
+        });
+        rows.collect()
     }
 
-    /// Writes all rows of the tree.
+    /// Writes the rows of all stored levels.
     pub(super) fn write_rows(&self, file: &File, rows: &[Row]) -> io::Result<()> {
+        let mut buffer = self.create_buffer();
         for row in rows {
-            let runs: Vec<_> = row.iter_runs().collect();
-            for runs in runs.chunk_by(|left, right| is_close(&left.0, &right.0)) {
-                let start = runs[0].0.start;
-                let mut buffer = Vec::new();
-                for (run, hashes) in runs {
-                    buffer.resize((run.start - start) as usize, Hash::default());
-                    buffer.extend_from_slice(hashes);
-                }
-                file.write_all_at(buffer.as_flattened(), self.get_offset(row.level(), start))?;
+            for (run, hashes) in row.iter_runs() {
+                buffer[self.get_positions(row.level(), run)].copy_from_slice(hashes);
             }
         }
-        Ok(())
+        file.write_all_at(buffer.as_flattened(), self.offsets.start)
     }
 
-    fn get_indexes(&self, level: u8) -> Range<u64> {
-        self.leaves.start >> level..((self.leaves.end - 1) >> level) + 1
+    fn create_buffer(&self) -> Vec<Hash> {
+        vec![Hash::default(); ((self.offsets.end - self.offsets.start) / HASH_BYTES) as usize]
     }
 
-    fn get_level_offset(&self, level: u8) -> u64 {
-        let lower_levels = (GROUP_LEVEL..level).map(|level| self.get_indexes(level));
-        self.offset + HASH_BYTES * lower_levels.map(|row| row.end - row.start).sum::<u64>()
+    /// Returns where a run of existing nodes lies in the result of [`Self::create_buffer`].
+    fn get_positions(&self, level: u8, run: Range<u64>) -> Range<usize> {
+        let offset = self.get_offset(Node {
+            level,
+            index: run.start,
+        });
+        let start = (offset - self.offsets.start) / HASH_BYTES;
+        start as usize..(start + run.end - run.start) as usize
     }
 
-    fn get_offset(&self, level: u8, index: u64) -> u64 {
-        self.get_level_offset(level) + HASH_BYTES * (index - self.get_indexes(level).start)
+    fn get_offset(&self, node: Node) -> u64 {
+        let array = &self.arrays[self.arrays.partition_point(|array| array.first <= node) - 1];
+        array.offset + HASH_BYTES * (node.index - array.first.index)
     }
 }
 
-fn is_close(left: &Range<u64>, right: &Range<u64>) -> bool {
-    right.start - left.end < MAX_HOLE_NODE_COUNT
+/// Iterates over `levels`, from the groups up, each with the indexes of its nodes in `extent`.
+fn iter_levels(extent: &Extent, levels: Range<u8>) -> impl Iterator<Item = (u8, RangeSet)> {
+    let list_parents = |indexes: &RangeSet| {
+        Some(
+            indexes
+                .iter()
+                .map(|run| run.start / 2..run.end.div_ceil(2))
+                .collect(),
+        )
+    };
+    levels.zip(std::iter::successors(
+        Some(list_groups(extent)),
+        list_parents,
+    ))
 }

@@ -53,6 +53,35 @@ fn segments_cut_from_a_part_have_the_roots_of_their_own_bytes() {
 }
 
 #[test]
+fn distant_runs_of_a_segment_take_no_room_for_the_distance() {
+    let mut fixture = Fixture::new();
+    let ends = parse_extent("0:100:640000:2");
+    let sealed = Sealed::new(
+        &fixture.content,
+        &[ends, (100..640_000).into(), (640_100..FILE_BYTES).into()],
+    );
+    fixture
+        .publish(&fixture.describe_source(&["0:100:640000:2"]))
+        .unwrap();
+
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+
+    assert_eq!(
+        fixture.find_missing_bytes(&sealed),
+        [100..640_000, 640_100..FILE_BYTES]
+    );
+    // Groups 0 and 39 are two arrays. The five levels above span 20, 10, 5, 3 and 2 nodes.
+    assert_eq!(
+        fixture
+            .get_version_path("1.trees")
+            .metadata()
+            .unwrap()
+            .len(),
+        42 * 32
+    );
+}
+
+#[test]
 fn part_at_an_offset_is_split_at_the_segment_limit() {
     let mut fixture = Fixture::new();
     let (offset, limit) = ((1 << 30) - 1_001, 1 << 30);
