@@ -1,8 +1,9 @@
 //! Options and value syntax that several subcommands share.
 
+use std::ffi::OsString;
 use std::io::Read;
 use std::net::{IpAddr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,15 +25,17 @@ pub struct ConfigArguments {
         global = true,
         env = "CEP_CONFIG",
         value_name = "FILE",
+        value_hint = clap::ValueHint::FilePath,
         display_order = 900
     )]
-    config: Option<PathBuf>,
+    config: Option<OsString>,
 }
 
 impl ConfigArguments {
     /// Returns the path of the configuration file.
     pub fn get_path(&self) -> Result<&Path> {
-        self.config.as_deref().ok_or_else(|| {
+        let path = self.config.as_ref().filter(|path| !path.is_empty());
+        path.map(Path::new).ok_or_else(|| {
             build_invalid_error(
                 "no cluster is configured: pass --config FILE or set CEP_CONFIG \
                  (`cep cluster up DIR` writes DIR/cluster.toml)",

@@ -104,7 +104,12 @@ fn run_to_completion<T>(mut builder: Builder, task: impl Future<Output = Result<
         .enable_all()
         .build()
         .context("cannot create the runtime")?;
-    let result = runtime.block_on(task);
+    let result = runtime.block_on(async {
+        // With a handler, a write beyond `ulimit -f` fails like one to a full disk, and does not
+        // kill the process.
+        let _handler = unix::signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+        task.await
+    });
     // Everything acknowledged is durable, so a thread that is blocked on I/O need not finish.
     runtime.shutdown_background();
     result

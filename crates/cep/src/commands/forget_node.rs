@@ -12,7 +12,7 @@ use crate::terminal::print_line;
 /// No data is deleted. If the node is started again, it rejoins with its files.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The ID from `cep status --json`
+    /// The ID from `cep status`
     #[arg(value_parser = |text: &str| parse_id(text).map(NodeId))]
     node_id: NodeId,
 }

@@ -87,7 +87,15 @@ fn format_status(status: &ClusterStatus) -> String {
     ];
     sections.extend(describe_override(status));
     if let Some(overview) = &status.overview {
-        let header = ["NODE", "ADDRESS", "STATE", "RECEIVERS", "RATE", "SENT"];
+        let header = [
+            "NODE",
+            "ID",
+            "ADDRESS",
+            "STATE",
+            "RECEIVERS",
+            "RATE",
+            "SENT",
+        ];
         sections.push(format_table(header, overview.nodes.iter().map(format_node)));
         let header = ["VERSION", "SIZE", "ONE COPY", "NO COPY", "ACTIVE REQUESTS"];
         sections.push(format_table(
@@ -148,7 +156,7 @@ fn format_replica(replica: &ReplicaEntry) -> [String; 5] {
     ]
 }
 
-fn format_node(node: &NodeStatus) -> [String; 6] {
+fn format_node(node: &NodeStatus) -> [String; 7] {
     let [receiver_count, rate, sent] = node.load.map_or_else(Default::default, |load| {
         [
             load.receiver_count.to_string(),
@@ -159,6 +167,7 @@ fn format_node(node: &NodeStatus) -> [String; 6] {
     let state = node.describe_liveness();
     [
         node.name.clone(),
+        node.id.to_string(),
         node.address.to_string(),
         state.to_owned(),
         receiver_count,

@@ -26,6 +26,9 @@ fn invalid_requests_exit_with_status_2_and_a_summary_line() {
         ("ocean@open", &["ocean@open", "sealed"]),
         ("ocean", &["NAME@VERSION"]),
     ];
+    cluster
+        .cep("get ocean@v1 --output -")
+        .expect_failure(2, &["stdout"]);
     for (arguments, fragments) in cases {
         let command = format!("get {arguments} --output output --json");
         let summary = cluster
@@ -149,7 +152,8 @@ fn credential_of_another_cluster_is_refused() {
 #[test]
 fn missing_configuration_is_explained() {
     let directory = tempfile::tempdir().unwrap();
-    build_invocation(directory.path(), "ls").expect_failure(2, &["--config", "CEP_CONFIG"]);
+    let without_config = build_invocation(directory.path(), "ls").with_variable("CEP_CONFIG", "");
+    without_config.expect_failure(2, &["--config", "CEP_CONFIG"]);
     build_invocation(directory.path(), "ls --config absent.toml")
         .expect_failure(2, &["absent.toml"]);
 }

@@ -173,6 +173,22 @@ fn long_list_of_unavailable_ranges_is_cut_and_saved_in_full() {
 }
 
 #[test]
+fn exceeded_file_size_limit_is_reported_and_a_rerun_completes() {
+    let content = generate_bytes(9, FILE_BYTES);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let get = "get ocean@v1 --output output --json";
+
+    let limited = cluster.build_script(&format!("ulimit -f 100; exec cep {get}"));
+
+    assert_eq!(
+        limited.expect_failure(1, &["output.cep"]).parse_last_line()["state"],
+        "error"
+    );
+    cluster.cep(get).expect_success();
+    assert_content(&cluster.get_path("output"), &content);
+}
+
+#[test]
 fn closed_stdout_does_not_stop_a_transfer() {
     let content = generate_bytes(4, FILE_BYTES);
     let cluster = Cluster::start_with_replicas(1, &content);

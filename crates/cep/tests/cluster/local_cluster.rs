@@ -62,6 +62,40 @@ fn down_does_not_signal_a_process_that_reuses_a_recorded_pid() {
     unrelated.wait().expect_status(7);
 }
 
+#[test]
+fn first_transfer_in_the_readme_works() {
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let readme = std::fs::read_to_string(repository.join("README.md")).unwrap();
+    let block = readme
+        .split("```")
+        .find(|block| block.contains("cep cluster up"))
+        .unwrap();
+    let commands: Vec<&str> = (block.lines())
+        .filter(|line| line.starts_with("cep ") || line.starts_with("export "))
+        .collect();
+    // The example adopts this cluster, which is then stopped even if a command fails.
+    let cluster = Cluster::start(4);
+    let script = commands
+        .join("\n")
+        .replace("/tmp/cep", "cluster")
+        .replace("/tmp/", "output-");
+    std::os::unix::fs::symlink(repository.join("docs"), cluster.get_path("docs")).unwrap();
+
+    cluster
+        .build_script(&format!("set -e\n{script}"))
+        .expect_success();
+
+    let page = std::fs::read(repository.join("docs/cli.md")).unwrap();
+    assert_content(&cluster.get_path("output-docs/cli.md"), &page);
+    let rows: Vec<u8> = page
+        .chunks(100)
+        .take(8)
+        .flat_map(|row| &row[..16])
+        .copied()
+        .collect();
+    assert_content(&cluster.get_path("output-rows"), &rows);
+}
+
 /// Counts the processes whose command line mentions `directory`.
 fn count_processes(directory: &Path) -> usize {
     let read_command_line = |entry: std::fs::DirEntry| std::fs::read(entry.path().join("cmdline"));

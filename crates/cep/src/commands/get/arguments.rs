@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cep_layout::{NamedPattern, Pattern, VersionName};
 use cep_peer::{Destination, GetRequest, Query};
+use clap::builder::{FalseyValueParser, PathBufValueParser, TypedValueParser};
 
 use crate::arguments::{PeerArguments, parse_duration, read_selection_file};
 
@@ -46,6 +47,7 @@ pub struct Arguments {
     selection: Option<PathBuf>,
     /// The file or directory to create
     #[arg(long, short, value_name = "PATH", required_unless_present = "dry_run")]
+    #[arg(value_parser = PathBufValueParser::new().try_map(refuse_stdout))]
     pub output: Option<PathBuf>,
     /// Replace an existing output, and the state of another request
     #[arg(long)]
@@ -61,7 +63,7 @@ pub struct Arguments {
     #[command(flatten)]
     peer: PeerArguments,
     /// Accept no inbound connection, and relay nothing
-    #[arg(long, env = "CEP_NO_RELAY", value_parser = clap::builder::FalseyValueParser::new())]
+    #[arg(long, env = "CEP_NO_RELAY", value_parser = FalseyValueParser::new())]
     no_relay: bool,
 }
 
@@ -83,6 +85,13 @@ pub struct BatchArguments {
     /// Write OUTPUT.index.json, which maps a packed output back to files and offsets
     #[arg(long)]
     index: bool,
+}
+
+fn refuse_stdout(path: PathBuf) -> Result<PathBuf, &'static str> {
+    if path.as_os_str() == "-" {
+        return Err("bytes arrive out of order, so the output cannot be stdout");
+    }
+    Ok(path)
 }
 
 impl Arguments {
