@@ -1,23 +1,21 @@
-//! The task of one connection to a source: sends pulls, and verifies and stores the responses.
+//! The task of one connection to a source: sends pulls and receives their responses.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cep_core::worker::{Delivery, PlannedPull};
-use cep_messages::pull::{
-    BlockHeader, BlockRequest, FromSource, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource,
-};
-use cep_store::worker::WriteError;
-use cep_transport::{Connection, Endpoint, FrameReader, FrameWriter, Service};
+use bytes::Bytes;
+use cep_core::worker::PlannedPull;
+use cep_messages::pull::{BlockRequest, FromSource, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource};
+use cep_transport::{Connection, Endpoint, Service};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
 use super::response::MalformedResponse;
-use super::{Receiver, ReceiverEvent, SourceRequest, split_response};
+use super::storing::{Response, StoreTasks};
+use super::{Receiver, SourceRequest};
 
 /// The interval at which the arrival of part of a frame is reported as activity.
 const ACTIVITY_INTERVAL: Duration = Duration::from_millis(400);
@@ -37,9 +35,9 @@ pub(super) enum SourceError {
 }
 
 /// A pull that awaits its response.
-struct SentPull {
-    pull: Pull,
-    is_from_holder: bool,
+pub(super) struct SentPull {
+    pub pull: Pull,
+    pub is_from_holder: bool,
 }
 
 /// Opens a connection for pulls. The caller bounds its duration.
@@ -56,14 +54,34 @@ pub(crate) async fn connect_source(
 pub(super) async fn exchange_messages(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
-    mut requests: mpsc::UnboundedReceiver<SourceRequest>,
+    requests: mpsc::UnboundedReceiver<SourceRequest>,
 ) -> Result<Infallible, SourceError> {
-    let Connection {
-        mut reader,
-        mut writer,
-        ..
-    } = connect_source(&receiver.endpoint, address).await?;
+    let mut connection = connect_source(&receiver.endpoint, address).await?;
     receiver.update(|worker, now| worker.handle_activity(now, address));
+    let mut store_tasks = StoreTasks::new();
+    let Err(error) = run_connection(
+        receiver,
+        address,
+        &mut connection,
+        requests,
+        &mut store_tasks,
+    )
+    .await;
+    // The failure ends all pulls, and responses that have arrived must not be pulled again.
+    while store_tasks.join_next().await.is_some() {}
+    if let SourceError::Corrupt(check) = &error {
+        let _ = timeout(CHECK_TIMEOUT, request_check(&mut connection, check)).await;
+    }
+    Err(error)
+}
+
+async fn run_connection(
+    receiver: &Arc<Receiver>,
+    address: SocketAddr,
+    Connection { reader, writer, .. }: &mut Connection,
+    mut requests: mpsc::UnboundedReceiver<SourceRequest>,
+    store_tasks: &mut StoreTasks,
+) -> Result<Infallible, SourceError> {
     let mut sent_pulls: FxHashMap<u64, SentPull> = FxHashMap::default();
     let mut activity_timer = interval_at(
         tokio::time::Instant::now() + ACTIVITY_INTERVAL,
@@ -89,14 +107,13 @@ pub(super) async fn exchange_messages(
                 result?;
                 needs_flush = false;
             }
+            Some(result) = store_tasks.join_next() => result.unwrap_or(Err(SourceError::Stopped))?,
             frame = reader.read_with_payload() => {
                 let (message, payload) = frame?;
                 partial_bytes = 0;
-                let result = handle_message(receiver, address, &mut sent_pulls, message, &payload);
-                if let Err(SourceError::Corrupt(check)) = &result {
-                    let _ = timeout(CHECK_TIMEOUT, request_check(&mut reader, &mut writer, check)).await;
+                if let Some(response) = handle_message(receiver, address, &mut sent_pulls, message, payload)? {
+                    response.store(receiver, store_tasks)?;
                 }
-                result?;
             }
             _ = activity_timer.tick(), if !sent_pulls.is_empty() => {
                 if reader.get_partial_frame_bytes() != partial_bytes {
@@ -111,8 +128,7 @@ pub(super) async fn exchange_messages(
 /// Asks the source to check a block, and waits until it closes the connection after that check.
 /// The next pull then gets only the intact bytes.
 async fn request_check(
-    reader: &mut FrameReader,
-    writer: &mut FrameWriter,
+    Connection { reader, writer, .. }: &mut Connection,
     check: &ToSource,
 ) -> Result<Infallible, cep_transport::Error> {
     writer.send(check).await?;
@@ -142,29 +158,26 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
     }
 }
 
+/// Applies a notice from the source, or returns the response that has to be stored.
 fn handle_message(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
     sent_pulls: &mut FxHashMap<u64, SentPull>,
     message: FromSource,
-    payload: &[u8],
-) -> Result<(), SourceError> {
+    payload: Bytes,
+) -> Result<Option<Response>, SourceError> {
     match message {
         FromSource::Blocks {
             id,
             blocks,
             wait_us,
         } => {
-            let sent = sent_pulls.remove(&id).ok_or(MalformedResponse)?;
-            let selected_bytes = store_blocks(receiver, &sent, &blocks, payload)?;
-            let delivery = Delivery {
-                id,
-                outcomes: blocks.into_iter().map(|header| header.outcome).collect(),
-                selected_bytes,
-                wire_bytes: payload.len() as u64,
+            return Ok(Some(Response {
+                sent: sent_pulls.remove(&id).ok_or(MalformedResponse)?,
+                headers: blocks,
+                payload,
                 source_wait: Duration::from_micros(wait_us),
-            };
-            receiver.update(|worker, now| worker.handle_delivery(now, &delivery));
+            }));
         }
         FromSource::Deferred { id } if sent_pulls.contains_key(&id) => {
             receiver.update(|worker, now| worker.handle_deferred(now, id));
@@ -176,60 +189,5 @@ fn handle_message(
             return Err(MalformedResponse.into());
         }
     }
-    Ok(())
-}
-
-/// Verifies and writes the served blocks, and returns their selected bytes.
-fn store_blocks(
-    receiver: &Arc<Receiver>,
-    sent: &SentPull,
-    headers: &[BlockHeader],
-    payload: &[u8],
-) -> Result<u64, SourceError> {
-    let blocks = split_response(&sent.pull.blocks, headers, payload)?;
-    let mut selected_bytes = 0;
-    for (index, block) in blocks.iter().enumerate() {
-        match receiver
-            .store
-            .write_block(block.request, block.leaves, block.payload)
-        {
-            Ok(byte_count) => {
-                selected_bytes += byte_count;
-                receiver
-                    .received_bytes
-                    .fetch_add(byte_count, Ordering::Relaxed);
-                if !sent.is_from_holder {
-                    receiver
-                        .relayed_bytes
-                        .fetch_add(byte_count, Ordering::Relaxed);
-                }
-            }
-            Err(WriteError::Proof(error)) => {
-                tracing::warn!(
-                    "a block of segment {} failed verification: {error}",
-                    block.request.segment
-                );
-                receiver.emit(ReceiverEvent::ChecksumFailure);
-                // The pull fails as a whole, but its earlier blocks must not be pulled again.
-                receiver.update(|worker, _| {
-                    blocks[..index].iter().for_each(|block| {
-                        worker.handle_verified(block.request.segment, block.leaves, 0)
-                    });
-                });
-                let (version, source, block) =
-                    (sent.pull.version, sent.pull.source, block.request.clone());
-                return Err(SourceError::Corrupt(Box::new(ToSource::CheckBlock {
-                    version,
-                    source,
-                    block,
-                })));
-            }
-            Err(WriteError::Io(error)) => {
-                receiver.emit(ReceiverEvent::Failed(error.into()));
-                receiver.stop();
-                return Err(SourceError::Stopped);
-            }
-        }
-    }
-    Ok(selected_bytes)
+    Ok(None)
 }

@@ -5,6 +5,7 @@
 
 mod connection;
 mod response;
+mod storing;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::futures::Notified;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
@@ -66,6 +67,7 @@ pub(crate) struct Receiver {
     version: VersionId,
     endpoint: Endpoint,
     runtime: Handle,
+    offload_permits: Arc<Semaphore>,
     origin: Instant,
     change: Notify,
     events: mpsc::UnboundedSender<ReceiverEvent>,
@@ -97,6 +99,7 @@ impl Receiver {
             store,
             version,
             endpoint,
+            offload_permits: storing::create_offload_permits(&runtime),
             runtime,
             origin: Instant::now(),
             change: Notify::new(),

@@ -45,6 +45,7 @@ impl WorkerStore {
         let Some(bounds) = served.bounds() else {
             return Ok(0);
         };
+        let _gate = self.write_gate.read();
         let pieces = split_pieces(&self.layout, segment, block.offsets());
         let record = Record {
             leaves: served.clone(),

@@ -14,17 +14,19 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The unit of allocation. Each one waits for every busy core once, whatever its size.
+const REGION_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 /// About twice the time that the same memory takes in small pages.
-const SLOW_ALLOCATION: Duration = Duration::from_micros(2500);
+const SLOW_ALLOCATION: Duration = Duration::from_millis(10);
 /// Huge pages are avoided after this many consecutive slow or failed allocations.
 const MAX_SLOW_COUNT: u32 = 3;
 /// While huge pages are avoided, one region in this many still tries to get one.
-const RETRY_INTERVAL: usize = 32;
+const RETRY_INTERVAL: usize = 16;
 /// From `linux/mman.h`; `libc` defines it only for glibc.
 const MADV_COLLAPSE: libc::c_int = 25;
 
 pub(super) struct HugePages {
-    /// One entry per whole huge page of the file.
+    /// One entry per whole region of the file.
     regions: Box<[Once]>,
     slow_count: AtomicU32,
     active_write_count: AtomicU32,
@@ -32,7 +34,7 @@ pub(super) struct HugePages {
 
 impl HugePages {
     pub fn new(file_length: u64) -> Self {
-        let region_count = file_length / HUGE_PAGE_BYTES as u64;
+        let region_count = file_length / REGION_BYTES as u64;
         Self {
             regions: (0..region_count).map(|_| Once::new()).collect(),
             slow_count: AtomicU32::new(0),
@@ -41,8 +43,8 @@ impl HugePages {
     }
 
     pub fn write(&self, file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
-        let first = offset as usize / HUGE_PAGE_BYTES;
-        let end = (offset as usize + data.len()).div_ceil(HUGE_PAGE_BYTES);
+        let first = offset as usize / REGION_BYTES;
+        let end = (offset as usize + data.len()).div_ceil(REGION_BYTES);
         for index in first..end.min(self.regions.len()) {
             self.regions[index].call_once(|| self.allocate_region(file, index));
         }
@@ -60,8 +62,7 @@ impl HugePages {
             return;
         }
         let start = Instant::now();
-        if collapse_region(file, (index * HUGE_PAGE_BYTES) as i64)
-            && start.elapsed() < SLOW_ALLOCATION
+        if collapse_region(file, (index * REGION_BYTES) as i64) && start.elapsed() < SLOW_ALLOCATION
         {
             self.slow_count.store(0, Ordering::Relaxed);
         } else {
@@ -70,11 +71,11 @@ impl HugePages {
     }
 }
 
-/// Asks for one huge page at the aligned `offset` of `file`, and returns whether it was granted.
+/// Asks for huge pages for the region at `offset` of `file`, and returns whether all were granted.
 #[expect(unsafe_code, reason = "no safe binding has MADV_COLLAPSE")]
 fn collapse_region(file: &File, offset: i64) -> bool {
-    // The kernel collapses only an aligned mapping in which at least one page exists.
-    const RESERVED_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+    // The kernel collapses only an aligned mapping with a page in each future huge page.
+    const RESERVED_BYTES: usize = REGION_BYTES + HUGE_PAGE_BYTES;
     let reserve_flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
     let map_flags = libc::MAP_SHARED | libc::MAP_FIXED;
     // SAFETY: `MAP_FIXED` replaces only a part of the reservation made here, and `munmap` releases
@@ -94,15 +95,17 @@ fn collapse_region(file: &File, offset: i64) -> bool {
         let region = reserved.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
         let mapped = libc::mmap(
             region,
-            HUGE_PAGE_BYTES,
+            REGION_BYTES,
             libc::PROT_READ,
             map_flags,
             file.as_raw_fd(),
             offset,
         );
         let is_collapsed = mapped == region
-            && libc::madvise(region, 1, libc::MADV_POPULATE_READ) == 0
-            && libc::madvise(region, HUGE_PAGE_BYTES, MADV_COLLAPSE) == 0;
+            && (0..REGION_BYTES).step_by(HUGE_PAGE_BYTES).all(|start| {
+                libc::madvise(region.byte_add(start), 1, libc::MADV_POPULATE_READ) == 0
+            })
+            && libc::madvise(region, REGION_BYTES, MADV_COLLAPSE) == 0;
         libc::munmap(reserved, RESERVED_BYTES);
         is_collapsed
     }
@@ -117,7 +120,7 @@ mod tests {
         let file = tempfile::tempfile_in("/dev/shm")
             .or_else(|_| tempfile::tempfile())
             .unwrap();
-        let length = 2 * HUGE_PAGE_BYTES as u64 + 5;
+        let length = REGION_BYTES as u64 + 5;
         file.set_len(length).unwrap();
         file.write_all_at(&[7], 9_000).unwrap();
         let huge_pages = HugePages::new(length);

@@ -40,7 +40,7 @@ mod write_hints;
 use std::sync::Arc;
 
 use cep_layout::{RequestId, RequestLayout};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 pub use self::error::{StoreError, StoreErrorKind, WriteError};
 pub use self::open::{VerifiedOutput, verify_output};
@@ -67,6 +67,8 @@ pub struct WorkerStore {
     index: Mutex<BlockIndex>,
     unverified: Mutex<Unverified>,
     durability: Mutex<Durability>,
+    /// Shared by writers of blocks, and exclusive while a partial output is made.
+    write_gate: RwLock<()>,
 }
 
 impl WorkerStore {
@@ -81,6 +83,7 @@ impl WorkerStore {
             records: Mutex::default(),
             unverified: Mutex::default(),
             durability: Mutex::default(),
+            write_gate: RwLock::default(),
         }
     }
 

@@ -21,9 +21,11 @@ const COPY_BUFFER_BYTES: u64 = 1 << 20;
 
 impl WorkerStore {
     /// Makes an output of the held data appear atomically, and returns its number of bytes. A later
-    /// run resumes the request and replaces that output. No block may be written meanwhile.
+    /// run resumes the request and replaces that output.
     pub fn finish_partial(&self) -> Result<u64, StoreError> {
         let output = self.get_output()?;
+        // The copy and its index must describe the same bytes.
+        let _gate = self.write_gate.write();
         self.sync()?;
         let copy_path = output.get_copy_path();
         remove_path(&copy_path)?;

@@ -1,0 +1,133 @@
+//! Verifies and stores responses: in the connection's task, or on other cores if they are large.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cep_core::worker::Delivery;
+use cep_messages::pull::{BlockHeader, ToSource};
+use cep_store::worker::WriteError;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use super::connection::{SentPull, SourceError};
+use super::{Receiver, ReceiverEvent, split_response};
+
+/// A smaller response is stored before another thread could take it over.
+const MIN_OFFLOADED_BYTES: usize = 128 << 10;
+/// The limit of one receiver's responses that are stored on other threads at a time.
+const MAX_OFFLOADED_RESPONSE_COUNT: usize = 8;
+
+/// The responses of one connection that other threads are storing.
+pub(super) type StoreTasks = JoinSet<Result<(), SourceError>>;
+
+/// Returns one permit per response that may be offloaded; none if `runtime` has a single thread.
+pub(super) fn create_offload_permits(runtime: &Handle) -> Arc<Semaphore> {
+    let spare_thread_count = runtime.metrics().num_workers() - 1;
+    Arc::new(Semaphore::new(
+        spare_thread_count.min(MAX_OFFLOADED_RESPONSE_COUNT),
+    ))
+}
+
+/// The unverified answer to a pull.
+pub(super) struct Response {
+    pub sent: SentPull,
+    pub headers: Vec<BlockHeader>,
+    pub payload: Bytes,
+    pub source_wait: Duration,
+}
+
+impl Response {
+    /// Stores the response in a new member of `tasks`, so that the connection can decrypt the next
+    /// one meanwhile. Without a permit it is stored here, which slows the connection down.
+    pub fn store(
+        self,
+        receiver: &Arc<Receiver>,
+        tasks: &mut StoreTasks,
+    ) -> Result<(), SourceError> {
+        if self.payload.len() >= MIN_OFFLOADED_BYTES
+            && let Ok(permit) = receiver.offload_permits.clone().try_acquire_owned()
+        {
+            let receiver = receiver.clone();
+            tasks.spawn_blocking(move || {
+                let _permit = permit;
+                self.deliver(&receiver)
+            });
+            return Ok(());
+        }
+        self.deliver(receiver)
+    }
+
+    fn deliver(self, receiver: &Arc<Receiver>) -> Result<(), SourceError> {
+        let delivery = Delivery {
+            id: self.sent.pull.id,
+            selected_bytes: store_blocks(receiver, &self.sent, &self.headers, &self.payload)?,
+            outcomes: self
+                .headers
+                .into_iter()
+                .map(|header| header.outcome)
+                .collect(),
+            wire_bytes: self.payload.len() as u64,
+            source_wait: self.source_wait,
+        };
+        receiver.update(|worker, now| worker.handle_delivery(now, &delivery));
+        Ok(())
+    }
+}
+
+/// Verifies and writes the served blocks, and returns their selected bytes.
+fn store_blocks(
+    receiver: &Arc<Receiver>,
+    sent: &SentPull,
+    headers: &[BlockHeader],
+    payload: &[u8],
+) -> Result<u64, SourceError> {
+    let blocks = split_response(&sent.pull.blocks, headers, payload)?;
+    let mut selected_bytes = 0;
+    for (index, block) in blocks.iter().enumerate() {
+        match receiver
+            .store
+            .write_block(block.request, block.leaves, block.payload)
+        {
+            Ok(byte_count) => {
+                selected_bytes += byte_count;
+                receiver
+                    .received_bytes
+                    .fetch_add(byte_count, Ordering::Relaxed);
+                if !sent.is_from_holder {
+                    receiver
+                        .relayed_bytes
+                        .fetch_add(byte_count, Ordering::Relaxed);
+                }
+            }
+            Err(WriteError::Proof(error)) => {
+                tracing::warn!(
+                    "a block of segment {} failed verification: {error}",
+                    block.request.segment
+                );
+                receiver.emit(ReceiverEvent::ChecksumFailure);
+                // The pull fails as a whole, but its earlier blocks must not be pulled again.
+                receiver.update(|worker, _| {
+                    blocks[..index].iter().for_each(|block| {
+                        worker.handle_verified(block.request.segment, block.leaves, 0)
+                    });
+                });
+                let (version, source, block) =
+                    (sent.pull.version, sent.pull.source, block.request.clone());
+                return Err(SourceError::Corrupt(Box::new(ToSource::CheckBlock {
+                    version,
+                    source,
+                    block,
+                })));
+            }
+            Err(WriteError::Io(error)) => {
+                receiver.emit(ReceiverEvent::Failed(error.into()));
+                receiver.stop();
+                return Err(SourceError::Stopped);
+            }
+        }
+    }
+    Ok(selected_bytes)
+}
