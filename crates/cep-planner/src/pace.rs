@@ -17,8 +17,8 @@ const MAX_ROUND_S: f64 = 30.0;
 /// until the requests hold about this many rounds of data.
 const FIRST_ROUND_SHARE: f64 = 0.25;
 const RAMP_ROUNDS: f64 = 4.0;
-const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.1;
-const MAX_OVERLOAD_FACTOR: f64 = 8.0;
+const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.2;
+const MAX_OVERLOAD_FACTOR: f64 = 6.0;
 /// The limit of the factor by which rounds are longer because requests wait for their sources.
 const MAX_WAIT_FACTOR: f64 = 2.0;
 /// The quantile of the peak download rates that is typical. Starved receivers have low peaks.
@@ -76,9 +76,9 @@ impl Pace {
     fn update_overload_factor(&mut self) {
         let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / self.round_s;
         let change = if delay_rounds > MAX_QUEUE_DELAY_ROUNDS {
-            1.2
+            1.1
         } else {
-            0.98
+            0.93
         };
         self.overload_factor = (self.overload_factor * change).clamp(1.0, MAX_OVERLOAD_FACTOR);
     }

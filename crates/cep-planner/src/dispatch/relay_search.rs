@@ -28,6 +28,8 @@ const STAGE_SAMPLE_COUNT: usize = 16;
 const MAX_PARENT_DELAY_ROUNDS: f64 = 0.25;
 /// The rounds beyond a relay's limit by which it must have forwarded the cells.
 const MAX_EXTRA_WAIT_ROUNDS: f64 = 1.0;
+/// The limit of that time. It is below the time for which a relay defers a pull.
+const MAX_WAIT_S: f64 = 5.0;
 /// The share of its limit below which a receiver's work may depend on a relay's progress.
 const MAX_CUT_THROUGH_SHARE: f64 = 0.7;
 /// The number of workers of one host that are checked for a local copy.
@@ -56,6 +58,8 @@ struct Search<'a> {
     /// The time at which the receiver has finished its current assignments.
     free_at: f64,
     allows_cut_through: bool,
+    /// The time by which a relay must have forwarded cells that it is still receiving.
+    latest_due_at: f64,
     /// The least loaded relays with an open connection, once a large region has needed them.
     connected: Option<SmallVec<[PeerKey; CONNECTED_SAMPLE_COUNT]>>,
     evaluation_count: usize,
@@ -66,13 +70,21 @@ impl<'a> Search<'a> {
     fn new(planner: &'a Planner, key: PeerKey, overbooking: f64) -> Self {
         let request = &planner.requests[key];
         let assigned_rounds = planner.get_download_rounds(request, request.assigned_bytes);
+        let limit_rounds = planner.settings.relay_rounds * overbooking;
+        let max_wait_s =
+            MAX_WAIT_S.min((limit_rounds + MAX_EXTRA_WAIT_ROUNDS) * planner.pace.round_s);
         Self {
             planner,
             request,
             version: &planner.versions[&request.version],
-            limit_rounds: planner.settings.relay_rounds * overbooking,
+            limit_rounds,
+            latest_due_at: planner.now + max_wait_s,
             free_at: planner.now + assigned_rounds * planner.pace.round_s,
             allows_cut_through: planner.settings.cut_through
+                && planner.settings.assignment_rounds * planner.pace.round_s < MAX_WAIT_S
+                && planner.get_urgency(request)
+                    >= planner.settings.cut_through_urgency
+                        * f64::from(u8::from(!request.is_stage))
                 && planner.get_assigned_share(request) < MAX_CUT_THROUGH_SHARE,
             connected: None,
             evaluation_count: 0,
@@ -195,9 +207,7 @@ impl<'a> Search<'a> {
             let (index, parent) = self.find_parent(relay.entry, allowed)?;
             let bytes = parent.count_bytes() as f64;
             let due_at = planner.estimate_forwarded_at(source, parent.due_at, bytes);
-            if due_at
-                > planner.now + (self.limit_rounds + MAX_EXTRA_WAIT_ROUNDS) * planner.pace.round_s
-            {
+            if due_at > self.latest_due_at {
                 return None;
             }
             cost += (due_at - self.free_at).max(0.0) / planner.pace.round_s;
@@ -237,7 +247,7 @@ impl<'a> Search<'a> {
             .enumerate();
         assignments.find(|(_, parent)| {
             f64::from(parent.depth) < planner.settings.cut_through_depth
-                && parent.due_at > earliest_due_at
+                && (earliest_due_at..self.latest_due_at).contains(&parent.due_at)
                 && parent.get_cells(relay.index) & cells != 0
         })
     }
