@@ -5,17 +5,30 @@ use std::{
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use cep_transport::{Connection, Endpoint, Error, Service};
-use tokio::net::{TcpListener, TcpStream};
+use cep_transport::{Connection, Endpoint, Error, HANDSHAKE_TIMEOUT, Service};
+use rustix::process::{Resource, getrlimit};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+};
 
 use crate::raft::RaftAcceptor;
 
 /// The frame limit of a connection until the layer that serves it sets its own.
 const INITIAL_MAX_FRAME_BYTES: usize = 32 << 20;
-/// The pause after a failed `accept`, typically at the descriptor limit.
+/// The maximum number of inbound connections, unless the descriptor limit is lower.
+const MAX_CONNECTIONS: u64 = 131_072;
+/// Descriptors for files, outbound connections, the status page and overflow connections.
+const RESERVED_DESCRIPTORS: u64 = 192;
+/// Connections beyond the limit, which are served only if they belong to the Raft service.
+const OVERFLOW_CONNECTIONS: usize = 64;
+/// How long an overflow connection may take to name its service.
+const OVERFLOW_TIMEOUT: Duration = Duration::from_millis(500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// The pause after a failed `accept`.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Listens on `address`, which is `HOST:PORT`.
@@ -37,50 +50,91 @@ pub(crate) async fn bind_address(address: &str) -> io::Result<TcpListener> {
 }
 
 /// Accepts connections, and passes those of the session service to `serve_session`.
+///
+/// Clients cannot exhaust the descriptors that the log and the other replicas need: beyond the
+/// limit, only connections of the Raft service are served and others are closed at once.
 pub(crate) async fn accept_connections<F: Future<Output = ()> + Send>(
     listener: TcpListener,
     endpoint: Endpoint,
     raft: RaftAcceptor,
     serve_session: impl Fn(Connection) -> F + Send + Sync + 'static,
 ) -> Infallible {
-    let shared = Arc::new((endpoint, raft, serve_session));
+    let router = Arc::new(Router {
+        endpoint,
+        raft,
+        serve_session,
+    });
+    let connection_limit = get_connection_limit();
+    let slots = Arc::new(Semaphore::new(connection_limit));
+    let overflow_slots = Arc::new(Semaphore::new(OVERFLOW_CONNECTIONS));
+    let mut next_warning = Instant::now();
     loop {
-        let (socket, peer_address) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
+        let (socket, peer_address) = accept_socket(&listener).await;
+        let (slot, is_overflow) = tokio::select! {
+            biased;
+            Ok(slot) = slots.clone().acquire_owned() => (slot, false),
+            Ok(slot) = overflow_slots.clone().acquire_owned() => (slot, true),
         };
-        let shared = shared.clone();
+        if is_overflow && Instant::now() >= next_warning {
+            next_warning = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(
+                connection_limit,
+                "refusing clients; raise the descriptor limit"
+            );
+        }
+        let router = router.clone();
         tokio::spawn(async move {
-            let (endpoint, raft, serve_session) = &*shared;
-            match Box::pin(route_socket(socket, endpoint, raft)).await {
-                Ok(Some(connection)) => serve_session(connection).await,
-                Ok(None) => {}
-                Err(error) => tracing::debug!(%peer_address, %error, "handshake failed"),
+            if let Err(error) = router.serve_socket(socket, is_overflow).await {
+                tracing::debug!(%peer_address, %error, "connection failed");
             }
+            drop(slot);
         });
     }
 }
 
-/// Hands a Raft connection to the replica, and returns a session connection.
-async fn route_socket(
-    socket: TcpStream,
-    endpoint: &Endpoint,
-    raft: &RaftAcceptor,
-) -> Result<Option<Connection>, Error> {
-    if Service::Raft.is_offered_on(&socket).await? {
-        raft.serve_socket(socket)?;
-        return Ok(None);
+fn get_connection_limit() -> usize {
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS);
+    available.min(MAX_CONNECTIONS) as usize
+}
+
+async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
-    let connection = endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES).await?;
-    match connection.service {
-        Service::Session => return Ok(Some(connection)),
-        Service::Raft => raft.serve_connection(connection),
-        // A scheduler has no payload to serve.
-        Service::Data => {}
+}
+
+struct Router<S> {
+    endpoint: Endpoint,
+    raft: RaftAcceptor,
+    serve_session: S,
+}
+
+impl<F: Future<Output = ()>, S: Fn(Connection) -> F> Router<S> {
+    async fn serve_socket(&self, socket: TcpStream, is_overflow: bool) -> Result<(), Error> {
+        let peek_timeout = if is_overflow {
+            OVERFLOW_TIMEOUT
+        } else {
+            HANDSHAKE_TIMEOUT
+        };
+        let is_raft = tokio::time::timeout(peek_timeout, Service::Raft.is_offered_on(&socket));
+        if is_raft.await.map_err(io::Error::from)?? {
+            return Box::pin(self.raft.serve_socket(socket)).await;
+        }
+        if is_overflow {
+            return Ok(());
+        }
+        let connection = Box::pin(self.endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES)).await?;
+        match connection.service {
+            Service::Session => (self.serve_session)(connection).await,
+            Service::Raft => Box::pin(self.raft.serve_connection(connection)).await?,
+            // A scheduler has no payload to serve.
+            Service::Data => {}
+        }
+        Ok(())
     }
-    Ok(None)
 }

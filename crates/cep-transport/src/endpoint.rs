@@ -31,10 +31,9 @@ impl Service {
     /// Waits for the first bytes on an accepted socket and returns whether they offer this service.
     ///
     /// This is only a hint for choosing a runtime: the handshake decides and authenticates.
-    pub async fn is_offered_on(self, socket: &TcpStream) -> Result<bool, Error> {
+    pub async fn is_offered_on(self, socket: &TcpStream) -> io::Result<bool> {
         let mut client_hello = [0; 512];
-        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut client_hello)).await;
-        let length = result.map_err(|_| Error::HandshakeTimeout)??;
+        let length = socket.peek(&mut client_hello).await?;
         let alpn = self.to_alpn();
         Ok(client_hello[..length]
             .windows(alpn.len())

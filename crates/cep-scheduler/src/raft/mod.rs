@@ -133,32 +133,34 @@ pub(crate) struct RaftAcceptor {
 
 impl RaftAcceptor {
     /// Performs the handshake on `socket` and serves it, both on the replica's runtime.
-    pub fn serve_socket(&self, socket: TcpStream) -> std::io::Result<()> {
+    pub async fn serve_socket(&self, socket: TcpStream) -> Result<(), cep_transport::Error> {
         let (socket, endpoint) = (socket.into_std()?, self.endpoint.clone());
-        self.spawn_server(async move {
+        let accepting = async move {
             endpoint
                 .accept(TcpStream::from_std(socket)?, MAX_FRAME_BYTES)
                 .await
-        });
-        Ok(())
+        };
+        self.run_server(accepting).await
     }
 
     /// Serves a connection whose service became known only in the handshake.
-    pub fn serve_connection(&self, connection: Connection) {
-        self.spawn_server(async { Ok(connection) });
+    pub async fn serve_connection(
+        &self,
+        connection: Connection,
+    ) -> Result<(), cep_transport::Error> {
+        self.run_server(async { Ok(connection) }).await
     }
 
-    fn spawn_server(
+    async fn run_server(
         &self,
         connection: impl Future<Output = Result<Connection, cep_transport::Error>> + Send + 'static,
-    ) {
+    ) -> Result<(), cep_transport::Error> {
         let replica = self.replica.clone();
-        self.runtime.spawn(async move {
-            let serving = async { network::serve_connection(&replica, connection.await?).await };
-            if let Err(error) = serving.await {
-                tracing::debug!(%error, "Raft connection ended");
-            }
-        });
+        let serving = async move { network::serve_connection(&replica, connection.await?).await };
+        self.runtime
+            .spawn(serving)
+            .await
+            .map_err(std::io::Error::from)?
     }
 }
 

@@ -7,13 +7,14 @@ use cep_messages::{
     session::Leadership,
 };
 use cep_transport::SchedulerAddress;
+use futures_util::future::join_all;
 use openraft::{SnapshotPolicy, storage::RaftLogStorage};
 use tokio::sync::{SetOnce, watch};
 
 use super::{
     context::ReplicaContext,
     monitor,
-    network::{NetworkFactory, Refusal},
+    network::{NetworkFactory, PeerClient, Refusal},
     probing::probe_until_caught_up,
     roster::RosterChange,
     types::{LogCommand, Raft, decode_term, get_log_position},
@@ -53,6 +54,7 @@ impl Replica {
     pub async fn run(&self, snapshot_threshold_bytes: u64) -> Result<Infallible, Error> {
         let probing = async {
             probe_until_caught_up(&self.context).await;
+            join_all(self.context.peers.values().map(PeerClient::keep_connected)).await;
             std::future::pending().await
         };
         let consensus = async {

@@ -17,15 +17,11 @@ use std::time::SystemTime;
 use cep_core::leader::ConnectionId;
 use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_transport::Connection;
-use tokio::sync::Semaphore;
 
 use crate::PlannerSettings;
 use crate::catalog::CatalogService;
 use crate::raft::RaftHandle;
 use leader_thread::LeaderHandle;
-
-/// The most client connections of one replica. Further ones are closed at once.
-const MAX_CONNECTIONS: usize = 131_072;
 
 /// The service for peers and commands on one replica. Cheap to clone.
 #[derive(Clone)]
@@ -36,7 +32,6 @@ struct Shared {
     catalog: CatalogService,
     leader: LeaderHandle,
     next_connection_id: AtomicU64,
-    connection_slots: Semaphore,
     /// One status is computed at a time.
     status_lock: tokio::sync::Mutex<()>,
 }
@@ -49,7 +44,6 @@ impl Sessions {
             leader: LeaderHandle::start(raft.clone(), settings)?,
             raft,
             next_connection_id: AtomicU64::new(0),
-            connection_slots: Semaphore::new(MAX_CONNECTIONS),
             status_lock: tokio::sync::Mutex::new(()),
         })))
     }
@@ -57,11 +51,6 @@ impl Sessions {
     /// Serves one connection until it closes.
     pub async fn serve(self, connection: Connection) {
         let address = connection.peer_address;
-        let Ok(_slot) = self.0.connection_slots.try_acquire() else {
-            return tracing::warn!(
-                "refusing {address}: this replica has {MAX_CONNECTIONS} connections"
-            );
-        };
         let id = ConnectionId(self.0.next_connection_id.fetch_add(1, Ordering::Relaxed));
         if let Err(error) = connection::serve_connection(&self, id, connection).await {
             tracing::debug!("connection from {address} ended: {error}");

@@ -1,14 +1,15 @@
 //! Scheduler replicas that return with an empty, old or corrupt disk, or do not return.
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::io::Read;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use cep_transport::Config;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Worker, assert_content, flip_byte, wait_for, wait_until};
+use crate::harness::{Cluster, TIMEOUT, Worker, assert_content, flip_byte, wait_for, wait_until};
 
 const WITH_SCHEDULER_CONFIG: &str = "--config cluster/scheduler.toml";
 /// Several election timeouts.
@@ -312,6 +313,36 @@ fn replacement_at_a_new_address_joins_and_the_old_replica_exits() {
     // The client and the node still have the old address in their configurations.
     publish_version(&cluster, "ocean@v2");
     assert_readable(&cluster, "ocean@v1");
+}
+
+#[test]
+fn replica_at_its_descriptor_limit_closes_clients_and_still_serves_other_replicas() {
+    let cluster = start_cluster(3);
+    let [_, limited, restarted] = list_replicas(&cluster);
+    cluster.kill(&limited);
+    let script = format!(
+        "ulimit -n 256; exec cep scheduler --name {limited} --data cluster/{limited} {WITH_SCHEDULER_CONFIG}"
+    );
+    let _limited = cluster.build_script(&script).spawn();
+    wait_until_caught_up(&cluster, &limited);
+    let status = get_replica_status(&cluster, &limited);
+    let connect = |_| TcpStream::connect(status["address"].as_str().unwrap()).unwrap();
+    let mut sockets: Vec<_> = (0..300).map(connect).collect();
+
+    let mut last_socket = sockets.pop().unwrap();
+    last_socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(last_socket.read(&mut [0]).unwrap(), 0);
+    assert_eq!(
+        get_replica_status(&cluster, &limited)["state"],
+        "unreachable"
+    );
+
+    // This recovery needs a reply or an acknowledgement from the limited replica.
+    cluster.kill(&restarted);
+    let _restarted = start_replica(&cluster, &restarted, "");
+    wait_until_caught_up(&cluster, &restarted);
+    drop(sockets);
+    wait_until_caught_up(&cluster, &limited);
 }
 
 #[test]

@@ -38,14 +38,6 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
         Network {
             context: self.0.clone(),
             target,
-            wrap_append: Request::Append,
-        }
-    }
-
-    async fn new_heartbeat_client(&mut self, target: ReplicaId, node: &EmptyNode) -> Network {
-        Network {
-            wrap_append: Request::Heartbeat,
-            ..self.new_client(target, node).await
         }
     }
 }
@@ -53,7 +45,6 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
 pub(in crate::raft) struct Network {
     context: Arc<ReplicaContext>,
     target: ReplicaId,
-    wrap_append: fn(AppendEntriesRequest<TypeConfig>) -> Request,
 }
 
 impl Network {
@@ -130,7 +121,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         let timeout = get_timeout(request.entries.iter().map(estimate_entry_bytes).sum());
         match self
             .get_client()
-            .call(&(self.wrap_append)(request), timeout)
+            .call(&Request::Append(request), timeout)
             .await?
         {
             Response::Append(response) => Ok(response.into_result()),

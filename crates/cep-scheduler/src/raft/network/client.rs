@@ -1,6 +1,6 @@
 //! The calling side of the Raft service.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use cep_transport::{Connection, Endpoint, SchedulerAddress, Service};
 use parking_lot::Mutex;
@@ -10,6 +10,7 @@ use crate::raft::{roster::Roster, storage::IdentityFile};
 
 /// The timeout of the TCP connect, the TLS handshake and [`Hello`] together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Heartbeats, replication, votes and probes each use a connection of their own.
 const MAX_IDLE_CONNECTIONS: usize = 4;
 
@@ -93,7 +94,8 @@ async fn apply_timeout<T>(
 
 /// A pool of connections from this replica to one other.
 ///
-/// Idle connections stay open, so an election needs no handshake from a busy replica.
+/// An idle connection stays open, so an election needs no handshake from a replica to which the
+/// former leader's clients are all connecting.
 pub(in crate::raft) struct PeerClient {
     endpoint: Endpoint,
     identity: Arc<IdentityFile>,
@@ -158,6 +160,15 @@ impl PeerClient {
         }
         self.call_and_release(self.connect().await?, request, timeout)
             .await
+    }
+
+    /// Keeps one connection open, also across restarts of the peer.
+    pub async fn keep_connected(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(PING_INTERVAL).await;
+            // `connect` logs a lasting failure.
+            let _ = self.call(&Request::Ping, CONNECT_TIMEOUT).await;
+        }
     }
 
     fn log_change(&self, error: Option<String>) {

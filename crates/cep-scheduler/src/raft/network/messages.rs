@@ -32,10 +32,10 @@ pub(in crate::raft) struct Hello {
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::raft) enum Request {
     Hello(Hello),
+    /// Keeps a connection open.
+    Ping,
     Probe(Probe),
     Append(AppendEntriesRequest<TypeConfig>),
-    /// An append without entries, whose success only shows that the receiver follows the sender.
-    Heartbeat(AppendEntriesRequest<TypeConfig>),
     PreVote(VoteRequest<TypeConfig>),
     Vote(VoteRequest<TypeConfig>),
     /// The next bytes of a snapshot file.

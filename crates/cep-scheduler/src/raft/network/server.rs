@@ -3,17 +3,14 @@
 use std::time::Duration;
 
 use cep_transport::{Connection, Service};
-use openraft::raft::AppendEntriesRequest;
 
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
-use crate::raft::{replica::Replica, snapshot_install::install_snapshot, types::TypeConfig};
+use crate::raft::{replica::Replica, snapshot_install::install_snapshot};
 
-/// How long the response to a heartbeat waits for the disk.
-const HEARTBEAT_WAIT: Duration = Duration::from_millis(50);
 /// The maximum size of a snapshot.
 const MAX_SNAPSHOT_BYTES: usize = 32 << 30;
 /// A connection without a request for this long is closed. Its peer may have lost power.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Answers the requests on `connection` until it fails.
 pub(in crate::raft) async fn serve_connection(
@@ -58,9 +55,14 @@ impl RequestHandler<'_> {
                 context.storage.identity.learn_addresses(hello.roster).await;
                 Response::Hello(context.storage.identity.get_roster())
             }
+            Request::Ping => Response::Done,
             Request::Probe(probe) => Response::Probe(replica.answer_probe(probe).await),
-            Request::Append(request) => self.append_entries(request).await?,
-            Request::Heartbeat(request) => self.answer_heartbeat(request).await?,
+            Request::Append(request) => {
+                let result = replica.wait_for_raft().await?.append_entries(request).await;
+                Response::Append(AppendResponse::from_result(
+                    result.map_err(Refusal::from_failure)?,
+                ))
+            }
             Request::PreVote(request) => {
                 let raft = replica.wait_for_raft().await?;
                 context.check_vote(&request)?;
@@ -122,41 +124,6 @@ impl RequestHandler<'_> {
             ));
         }
         Ok(())
-    }
-
-    async fn append_entries(
-        &self,
-        request: AppendEntriesRequest<TypeConfig>,
-    ) -> Result<Response, Refusal> {
-        let result = self
-            .replica
-            .wait_for_raft()
-            .await?
-            .append_entries(request)
-            .await;
-        Ok(Response::Append(AppendResponse::from_result(
-            result.map_err(Refusal::from_failure)?,
-        )))
-    }
-
-    /// openraft answers a heartbeat only after earlier entries are synced, and the leader sends one
-    /// at a time. A slow fsync would therefore cause an election, which needs more of them.
-    async fn answer_heartbeat(
-        &self,
-        request: AppendEntriesRequest<TypeConfig>,
-    ) -> Result<Response, Refusal> {
-        self.replica.wait_for_raft().await?;
-        let (vote, previous_log_id) = (request.vote, request.prev_log_id);
-        let mut appending = std::pin::pin!(self.append_entries(request));
-        loop {
-            if let Ok(result) = tokio::time::timeout(HEARTBEAT_WAIT, &mut appending).await {
-                return result;
-            }
-            // A higher vote is in the log store before it is granted, so this is linearizable.
-            if self.replica.context.storage.log.get_vote() == Some(vote) {
-                return Ok(Response::Append(AppendResponse::Accepted(previous_log_id)));
-            }
-        }
     }
 
     async fn append_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<Response, Refusal> {

@@ -99,11 +99,6 @@ impl LogStore {
             .map(|(&index, _)| index)
     }
 
-    /// Returns the last vote, which may not be durable yet.
-    pub fn get_vote(&self) -> Option<Vote> {
-        self.content.lock().vote
-    }
-
     /// Returns whether the election of the last vote may still be waiting for disks.
     ///
     /// On a disk whose sync is slower than the election timeout, campaigning during that time
@@ -168,7 +163,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(self.get_vote())
+        Ok(self.content.lock().vote)
     }
 }
 
