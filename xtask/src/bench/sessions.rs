@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cep_layout::{RequestId, Selection, SelectionItem};
 use cep_messages::dispatch::{Snapshot, WorkerReport};
 use cep_messages::session::{Registration, Report, WorkerRegistration};
@@ -42,6 +42,13 @@ pub struct Arguments {
 /// Prints the times from the start of each phase until the sessions are attached.
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    // A session has a connection to the leader and one to a follower.
+    let descriptor_count = arguments.sessions * arguments.schedulers.min(2);
+    ensure!(
+        (1..descriptor_limit).contains(&(descriptor_count as u64)),
+        "{} sessions need {descriptor_count} descriptors; expected 1 to {descriptor_limit}",
+        arguments.sessions
+    );
     setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
     let cluster = Cluster::start(
         &arguments.binary,
