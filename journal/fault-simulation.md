@@ -1,0 +1,34 @@
+# The fault simulation
+
+## What to model
+
+The choice was between running the real drivers on a simulated runtime and running only the state
+machines with small models of their drivers. The first would cover more code, but needs a deterministic
+openraft, TLS and file system, and would hash and encrypt every byte. The second was built. A run has
+about 2,800 events, and 50,000 seeds took 33 to 40 s on 8 threads.
+
+The seed count mattered. The first 1,000 seeds found one of the four bugs below, and the rarest needed
+45,000.
+
+## Bugs found in the product
+
+All four were in the worker's state machine, and its unit tests passed. Seeds refer to the generator
+of that time.
+
+| Checker | Seeds of the first 20,000 | Cause | Fix |
+|---|---|---|---|
+| `NoFalseUnavailability` | 18 | The evidence for a holder was old, since there had been no leader. One failed proof then reported all its ranges at once | A holder must have been failing for 4 s |
+| `BoundedSilence` | 2 | A source status that a partition or a paused leader had delayed counted as evidence from the time of its arrival | A status is dated at most one interval after the previous one |
+| `Liveness` | 1 | Resuming a strided selection marked gaps as unverified that no verification step covered. With some ranges unavailable, the worker never exited | Only gaps next to a resumed leaf are absorbed |
+| `NoFalseUnavailability` | None; seed 45,405 | A holder with restored files kept its old denials for the segments that a slow download had not reached | Serving one denied range clears all its denials |
+
+## False alarms
+
+`Integrity` fired twice because of the model: a rolled-back disk kept the corruption marks of leaves
+that it no longer had. The model now clears a mark when the leaf is written again, and the checker looks
+only at held leaves.
+
+## Checkers that the promises do not name
+
+The five promises can be kept by reporting everything as unavailable, or by never finishing. That is
+why there are also `NoFalseUnavailability` and `Liveness`, which found three of the four bugs.
