@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cep_layout::VersionId;
 
-use crate::peer::PeerKey;
+use crate::peer::{PeerKey, Uplink};
 use crate::planner::Planner;
 use crate::request::Request;
 
@@ -17,13 +17,17 @@ const MAX_ROUND_S: f64 = 30.0;
 /// until the requests hold about this many rounds of data.
 const FIRST_ROUND_SHARE: f64 = 0.25;
 const RAMP_ROUNDS: f64 = 4.0;
+/// Over the last rounds of a job they shrink to this share, so that all queues drain together.
+const LAST_ROUND_SHARE: f64 = 0.4;
+const FINAL_ROUNDS: f64 = 8.0;
 const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.2;
 const MAX_OVERLOAD_FACTOR: f64 = 6.0;
 /// The limit of the factor by which rounds are longer because requests wait for their sources.
 const MAX_WAIT_FACTOR: f64 = 2.0;
 /// The quantile of the peak download rates that is typical. Starved receivers have low peaks.
 const TYPICAL_RATE_QUANTILE: f64 = 0.75;
-const MAX_TICK_S: f64 = 0.25;
+/// The interval of the periodic work, unless that is below 1/16 or above 1/2 of a round.
+const TICK_S: f64 = 0.25;
 /// Until a rate has been observed, a request of mean size is assumed to take this long, within
 /// these rates. The first assignments are a fixed share of a request whatever these values are.
 const ASSUMED_DOWNLOAD_S: f64 = 10.0;
@@ -46,6 +50,8 @@ pub struct Pace {
     pub round_s: f64,
     /// The download rate that is assumed for every link that has not shown another.
     pub typical_bytes_per_s: f64,
+    /// The upload rate that is assumed for a holder that has not shown another.
+    pub holder_bytes_per_s: f64,
     /// Whether `typical_bytes_per_s` has been observed, so that times can be compared with a clock.
     pub is_measured: bool,
     /// The estimated time until the current requests are complete.
@@ -87,8 +93,9 @@ impl Pace {
 impl Default for Pace {
     fn default() -> Self {
         Self {
-            round_s: MAX_TICK_S,
+            round_s: TICK_S,
             typical_bytes_per_s: MIN_ASSUMED_BYTES_PER_S,
+            holder_bytes_per_s: ASSUMED_HOLDER_FACTOR * MIN_ASSUMED_BYTES_PER_S,
             is_measured: false,
             time_left_s: ASSUMED_DOWNLOAD_S,
             max_missing_bytes: 1.0,
@@ -114,8 +121,10 @@ impl Planner {
 
     pub(crate) fn get_upload_rate(&self, source: PeerKey) -> f64 {
         let owner = &self.peers[self.peers[source].link_owner];
-        let factor = owner.node.map_or(1.0, |_| ASSUMED_HOLDER_FACTOR);
-        (owner.uplink).get_rate(self.pace.typical_bytes_per_s * factor)
+        owner.uplink.get_rate(match owner.node {
+            Some(_) => self.pace.holder_bytes_per_s,
+            None => self.pace.typical_bytes_per_s,
+        })
     }
 
     /// Returns the rounds of work that are assigned to the link of `source`.
@@ -162,25 +171,25 @@ impl Planner {
 
     pub(crate) fn run_tick(&mut self, now: Duration) {
         let is_growing = self.pace.joined_count * 20 > self.pace.active_count;
-        let old_rate = self.pace.typical_bytes_per_s;
         let (was_measured, old_round_s) = (self.pace.is_measured, self.pace.round_s);
         self.update_pace();
         if self.pace.is_measured && !was_measured {
             self.scale_due_times(self.pace.round_s / old_round_s);
         }
-        let is_stable = !is_growing && (self.pace.typical_bytes_per_s / old_rate - 1.0).abs() < 0.1;
         self.suspend_silent_sources();
         for version in self.pace.active_versions.clone() {
             if self.settings.first_copy_flow {
                 self.start_flow(version);
             }
-            if self.settings.staging && self.pace.is_measured && is_stable {
+            if self.settings.staging && !is_growing {
                 self.stage_hot_cells(version);
             }
         }
         let has_stages = self.stop_unused_stages();
         self.queue_periodic_dispatch();
-        let tick = Duration::from_secs_f64(MAX_TICK_S.min(self.pace.round_s / 2.0));
+        let tick = Duration::from_secs_f64(
+            TICK_S.clamp(self.pace.round_s / 16.0, self.pace.round_s / 2.0),
+        );
         let is_active = has_stages || !self.pace.active_versions.is_empty();
         self.pace.next_tick_at = is_active.then_some(now + tick.max(Duration::from_millis(1)));
     }
@@ -212,6 +221,13 @@ impl Planner {
             self.pace.typical_bytes_per_s = (mean_bytes / ASSUMED_DOWNLOAD_S)
                 .clamp(MIN_ASSUMED_BYTES_PER_S, MAX_ASSUMED_BYTES_PER_S);
         }
+        let uplinks = self.holders.keys().map(|holder| &self.peers[holder].uplink);
+        let holder_rate = get_quantile(
+            uplinks.filter_map(Uplink::get_measured_rate).collect(),
+            TYPICAL_RATE_QUANTILE,
+        );
+        self.pace.holder_bytes_per_s =
+            (ASSUMED_HOLDER_FACTOR * self.pace.typical_bytes_per_s).max(holder_rate.unwrap_or(0.0));
         let round_s = mean_bytes / self.pace.typical_bytes_per_s / self.settings.round_count;
         let held_bytes: f64 = workers
             .iter()
@@ -229,6 +245,9 @@ impl Planner {
             .sqrt()
             .clamp(1.0, MAX_WAIT_FACTOR);
         self.pace.update_overload_factor();
+        let scale = scale.min(
+            (self.pace.time_left_s / (FINAL_ROUNDS * round_s * wait_factor)).max(LAST_ROUND_SHARE),
+        );
         let round_s = round_s * scale * wait_factor * self.pace.overload_factor;
         self.pace.round_s = round_s.max(self.settings.min_round_s).min(MAX_ROUND_S);
 

@@ -14,8 +14,15 @@ slotmap::new_key_type! {
 
 /// The number of consecutive failures, at any receivers, that suspend a source.
 const SUSPENSION_FAILURE_COUNT: u32 = 3;
-/// The share of the time above which a busy link's throughput is its capacity.
-const SATURATED_SHARE: f64 = 0.5;
+/// A peer counts its link as busy only while responses queue in the process, which starts well
+/// above the mean load. The link's utilization is about this power of the busy share.
+const UTILIZATION_EXPONENT: f64 = 0.3;
+/// The busy share from which the throughput over the utilization estimates the capacity.
+const MIN_BUSY_SHARE: f64 = 0.2;
+/// The busy share from which a link delays its receivers.
+const SATURATED_BUSY_SHARE: f64 = 0.5;
+/// The utilization that is assumed at least, which bounds how fast an estimate grows.
+const MIN_UTILIZATION: f64 = 0.4;
 
 /// A holder, a worker or a stage.
 #[derive(Debug)]
@@ -112,6 +119,10 @@ impl Uplink {
         rate.max(self.min_bytes_per_s).max(1.0)
     }
 
+    pub fn get_measured_rate(&self) -> Option<f64> {
+        self.measured_bytes_per_s
+    }
+
     pub fn add_backlog(&mut self, now: f64, bytes: u64) {
         if self.backlog_bytes == 0 {
             self.report_expected_since = now;
@@ -138,13 +149,18 @@ impl Uplink {
         if self.recent_elapsed_s < window_s / 4.0 {
             return;
         }
-        let saturated_s = SATURATED_SHARE * self.recent_elapsed_s;
-        if self.recent_busy_s > saturated_s && self.recent_bytes > 0.0 {
-            self.measured_bytes_per_s = Some(self.recent_bytes / self.recent_busy_s);
-            self.min_bytes_per_s = 0.0;
+        let busy_share = self.recent_busy_s / self.recent_elapsed_s;
+        let utilization = busy_share.powf(UTILIZATION_EXPONENT).max(MIN_UTILIZATION);
+        let rate = self.recent_bytes / self.recent_elapsed_s / utilization;
+        if busy_share > MIN_BUSY_SHARE && rate > 0.0 {
+            (self.measured_bytes_per_s, self.min_bytes_per_s) = (Some(rate), 0.0);
         } else {
-            self.min_bytes_per_s = self.min_bytes_per_s.max(self.recent_bytes / saturated_s);
+            self.min_bytes_per_s = self.min_bytes_per_s.max(rate);
         }
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.recent_busy_s > SATURATED_BUSY_SHARE * self.recent_elapsed_s
     }
 }
 
@@ -208,6 +224,6 @@ mod tests {
     fn only_a_saturated_link_lowers_the_estimate() {
         assert_eq!(estimate_rate(100, 1000), 100.0);
         assert_eq!(estimate_rate(100, 50), 1000.0);
-        assert_eq!(estimate_rate(5000, 50), 10_000.0);
+        assert_eq!(estimate_rate(5000, 0), 12_500.0);
     }
 }

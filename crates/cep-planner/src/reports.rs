@@ -1,5 +1,6 @@
 //! Applies the reports of receivers and holders.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use cep_layout::{PeerId, RangeSet};
@@ -7,6 +8,7 @@ use cep_messages::dispatch::{
     Assignment, AssignmentResult, Progress, Shortfall, ShortfallCause, Snapshot, UploadLoad,
     WorkerReport,
 };
+use rustc_hash::FxBuildHasher;
 
 use crate::assignments::{ActiveAssignment, Pieces};
 use crate::cells::{self, CellMask, RegionId};
@@ -70,6 +72,8 @@ impl Planner {
         if self.requests[key].shape.is_none() {
             self.requests[key].dispatch.last_active_at = self.now;
         }
+        let cells_hash = FxBuildHasher.hash_one((&snapshot.missing_cells, &snapshot.held_cells));
+        let is_unchanged = self.requests[key].snapshot_hash.replace(cells_hash) == Some(cells_hash);
         self.flush_commands(key);
         let previous = self.remove_assignments(key, |_| true);
         let entries = &self.requests[key].entries;
@@ -84,7 +88,10 @@ impl Planner {
             })
             .collect();
 
-        self.start_indexing(key, snapshot);
+        match is_unchanged {
+            true => self.queue_receiver(key),
+            false => self.start_indexing(key, snapshot),
+        }
         for (assignment, cells) in in_transit {
             let pieces = self.create_missing_pieces(key, &cells);
             if !pieces.is_empty() {
@@ -137,6 +144,7 @@ impl Planner {
                 entry.held |= cells;
             });
             let request = &mut self.requests[key];
+            request.snapshot_hash = None;
             request.missing_cell_count -= u64::from(completed.count_ones());
             if request.entries[target.index as usize].missing == 0 {
                 request.exclusions.remove(&region);
@@ -159,7 +167,10 @@ impl Planner {
         let request = &self.requests[key];
         let elapsed_rounds = ((self.now - request.progress_at) / self.pace.round_s).min(1.0);
         let is_late = |assignment: &ActiveAssignment| {
-            assignment.depth == 0 && self.now > assignment.due_at + LATE_ROUNDS * self.pace.round_s
+            assignment.depth == 0
+                && (self.peers.get(assignment.link_owner))
+                    .is_some_and(|owner| !owner.uplink.is_saturated())
+                && self.now > assignment.due_at + LATE_ROUNDS * self.pace.round_s
         };
         let max_bytes_per_s = match !self.is_underfilled(request)
             && request.assignments.iter().any(is_late)

@@ -33,6 +33,8 @@ pub struct Request {
     pub open_entries: Vec<EntryIndex>,
     /// The part of the last snapshot that has no entries yet.
     pub unindexed: Option<UnindexedCells>,
+    /// The hash of the cells of the last snapshot, while no cell has been completed since.
+    pub snapshot_hash: Option<u64>,
     pub missing_cell_count: u64,
     pub held_bytes: u64,
 
@@ -104,6 +106,7 @@ impl Request {
             entry_indexes: FxHashMap::default(),
             open_entries: Vec::new(),
             unindexed: None,
+            snapshot_hash: None,
             missing_cell_count: 0,
             held_bytes: 0,
             assignments: Vec::new(),

@@ -81,7 +81,7 @@ define_settings! {
     /// The extra weight of a receiver without slack in the order of first copies.
     critical_weight: f64 = 4.0,
     /// The extra weight of the shortest request in the order of first copies.
-    shortest_weight: f64 = 0.5,
+    shortest_weight: f64 = 1.0,
     /// The factor on the value of a first copy that the flow gives to another holder.
     unplanned_factor: f64 = 0.1,
     /// The cost of opening a connection.

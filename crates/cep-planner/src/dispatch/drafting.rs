@@ -194,7 +194,9 @@ impl Planner {
         let region = version.get_region(entry.region);
         let cells = match pick.kind {
             PickKind::FirstCopy => {
-                let uncopied = held & !self.select_copied(request, entry, region);
+                let uncopied = held
+                    & !self.select_copied(request, entry, region)
+                    & !self.select_reserved_cells(pick.source, request, region);
                 version.select_planned(pick.source, entry.region, uncopied)
             }
             PickKind::ExtraCopy => held & !self.select_hot_cells(pick.source, region),

@@ -13,7 +13,7 @@ use crate::version::Version;
 
 /// The number of a holder's regions, and of their waiters, that one search visits at most.
 const REGION_SAMPLE_COUNT: usize = 256;
-const MAX_VISITED_WAITER_COUNT: usize = 40;
+const MAX_VISITED_WAITER_COUNT: usize = 48;
 /// The number of one region's waiters that are compared.
 const WAITER_SAMPLE_COUNT: usize = 12;
 /// The number of good regions that are remembered for the next searches.
@@ -23,7 +23,7 @@ const MAX_ASSIGNED_SHARE: f64 = 1.6;
 /// The difference in coverage from which one request is the better first receiver of a cell.
 const COVERAGE_MARGIN: f32 = 0.002;
 /// The factor on the value of a first copy whose receiver is connected to the holder.
-const CONNECTED_FACTOR: f64 = 1.05;
+const CONNECTED_FACTOR: f64 = 1.02;
 
 /// The pause after each consecutive search without a result, and the longest one.
 const RETRY_ROUNDS: f64 = 0.1;
@@ -181,10 +181,12 @@ impl Planner {
         .collect();
 
         let receiver = self.select_first_receiver(id, &waiters)?;
-        let planned = version.select_planned(holder, id, receiver.cells);
+        let allowed = receiver.cells
+            & !self.select_reserved_cells(holder, &self.requests[receiver.entry.request], region);
+        let planned = version.select_planned(holder, id, allowed);
         let (cells, mut factor) = match planned {
-            0 if self.is_tight(holder) => return None,
-            0 => (receiver.cells, self.settings.unplanned_factor),
+            0 if allowed == 0 || self.is_tight(holder) => return None,
+            0 => (allowed, self.settings.unplanned_factor),
             _ => (planned, 1.0),
         };
         if (self.requests[receiver.entry.request].connections).contains(&holder) {
@@ -225,7 +227,10 @@ impl Planner {
     /// Returns how much the job gains from a byte that `request` receives now rather than later.
     fn get_weight(&self, request: &Request) -> f64 {
         let settings = &self.settings;
-        let shortness = 1.0 - (request.get_missing_bytes() / self.pace.max_missing_bytes).min(1.0);
+        let shortness = 1.0
+            - ((request.get_missing_bytes() - request.assigned_bytes as f64)
+                / self.pace.max_missing_bytes)
+                .min(1.0);
         let lowest_urgency = 2.0 * settings.critical_urgency - 1.0;
         let criticality = (self.get_urgency(request) - lowest_urgency) / (1.0 - lowest_urgency);
         let need = if self.is_underfilled(request) {

@@ -60,6 +60,20 @@ impl Planner {
         self.holders[holder].first_copy_s >= TIGHT_SHARE * self.pace.time_left_s
     }
 
+    /// Returns the cells that `holder` does not send to a sparse `request`, because it cannot afford
+    /// to send the same bytes again to a dense one.
+    pub(super) fn select_reserved_cells(
+        &self,
+        holder: PeerKey,
+        request: &Request,
+        region: &Region,
+    ) -> CellMask {
+        match self.is_tight(holder) && !request.get_shape().is_dense() && !self.is_small(request) {
+            true => region.dense_waiting.select_positive() & !region.dense_copies.select_positive(),
+            false => 0,
+        }
+    }
+
     /// Returns whether the demand for `region` is so large that `holder` cannot shorten the job.
     pub(super) fn is_hot(&self, holder: PeerKey, region: &Region) -> bool {
         let demand = region.count_requests() as f64 * self.pace.typical_bytes_per_s;
@@ -103,6 +117,7 @@ impl Planner {
         let version = &self.versions[&request.version];
         let entry = &request.entries[index as usize];
         let region = version.get_region(entry.region);
+        let cells = cells & !self.select_reserved_cells(holder, request, region);
         let uncopied = cells & !self.select_copied(request, entry, region);
         let planned = version.select_planned(holder, entry.region, uncopied);
         let is_tight = self.is_tight(holder) && !self.is_small(request);

@@ -19,14 +19,13 @@ use crate::request::Request;
 
 /// The share of its limit below which a receiver's assigned work may let its link go idle.
 const UNDERFILLED_SHARE: f64 = 0.6;
-/// The factor on the limit of a receiver without slack.
-const CRITICAL_LIMIT_FACTOR: f64 = 1.15;
 /// The factor by which a small request may exceed a source's limit.
 const SMALL_OVERBOOKING: f64 = 3.0;
 /// The limit of the assignments of one receiver.
 const MAX_ASSIGNMENT_COUNT: usize = 96;
 const WAITER_SAMPLE_COUNT: usize = 8;
-/// The longest pause between two unsuccessful searches, in rounds and in seconds.
+/// The longest pause between two unsuccessful searches, in rounds, and in seconds unless
+/// that is less than half a round.
 const MAX_RETRY_ROUNDS: u32 = 3;
 const MAX_RETRY_S: f64 = 2.0;
 
@@ -100,7 +99,7 @@ impl Planner {
         let is_due = |request: &Request| {
             request.missing_cell_count > 0
                 && self.now >= request.dispatch.retry_at
-                && self.now - request.progress_at >= self.pace.round_s.min(MAX_RETRY_S)
+                && self.now - request.progress_at >= self.pace.round_s.min(self.get_max_retry_s())
         };
         let due = self.requests.iter().filter(|(_, request)| is_due(request));
         for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
@@ -108,7 +107,11 @@ impl Planner {
         }
     }
 
-    /// Gives a receiver one assignment and queues it again, or sends what it has been given.
+    fn get_max_retry_s(&self) -> f64 {
+        MAX_RETRY_S.max(self.pace.round_s / 2.0)
+    }
+
+    /// Fills a receiver's queue, and sends the new assignments.
     fn serve_receiver(&mut self, key: PeerKey) {
         while self.share_late_assignment(key) {}
         while self.assign_needed_cells(key) {
@@ -121,11 +124,12 @@ impl Planner {
         self.assign_to_idle_receiver(key);
         let request = &self.requests[key];
         let is_underfilled = !request.open_entries.is_empty() && self.is_underfilled(request);
+        let max_retry_s = self.get_max_retry_s();
         let dispatch = &mut self.requests[key].dispatch;
         dispatch.is_underfilled = is_underfilled;
         dispatch.miss_count = MAX_RETRY_ROUNDS.min(dispatch.miss_count + 1);
         let pause_s = f64::from(dispatch.miss_count) * self.pace.round_s;
-        dispatch.retry_at = self.now + pause_s.min(MAX_RETRY_S);
+        dispatch.retry_at = self.now + pause_s.min(max_retry_s);
         self.flush_commands(key);
     }
 
@@ -149,13 +153,11 @@ impl Planner {
         pick.map(|pick| self.assign_pick(key, pick)).is_some()
     }
 
-    /// Returns the assigned work of `request` over its limit.
+    /// Returns the assigned work of `request` over its limit. The limit grows with the urgency,
+    /// which gives a late receiver a larger share of its sources.
     fn get_assigned_share(&self, request: &Request) -> f64 {
-        let factor = if self.is_critical(request) {
-            CRITICAL_LIMIT_FACTOR
-        } else {
-            1.0
-        };
+        let factor =
+            1.0 + (self.get_urgency(request) - self.settings.critical_urgency).clamp(0.0, 0.5);
         let limit_rounds = self.settings.receiver_rounds * factor;
         self.get_download_rounds(request, request.assigned_bytes) / limit_rounds
     }

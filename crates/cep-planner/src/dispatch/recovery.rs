@@ -22,7 +22,7 @@ const MAX_EXHAUSTED_RELAY_COUNT: usize = 8;
 /// The time without an assignment, in rounds, after which a receiver gets one from a busy source,
 /// and its bounds in seconds.
 const IDLE_ROUNDS: f64 = 10.0;
-const IDLE_RANGE_S: (f64, f64) = (2.0, 10.0);
+const IDLE_RANGE_S: (f64, f64) = (4.0, 10.0);
 const IDLE_ENTRY_SAMPLE_COUNT: usize = 4096;
 /// The rounds by which a second source must be earlier than the first.
 const SHARING_MARGIN_ROUNDS: f64 = 0.5;

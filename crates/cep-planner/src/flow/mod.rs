@@ -16,8 +16,8 @@ use network::Network;
 
 /// The number of regions, segments, classes or edges that one step visits.
 const STEP_VISIT_COUNT: usize = 10_000;
-/// The assumed share of a dense request's bytes that is uncopied in a cell with sparse copies.
-const PARTLY_COPIED_SHARE: f64 = 0.5;
+/// The assumed share of the sparse demand for a cell that its sparse copies do not cover.
+const PARTLY_COPIED_SHARE: f64 = 0.3;
 /// The pause between two solves, in rounds, and in seconds per step that the first one took.
 const PAUSE_ROUNDS: f64 = 2.0;
 const PAUSE_S_PER_STEP: f64 = 0.005;
@@ -108,17 +108,18 @@ impl Solve {
             return 1;
         };
         let uncopied = region.waiting.select_positive() & !region.dense_copies.select_positive();
-        let partly_copied = uncopied & region.copies.select_positive();
+        let dense = region.dense_waiting.select_positive();
+        let partly_copied = region.copies.select_positive();
         let mut visit_count = 1;
         for (segment, cells) in version.iter_segments(id, uncopied) {
             let grid = version.manifest.get_cell_grid(segment);
             let run = version.manifest.get_cell_range(segment, grid.get_cells());
             let cell_bytes = run.count_bytes() as f64 / grid.get_cells().len() as f64;
-            let cell_count = f64::from((cells & !partly_copied).count_ones())
-                + f64::from((cells & partly_copied).count_ones())
-                    * f64::from(region.max_density)
-                    * PARTLY_COPIED_SHARE;
-            let bytes = cell_bytes * cell_count * f64::from(region.max_density);
+            let count_cells = |mask: CellMask| f64::from((cells & mask).count_ones());
+            let sparse_count = count_cells(!dense & !partly_copied)
+                + PARTLY_COPIED_SHARE * count_cells(!dense & partly_copied);
+            let bytes =
+                cell_bytes * (count_cells(dense) + sparse_count * f64::from(region.max_density));
             if let Some(class) = version.get_class(segment) {
                 self.class_bytes[class as usize] += bytes as u64;
             }

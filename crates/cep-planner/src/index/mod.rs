@@ -100,8 +100,9 @@ pub struct Relay {
 /// The demand for one region, and its relays.
 #[derive(Debug, Default)]
 pub struct Region {
-    /// The number of requests that need each cell.
+    /// The number of requests that need each cell, and of those that need all of its bytes.
     pub waiting: CellCounts,
+    pub dense_waiting: CellCounts,
     /// The number of relays that offer each cell, and of those that select all of its bytes.
     pub copies: CellCounts,
     pub dense_copies: CellCounts,
@@ -116,7 +117,7 @@ pub struct Region {
     pub relays: Vec<Relay>,
     pub stages: Vec<Relay>,
     pub origins: Origins,
-    /// The highest density of a request in this region.
+    /// The highest density of a sparse request in this region.
     pub max_density: f32,
 }
 
@@ -180,10 +181,11 @@ impl Planner {
         region.waiting.replace(old_needed, needed);
         region.copies.replace(old_offered, offered);
         if shape.is_dense() {
+            region.dense_waiting.replace(old_needed, needed);
             region.dense_copies.replace(old_offered, offered);
+        } else {
+            region.max_density = region.max_density.max(shape.density);
         }
-
-        region.max_density = region.max_density.max(shape.density);
 
         let waiter = (needed != 0).then_some(Waiter {
             entry: target,

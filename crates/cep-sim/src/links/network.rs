@@ -168,7 +168,9 @@ impl Simulation<'_> {
         let sender = &mut self.hosts[source.host];
         let upload_time = get_duration(sender.node.upload_bytes_per_s);
         sender.links.sent_bytes += wire_bytes;
-        sender.links.upload_busy_time += upload_time;
+        if !sender.links.upload_queue.is_empty() {
+            sender.links.upload_busy_time += upload_time;
+        }
         self.queue
             .schedule_after(upload_time, Event::UploadIdle(source.host));
 

@@ -116,13 +116,18 @@ impl Receiver {
         })
     }
 
-    /// Iterates over the missing cells of each assignment whose first source is `source`.
+    /// Iterates over the assignments whose first source is `source`, and yields their missing cells
+    /// that no other source has been assigned.
     pub fn list_orphaned_cells(&self, source: PeerIndex) -> impl Iterator<Item = RangeSet> {
-        let assignments = self
-            .assignments
-            .iter()
-            .filter(move |a| a.legs[0].source == source);
-        assignments.map(|assignment| self.coverage.filter_missing(&assignment.message.cells))
+        let (orphans, others): (Vec<_>, Vec<_>) =
+            (self.assignments.iter()).partition(|assignment| assignment.legs[0].source == source);
+        let shared: RangeSet = (others.iter())
+            .flat_map(|other| other.message.cells.iter())
+            .collect();
+        (orphans.into_iter()).map(move |orphan| {
+            self.coverage
+                .filter_missing(&orphan.message.cells.subtract(&shared))
+        })
     }
 }
 
