@@ -49,6 +49,33 @@ fn worker_relays_while_its_command_runs_and_forwards_sigterm() {
 }
 
 #[test]
+fn sigterm_ends_lingering_with_status_0_and_no_further_line() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    let mut worker = cluster
+        .cep("get ocean@v1 --output output --json --linger 1h")
+        .spawn();
+    let summary = worker.wait_for_summary();
+
+    worker.send_signal(Signal::TERM);
+
+    assert_eq!(worker.wait().expect_status(0).parse_last_line(), summary);
+}
+
+#[test]
+fn progress_bar_is_drawn_only_on_a_terminal() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(10, FILE_BYTES));
+    let get = "get ocean@v1 --download-limit 400kB --output";
+
+    let script = cluster.build_script(&format!("script --quiet --return -c 'cep {get} first' log"));
+    let on_terminal = script.with_variable("TERM", "xterm").spawn();
+    let in_batch_job = cluster.cep(&format!("{get} second")).expect_success();
+
+    assert!(!in_batch_job.stderr.contains("ETA"), "{in_batch_job}");
+    let on_terminal = on_terminal.wait().expect_status(0);
+    assert!(on_terminal.stdout.contains("/1.00 MB"), "{on_terminal}");
+}
+
+#[test]
 fn wait_for_version_ends_at_the_seal_or_at_the_timeout() {
     let cluster = Cluster::start(1);
     let get = "get ocean@v1 --output output --json --wait-for-version";
@@ -250,10 +277,7 @@ fn many_workers_on_one_host_share_their_downloads_within_1024_descriptors() {
         assert_content(&cluster.get_path(index.to_string()), &content);
         holder_bytes += FILE_BYTES as u64 - summary["relayed_bytes"].as_u64().unwrap();
     }
-    assert!(
-        holder_bytes < (FILE_BYTES * WORKER_COUNT / 8) as u64,
-        "{holder_bytes}"
-    );
+    assert!(holder_bytes < 8 * FILE_BYTES as u64, "{holder_bytes}");
 }
 
 #[test]
