@@ -226,9 +226,9 @@ fn find_lost_source<'a>(
 fn count_batched_queries(queries: &[(PartIndex, Extent)]) -> usize {
     let mut batch_bytes = 0;
     let batch = queries.iter().take_while(|(_, extent)| {
-        let has_room = batch_bytes < ROOT_QUERY_BYTES;
+        let has_capacity = batch_bytes < ROOT_QUERY_BYTES;
         batch_bytes += size_of::<Hash>() + cep_messages::encode(extent).len();
-        has_room
+        has_capacity
     });
     batch.count()
 }

@@ -39,7 +39,7 @@ pub(super) struct ScannedFile {
 
 /// The files of a publication, in the order of their names.
 pub(super) struct Scan {
-    /// Equal for two publications of the same path to the same place.
+    /// Equal for two publications of the same path with the same options.
     pub description: String,
     pub files: Vec<ScannedFile>,
 }

@@ -81,7 +81,7 @@ impl Drop for StagedPublication {
 }
 
 /// Cuts the files at the multiples of the largest segment size, as a seal does, and reserves the
-/// room of each part's hashes. The roots are not set yet.
+/// offset of each part's hashes. The roots are not set yet.
 fn split_into_parts(files: &[ScannedFile]) -> Vec<Part> {
     let mut parts = Vec::with_capacity(files.len());
     let mut hashes_offset = 0;

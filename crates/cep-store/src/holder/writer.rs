@@ -78,9 +78,9 @@ impl HolderWriter {
         let remaining = table.entries.get(start as usize..).unwrap_or_default();
         let mut page_bytes = 0;
         let entries = remaining.iter().take_while(|entry| {
-            let has_room = page_bytes < PART_PAGE_BYTES;
+            let has_capacity = page_bytes < PART_PAGE_BYTES;
             page_bytes += cep_messages::encode(&entry.part.summary).len();
-            has_room
+            has_capacity
         });
         let entries = &remaining[..entries.count()];
         run_on_all_cores(|| entries.par_iter().try_for_each(check_part))?;

@@ -53,7 +53,7 @@ fn segments_cut_from_a_part_have_the_roots_of_their_own_bytes() {
 }
 
 #[test]
-fn distant_runs_of_a_segment_take_no_room_for_the_distance() {
+fn stored_tree_skips_long_runs_of_missing_nodes() {
     let mut fixture = Fixture::new();
     let ends = parse_extent("0:100:640000:2");
     let sealed = Sealed::new(
