@@ -123,6 +123,17 @@ impl Uplink {
         self.measured_bytes_per_s
     }
 
+    /// Returns the rate at which the link is sending. A peer reports only while it sends.
+    pub fn get_current_rate(&self, now: f64) -> f64 {
+        const IDLE_TIMEOUT_S: f64 = 2.0;
+        let is_sending = self.load_at.is_some_and(|time| now - time < IDLE_TIMEOUT_S);
+        if is_sending && self.recent_elapsed_s > 0.0 {
+            self.recent_bytes / self.recent_elapsed_s
+        } else {
+            0.0
+        }
+    }
+
     pub fn add_backlog(&mut self, now: f64, bytes: u64) {
         if self.backlog_bytes == 0 {
             self.report_expected_since = now;

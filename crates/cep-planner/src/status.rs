@@ -85,7 +85,7 @@ impl Planner {
             sent_bytes: peer.uplink.load.sent_bytes,
             assigned_bytes: peer.uplink.backlog_bytes,
             first_copy_bytes: self.get_first_copy_bytes(key),
-            upload_bytes_per_s: self.get_upload_rate(key) as u64,
+            upload_bytes_per_s: peer.uplink.get_current_rate(self.now) as u64,
             receiver_count: count_distinct(receivers.copied()),
             stage_count: stages.len() as u32,
         })
