@@ -10,8 +10,9 @@ use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, Shor
 use super::coverage::Coverage;
 use super::positions::{PositionSet, clip};
 
-/// The priority of a direct pull from a holder, which no leader has ordered.
-const DIRECT_PRIORITY: u8 = 128;
+/// The priority of a direct pull from a holder, which no leader has ordered. It goes first, because
+/// it may be what shows that a range is unavailable.
+const DIRECT_PRIORITY: u8 = 0;
 
 /// Orders the active assignments of a worker. The sequence number is local.
 pub(super) type AssignmentKey = (u8, u64);

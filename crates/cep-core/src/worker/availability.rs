@@ -29,6 +29,9 @@ pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
 const FAILURE_THRESHOLD: Duration = Duration::from_secs(4);
 /// The longest interval at which a live leader sends its status, including timer slack.
 const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
+/// A range is reported this long after its holder has denied it. That answer is definite, but can
+/// come several seconds after the loss.
+const DENIAL_THRESHOLD: Duration = Duration::from_secs(12);
 /// The interval between the probes of one holder.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval at which a holder is asked again for the ranges that it has denied.
@@ -315,14 +318,13 @@ impl Availability {
         now: Duration,
         coverage: &Coverage,
     ) -> Vec<(UnavailableReason, RangeSet)> {
-        let mut unavailable =
-            self.find_unsupported(now, coverage, UNAVAILABLE_THRESHOLD, |holder| {
-                let is_failing = holder
-                    .failing_since
-                    .is_some_and(|time| now >= time + FAILURE_THRESHOLD);
-                now.saturating_sub(holder.evidence_at) >= UNAVAILABLE_THRESHOLD
-                    && (is_failing || holder.address.is_none())
-            });
+        let mut unavailable = self.find_unsupported(now, coverage, DENIAL_THRESHOLD, |holder| {
+            let is_failing = holder
+                .failing_since
+                .is_some_and(|time| now >= time + FAILURE_THRESHOLD);
+            now.saturating_sub(holder.evidence_at) >= UNAVAILABLE_THRESHOLD
+                && (is_failing || holder.address.is_none())
+        });
         let (relayed, relayed_at) = &self.relayed;
         if now.saturating_sub(*relayed_at) < UNAVAILABLE_THRESHOLD {
             unavailable = unavailable.subtract(relayed);

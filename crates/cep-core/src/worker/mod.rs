@@ -76,6 +76,7 @@ pub struct Worker {
     pull_count: u64,
     sources: Sources,
     window: DeliveryWindow,
+    request_delay: Duration,
     rate_meter: RateMeter,
     download_limit: Option<u64>,
     /// The earliest time of the next pull under `download_limit`.
@@ -92,6 +93,7 @@ pub struct Worker {
     is_acknowledged: bool,
     checked_at: Duration,
     next_refresh_at: Duration,
+    relay_revision: u64,
     actions: VecDeque<Action>,
 }
 
@@ -109,6 +111,7 @@ impl Worker {
             pull_count: 0,
             sources: Sources::default(),
             window: DeliveryWindow::default(),
+            request_delay: Duration::ZERO,
             rate_meter: RateMeter::default(),
             download_limit,
             next_pull_at: now,
@@ -121,6 +124,7 @@ impl Worker {
             is_acknowledged: false,
             checked_at: now,
             next_refresh_at: now,
+            relay_revision: 0,
             actions: VecDeque::new(),
         }
     }
@@ -157,6 +161,7 @@ impl Worker {
     pub fn handle_verified(&mut self, segment: SegmentId, leaves: &RangeSet, selected_bytes: u64) {
         self.coverage.add_held(segment, leaves);
         self.held_bytes += selected_bytes;
+        self.relay_revision += 1;
     }
 
     /// Resumed or held `leaves` are corrupt, and must be pulled again.
@@ -208,6 +213,7 @@ impl Worker {
                     self.last_assignment = self.last_assignment.max(Some(message.id));
                     self.add_assignment(ActiveAssignment::from_leader(message, &self.coverage));
                 }
+                self.relay_revision += 1;
                 self.may_pull = true;
             }
         }
@@ -216,6 +222,11 @@ impl Worker {
     /// Sets the upload counters for the next report.
     pub fn set_upload_load(&mut self, load: UploadLoad) {
         self.upload_load = load;
+    }
+
+    /// Sets the time that a pull spends in this host's own uplink queue, behind its responses.
+    pub fn set_request_delay(&mut self, delay: Duration) {
+        self.request_delay = delay;
     }
 
     /// Returns the next action that is due at `now`.

@@ -15,8 +15,6 @@ use super::{Action, ClaimedBlock, UnavailableReason, Worker};
 
 /// The receiver's window before any delivery. Later windows add the recent deliveries.
 const BASE_WINDOW_BYTES: u64 = 40 << 10;
-/// A source's window before any delivery: two blocks, so that one is always on its way.
-const BASE_SOURCE_WINDOW_BYTES: u64 = 24 << 10;
 /// The limit of the recent deliveries that count toward the receiver's window.
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// The limit of the outstanding pulls of one source.
@@ -24,7 +22,8 @@ const MAX_SOURCE_PULL_COUNT: usize = 32;
 /// The bounds of the data in one pull.
 const MIN_PULL_BYTES: u64 = GROUP_BYTES;
 const MAX_PULL_BYTES: u64 = 1 << 20;
-/// A source's window is divided into about this many pulls.
+/// The receiver's window is divided into at least this many pulls. The CPU time of a transfer is
+/// proportional to the number of its pulls, and the delay of a relay hop to their size.
 const PULLS_PER_WINDOW: u64 = 3;
 /// A pull stops counting toward the receiver's window when it is this much older than the
 /// window's horizon. Its source is then slow or stalled, and others should get the link.
@@ -78,8 +77,15 @@ impl Worker {
             .values()
             .filter(|pull| !pull.is_deferred && now < pull.sent_at + overdue_age);
         let counted_bytes: u64 = counted.map(|pull| pull.byte_count).sum();
-        let window_bytes = BASE_WINDOW_BYTES + self.window.get_bytes(now).min(MAX_WINDOW_BYTES);
-        let mut free_bytes = window_bytes.saturating_sub(counted_bytes);
+        let recent_bytes = self
+            .window
+            .get_bytes(now, self.request_delay)
+            .min(MAX_WINDOW_BYTES);
+        let pull_bytes = 1
+            << (recent_bytes / PULLS_PER_WINDOW)
+                .clamp(MIN_PULL_BYTES, MAX_PULL_BYTES)
+                .ilog2();
+        let mut free_bytes = (BASE_WINDOW_BYTES + recent_bytes).saturating_sub(counted_bytes);
         // Children may be waiting for the edges that a fallback supplies, so later legs go first.
         let legs = self.assignments.iter().flat_map(|(&key, assignment)| {
             let legs = assignment.legs.iter().enumerate().rev();
@@ -92,21 +98,32 @@ impl Worker {
                     self.may_pull = true;
                     return;
                 }
-                let Some(byte_count) = self.issue_pull(now, key, leg_index) else {
+                let Some(byte_count) = self.issue_pull(now, key, leg_index, pull_bytes) else {
                     break;
                 };
                 free_bytes = free_bytes.saturating_sub(byte_count);
-                if let Some(limit) = self.download_limit {
-                    let duration = Duration::from_secs_f64(byte_count as f64 / limit as f64);
-                    self.next_pull_at =
-                        self.next_pull_at.max(now.saturating_sub(LIMIT_BURST)) + duration;
-                }
+                self.next_pull_at = self.next_pull_at.max(now.saturating_sub(LIMIT_BURST))
+                    + self.get_limited_duration(byte_count);
             }
         }
     }
 
+    /// Returns the time that `byte_count` takes at the download limit.
+    fn get_limited_duration(&self, byte_count: u64) -> Duration {
+        let limit = self
+            .download_limit
+            .map_or(f64::INFINITY, |limit| limit.max(1) as f64);
+        Duration::from_secs_f64(byte_count as f64 / limit)
+    }
+
     /// Issues the next pull of a leg if its source's window allows, and returns its size.
-    fn issue_pull(&mut self, now: Duration, key: AssignmentKey, leg_index: usize) -> Option<u64> {
+    fn issue_pull(
+        &mut self,
+        now: Duration,
+        key: AssignmentKey,
+        leg_index: usize,
+        pull_bytes: u64,
+    ) -> Option<u64> {
         let assignment = self.assignments.get_mut(&key)?;
         let rank = assignment.get_rank();
         // A fallback's pulls are small, and complete cells that children wait for.
@@ -120,8 +137,9 @@ impl Worker {
             return None;
         }
         let source = self.sources.open(now, leg.address)?;
-        let recent_bytes = source.window.get_bytes(now);
-        let is_full = source.outstanding_bytes >= BASE_SOURCE_WINDOW_BYTES + recent_bytes;
+        // Two pulls are always allowed, so that one is on its way while the other is served.
+        let window_bytes = pull_bytes * 3 / 2 + source.window.get_bytes(now, self.request_delay);
+        let is_full = source.outstanding_bytes >= window_bytes;
         // Deferred pulls of one assignment must not block another, whose rank may be lower.
         let is_blocked_by_others = || {
             let mut pulls = self
@@ -133,7 +151,6 @@ impl Worker {
         if source.pull_count >= MAX_SOURCE_PULL_COUNT || (is_full && !is_blocked_by_others()) {
             return None;
         }
-        let pull_bytes = (recent_bytes / PULLS_PER_WINDOW).clamp(MIN_PULL_BYTES, MAX_PULL_BYTES);
         // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
         let shift = (pull_bytes / LEAF_BYTES).ilog2() + leg.empty_response_count;
         let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
@@ -213,6 +230,10 @@ impl Worker {
         }
         self.availability.handle_answer(now, pull.address);
         self.held_bytes += delivery.selected_bytes;
+        let unserved_bytes = pull.byte_count.saturating_sub(delivery.wire_bytes);
+        self.next_pull_at = self
+            .next_pull_at
+            .saturating_sub(self.get_limited_duration(unserved_bytes));
         for (block, outcome) in pull.blocks.iter().zip(&delivery.outcomes) {
             self.apply_outcome(now, &pull, block, outcome);
         }
@@ -295,6 +316,7 @@ impl Worker {
         if let Some(assignment) = self.assignments.get_mut(&pull.assignment) {
             assignment.pull_count -= 1;
         }
+        self.relay_revision += 1;
         self.may_pull = true;
         Some(pull)
     }

@@ -36,6 +36,11 @@ impl Worker {
         states.max().unwrap_or(RelayState::Ready)
     }
 
+    /// Returns a number that changes whenever the state of some child's pull may have changed.
+    pub fn get_relay_revision(&self) -> u64 {
+        self.relay_revision
+    }
+
     fn get_block_state(&self, rank: Rank, block: &BlockRequest) -> RelayState {
         let positions = &self.coverage.positions;
         let Some(segment) = positions.get_segment(block.segment) else {

@@ -8,8 +8,10 @@ use cep_messages::dispatch::{AssignmentResult, WorkerReport};
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(500);
 /// The shortest interval between urgent reports, which bounds the load of a failing source.
 const URGENT_INTERVAL: Duration = Duration::from_millis(10);
-/// The interval of snapshots while cells are missing and nothing is assigned.
-const IDLE_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3);
+/// The bounds of the interval of snapshots while cells are missing and nothing is assigned. It
+/// doubles with each, because thousands of workers may be queued behind one hot holder.
+const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(12);
 
 pub(super) enum ReportKind {
     Snapshot,
@@ -25,6 +27,7 @@ pub(super) struct Reporter {
     reported_at: Duration,
     /// The time of the last snapshot or assignment result.
     synchronized_at: Duration,
+    snapshot_interval: Duration,
     pub ended_assignments: Vec<AssignmentResult>,
     /// The upload counter of the last report.
     pub reported_sent_bytes: u64,
@@ -39,6 +42,7 @@ impl Reporter {
             interval: DEFAULT_INTERVAL,
             reported_at: now,
             synchronized_at: now,
+            snapshot_interval: MIN_SNAPSHOT_INTERVAL,
             ended_assignments: Vec::new(),
             reported_sent_bytes: 0,
         }
@@ -65,7 +69,7 @@ impl Reporter {
     /// Returns the next report and its time. `is_starved` says that cells are missing and no
     /// assignment of the leader is active.
     pub fn get_next(&self, has_news: bool, is_starved: bool) -> Option<(ReportKind, Duration)> {
-        let snapshot_at = self.synchronized_at + IDLE_SNAPSHOT_INTERVAL;
+        let snapshot_at = self.synchronized_at + self.snapshot_interval;
         let (kind, delay) = if !self.is_attached {
             return None;
         } else if self.needs_snapshot {
@@ -94,10 +98,16 @@ impl Reporter {
             WorkerReport::Progress(progress) => {
                 self.reported_sent_bytes = progress.upload.sent_bytes;
                 if !progress.ended_assignments.is_empty() {
-                    self.synchronized_at = now;
+                    (self.synchronized_at, self.snapshot_interval) = (now, MIN_SNAPSHOT_INTERVAL);
                 }
             }
-            WorkerReport::Snapshot(_) => self.synchronized_at = now,
+            WorkerReport::Snapshot(_) => {
+                self.synchronized_at = now;
+                self.snapshot_interval = match self.needs_snapshot {
+                    true => MIN_SNAPSHOT_INTERVAL,
+                    false => MAX_SNAPSHOT_INTERVAL.min(self.snapshot_interval * 2),
+                };
+            }
         }
         self.needs_snapshot = false;
         self.is_urgent = false;

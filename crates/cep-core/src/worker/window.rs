@@ -36,8 +36,9 @@ impl DeliveryWindow {
         self.min_round_trip.unwrap_or_default() + QUEUE_TARGET
     }
 
-    pub fn get_bytes(&mut self, now: Duration) -> u64 {
-        let horizon = self.get_horizon();
+    /// Returns the recent bytes. `request_delay` extends the horizon, since it fills no downlink.
+    pub fn get_bytes(&mut self, now: Duration, request_delay: Duration) -> u64 {
+        let horizon = self.get_horizon() + request_delay;
         while let Some((_, byte_count)) = self
             .deliveries
             .pop_front_if(|(time, _)| *time + horizon < now)

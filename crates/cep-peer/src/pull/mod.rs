@@ -137,7 +137,7 @@ impl Receiver {
         self.served_at.lock().elapsed()
     }
 
-    /// Returns a future that ends at the first update after this call.
+    /// Returns a future that ends when the relay state of any pull may have changed.
     pub fn wait_for_change(&self) -> Notified<'_> {
         self.change.notified()
     }
@@ -167,7 +167,7 @@ impl Receiver {
 
     fn update_state(self: &Arc<Self>, function: impl FnOnce(&mut ReceiverState, Duration)) {
         let mut state = self.state.lock();
-        let now = self.origin.elapsed();
+        let (now, revision) = (self.origin.elapsed(), state.worker.get_relay_revision());
         function(&mut state, now);
         while let Some(action) = state.worker.poll_action(now) {
             match action {
@@ -191,8 +191,11 @@ impl Receiver {
             (state.timeout, state.has_completion) = (timeout, has_completion);
             self.emit(ReceiverEvent::Wake);
         }
+        let has_changed = state.worker.get_relay_revision() != revision;
         drop(state);
-        self.change.notify_waiters();
+        if has_changed {
+            self.change.notify_waiters();
+        }
     }
 
     fn send_request(

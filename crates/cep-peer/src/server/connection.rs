@@ -14,18 +14,19 @@ use cep_store::BlockSource;
 use cep_transport::{FrameWriter, SharedStream};
 use futures_util::future::poll_immediate;
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::listener::LastUse;
-use super::send_queue::Precedence;
+use super::send_queue::{Admission, Precedence};
+use super::socket::select_congestion_control;
 use super::{Origin, ServerState, count_pull_bytes, relay};
 
 /// The responses of one connection that are read or written at once. It bounds their memory.
 const MAX_ACTIVE_RESPONSE_COUNT: usize = 8;
-/// A pull that waits this long for the link is reported to its receiver as deferred.
-const DEFERRAL_DELAY: Duration = Duration::from_millis(15);
+/// A pull that waits this long, for its data or for the link, is reported to its receiver as deferred.
+const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
 /// A connection is closed when one response cannot be written for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -104,6 +105,7 @@ async fn read_requests(
     state: Arc<ServerState>,
     last_use: LastUse,
 ) -> Result<(), ServeError> {
+    select_congestion_control(&socket);
     let mut connection = state
         .endpoint
         .accept(socket, MAX_REQUEST_FRAME_BYTES)
@@ -195,37 +197,17 @@ async fn check_block(
 impl Responder {
     async fn answer_pull(self: Arc<Self>, pull: Pull) -> Result<(), ServeError> {
         let (id, received_at) = (pull.id, Instant::now());
-        let queue = &self.state.send_queue;
-        if pull.is_optional && queue.has_backlog() {
+        if pull.is_optional && self.state.send_queue.has_backlog() {
             return self.send(&FromSource::Busy { id }, &[]).await;
         }
-        let origin = self.state.find_origin(pull.source);
-        let mut is_deferred = false;
-        if let Origin::Relay(receiver) = &origin
-            && relay::must_wait(receiver, &pull)
-        {
-            is_deferred = true;
-            self.send(&FromSource::Deferred { id }, &[]).await?;
-            relay::wait_for_leaves(receiver, &pull).await;
-        }
-        let (precedence, _permit) = (
-            Precedence::from(&pull),
-            self.active_responses.acquire().await,
-        );
-        let response = match origin {
-            Origin::Holder(holder) => holder.read(Arc::new(pull)).await,
-            Origin::Relay(receiver) => relay::read_blocks(&receiver, &pull),
-            Origin::None => Response::absent(&pull, Absence::Unready),
-        };
-        let mut admit = pin!(queue.admit(precedence, response.payload.len() as u64, &self.stream));
-        let admission = match timeout(DEFERRAL_DELAY, &mut admit).await {
-            Ok(admission) => admission,
-            Err(_) if is_deferred => admit.await,
+        let mut prepare = pin!(self.prepare_response(pull));
+        let (response, admission, _permit) = match timeout(DEFERRAL_DELAY, &mut prepare).await {
+            Ok(prepared) => prepared,
             Err(_) => {
                 // The notice is sent concurrently, because the first ticket holds up the queue.
                 let notice = FromSource::Deferred { id };
-                let (admission, result) = tokio::join!(admit, self.send(&notice, &[]));
-                result.map(|()| admission)?
+                let (prepared, result) = tokio::join!(prepare, self.send(&notice, &[]));
+                result.map(|()| prepared)?
             }
         };
         let wait_us = received_at.elapsed().as_micros() as u64;
@@ -242,6 +224,31 @@ impl Responder {
             Some(result) => result,
             None => send.await,
         }
+    }
+
+    /// Waits for the data of `pull`, reads it, and waits for the link.
+    async fn prepare_response(
+        &self,
+        pull: Pull,
+    ) -> (Response, Admission<'_>, Option<SemaphorePermit<'_>>) {
+        let (origin, precedence) = (self.state.find_origin(pull.source), Precedence::from(&pull));
+        let lacking = match &origin {
+            Origin::Relay(receiver) => relay::wait_for_leaves(receiver, &pull).await,
+            _ => Vec::new(),
+        };
+        let permit = self.active_responses.acquire().await.ok();
+        let response = match origin {
+            Origin::Holder(holder) => holder.read(Arc::new(pull)).await,
+            Origin::Relay(receiver) => relay::read_blocks(&receiver, &pull, &lacking),
+            Origin::None => Response::absent(&pull, Absence::Unready),
+        };
+        let byte_count = response.payload.len() as u64;
+        let admission = self
+            .state
+            .send_queue
+            .admit(precedence, byte_count, &self.stream)
+            .await;
+        (response, admission, permit)
     }
 
     async fn send(&self, message: &FromSource, payload: &[u8]) -> Result<(), ServeError> {

@@ -10,6 +10,7 @@ mod socket;
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use cep_layout::PeerId;
 use cep_messages::dispatch::UploadLoad;
@@ -130,6 +131,11 @@ impl RangeServer {
 
     pub fn get_upload_load(&self) -> UploadLoad {
         self.state.send_queue.get_load()
+    }
+
+    /// Returns how long this process's packets wait behind its own responses.
+    pub(crate) fn get_device_delay(&self) -> Duration {
+        self.state.send_queue.get_device_delay()
     }
 
     /// Returns false while all of the holder's disk reads have been blocked for 5 s.

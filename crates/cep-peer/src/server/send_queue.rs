@@ -25,6 +25,9 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The shortest interval of one sample of the send rate.
 const RATE_INTERVAL: Duration = Duration::from_millis(50);
+/// The limit of one sample of the device's delay, and the time for which the average is valid.
+const MAX_DEVICE_DELAY: Duration = Duration::from_millis(200);
+const DELAY_LIFETIME: Duration = Duration::from_millis(300);
 /// The queue has a backlog once it has not been empty for this long.
 const BUSY_THRESHOLD: Duration = Duration::from_millis(20);
 
@@ -65,6 +68,8 @@ struct QueueState {
     /// The start of the current sample of the rate, and `sent_bytes` at that time.
     sample_start: (Instant, u64),
     bytes_per_s: f64,
+    /// The moving average of the backlog, as time at `bytes_per_s`.
+    device_delay: Duration,
     busy_since: Option<Instant>,
     busy_duration: Duration,
 }
@@ -94,6 +99,7 @@ impl SendQueue {
             sent_bytes: 0,
             sample_start: (now, 0),
             bytes_per_s: 0.0,
+            device_delay: Duration::ZERO,
             busy_since: None,
             busy_duration: Duration::ZERO,
         };
@@ -157,6 +163,15 @@ impl SendQueue {
             .is_some_and(|since| since.elapsed() >= BUSY_THRESHOLD)
     }
 
+    /// Returns how long a packet of this process has recently waited in the device's queue.
+    pub fn get_device_delay(&self) -> Duration {
+        let state = self.state.lock();
+        match state.sample_start.0.elapsed() < DELAY_LIFETIME {
+            true => state.device_delay,
+            false => Duration::ZERO,
+        }
+    }
+
     pub fn get_load(&self) -> UploadLoad {
         let state = self.state.lock();
         let busy_duration = state.busy_duration
@@ -200,9 +215,12 @@ impl QueueState {
             backlog_bytes += byte_count;
             byte_count > 0
         });
+        let backlog_duration = Duration::from_secs_f64(backlog_bytes as f64 / bytes_per_s);
+        self.device_delay = (self.device_delay * 7 + backlog_duration.min(MAX_DEVICE_DELAY)) / 8;
         let limit_bytes =
             MIN_BACKLOG_BYTES.max((bytes_per_s * BACKLOG_DURATION.as_secs_f64()) as u64);
-        let excess_bytes = backlog_bytes.checked_sub(limit_bytes)?;
+        // Waiting until half of the limit has drained as well saves most of the measurements.
+        let excess_bytes = backlog_bytes.checked_sub(limit_bytes)? + limit_bytes / 2;
         Some(
             Duration::from_secs_f64(excess_bytes as f64 / bytes_per_s)
                 .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),

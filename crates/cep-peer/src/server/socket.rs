@@ -24,3 +24,11 @@ pub(super) fn get_device_queue_bytes(socket: &TcpStream) -> u64 {
     }
     values[libc::SK_MEMINFO_WMEM_ALLOC as usize].into()
 }
+
+/// Selects CUBIC if the host permits it, and otherwise keeps the host's default.
+///
+/// The receiver's window already bounds the queues. BBR would pace each connection at a rate that
+/// it has estimated from short bursts, which delays every hop of a relay chain.
+pub(super) fn select_congestion_control(socket: &TcpStream) {
+    let _ = rustix::net::sockopt::set_tcp_congestion(socket, "cubic");
+}

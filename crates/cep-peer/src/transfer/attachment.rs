@@ -68,8 +68,12 @@ impl Attachment {
                 Some(event) = self.events.recv() => self.handle_receiver_event(event),
                 event = self.session.next_event() => self.handle_session_event(event),
                 () = tokio::time::sleep_until(self.receiver.poll_timeout().into()) => {
-                    let load = self.server.as_ref().map(RangeServer::get_upload_load).unwrap_or_default();
-                    self.receiver.update(|worker, _| worker.set_upload_load(load));
+                    self.receiver.update(|worker, _| {
+                        if let Some(server) = &self.server {
+                            worker.set_upload_load(server.get_upload_load());
+                            worker.set_request_delay(server.get_device_delay());
+                        }
+                    });
                     Some(AttachmentEvent::Advanced)
                 }
             };
