@@ -111,11 +111,11 @@ fn hash_low_nodes<S: TreeSource>(
                 false => Ok(None),
             })?;
         }
-        let mut computed = row.iter().peekable();
+        let mut runs = row.iter_runs().peekable();
         for (node, hash) in level_nodes {
-            while computed.next_if(|(other, _)| other < node).is_some() {}
-            if let Some((_, computed_hash)) = computed.next_if(|(other, _)| other == node) {
-                **hash = computed_hash;
+            while runs.next_if(|(run, _)| run.end <= node.index).is_some() {}
+            if let Some((run, hashes)) = runs.peek().filter(|(run, _)| run.start <= node.index) {
+                **hash = hashes[(node.index - run.start) as usize];
             }
         }
     }

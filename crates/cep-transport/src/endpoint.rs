@@ -7,12 +7,15 @@ use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::read_ahead::ReadAhead;
 use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
 
 /// The maximum duration of a TLS handshake. Callers may apply a shorter timeout.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The requested length of a listener's accept queue. Linux caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 32_768;
+/// The bytes that a server encrypts per system call, and holds at most while its socket is full.
+const SERVER_WRITE_BYTES: usize = 256 << 10;
 
 /// The protocol of a connection, negotiated with the protocol version through ALPN.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +86,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn new(stream: TlsStream<TcpStream>, max_frame_bytes: usize) -> Result<Self, Error> {
+    fn new(stream: TlsStream<ReadAhead>, max_frame_bytes: usize) -> Result<Self, Error> {
         let (socket, session) = stream.get_ref();
+        let socket = socket.socket();
         let identity = (session.peer_certificates())
             .and_then(|chain| Identity::from_certificate(chain.first()?))
             .ok_or(Error::WrongCluster)?;
@@ -154,7 +158,7 @@ impl Endpoint {
         let server_name = ServerName::from(socket.peer_addr()?.ip());
         let handshake = TlsConnector::from(self.client_config.clone())
             .with_alpn(vec![service.to_alpn()])
-            .connect(server_name, socket);
+            .connect(server_name, ReadAhead::new(socket));
         let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
         service.check_server_role(connection.identity.role)?;
         Ok(connection)
@@ -167,7 +171,7 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
         socket.set_nodelay(true)?;
-        let handshake = TlsAcceptor::from(self.server_config.clone()).accept(socket);
+        let handshake = TlsAcceptor::from(self.server_config.clone()).accept_with(ReadAhead::new(socket), |session| session.set_buffer_limit(Some(SERVER_WRITE_BYTES)));
         let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
         (connection.service).check_client_role(connection.identity.role)?;
         (connection.service).check_server_role(self.identity.role)?;
@@ -175,7 +179,7 @@ impl Endpoint {
     }
 }
 
-async fn finish_handshake<S: Into<TlsStream<TcpStream>>>(
+async fn finish_handshake<S: Into<TlsStream<ReadAhead>>>(
     handshake: impl Future<Output = io::Result<S>>,
     max_frame_bytes: usize,
 ) -> Result<Connection, Error> {

@@ -12,6 +12,7 @@ mod frame;
 mod heartbeat;
 mod identity;
 mod rate_limiter;
+mod read_ahead;
 mod stream;
 mod tls;
 

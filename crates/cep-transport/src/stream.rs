@@ -14,20 +14,22 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
+use crate::read_ahead::ReadAhead;
+
 /// A handle to one TLS stream. Unlike `tokio::io::split`, it keeps the socket accessible.
 ///
 /// The socket closes when the last handle is dropped.
 #[derive(Clone)]
-pub struct SharedStream(Arc<Mutex<TlsStream<TcpStream>>>);
+pub struct SharedStream(Arc<Mutex<TlsStream<ReadAhead>>>);
 
 impl SharedStream {
-    pub(crate) fn new(stream: TlsStream<TcpStream>) -> Self {
+    pub(crate) fn new(stream: TlsStream<ReadAhead>) -> Self {
         Self(Arc::new(Mutex::new(stream)))
     }
 
     /// Calls `function` with the socket, to read or set socket options.
     pub fn with_socket<T>(&self, function: impl FnOnce(&TcpStream) -> T) -> T {
-        function(self.0.lock().get_ref().0)
+        function(self.0.lock().get_ref().0.socket())
     }
 }
 
