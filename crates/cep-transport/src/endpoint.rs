@@ -171,7 +171,10 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
         socket.set_nodelay(true)?;
-        let handshake = TlsAcceptor::from(self.server_config.clone()).accept_with(ReadAhead::new(socket), |session| session.set_buffer_limit(Some(SERVER_WRITE_BYTES)));
+        let handshake = TlsAcceptor::from(self.server_config.clone())
+            .accept_with(ReadAhead::new(socket), |session| {
+                session.set_buffer_limit(Some(SERVER_WRITE_BYTES))
+            });
         let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
         (connection.service).check_client_role(connection.identity.role)?;
         (connection.service).check_server_role(self.identity.role)?;

@@ -28,7 +28,12 @@ pub(crate) struct ReadAhead {
 
 impl ReadAhead {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, buffer: Vec::new(), position: 0, full_read_count: 0 }
+        Self {
+            socket,
+            buffer: Vec::new(),
+            position: 0,
+            full_read_count: 0,
+        }
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -48,7 +53,11 @@ impl ReadAhead {
 }
 
 impl AsyncRead for ReadAhead {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         if this.full_read_count < MIN_FULL_READ_COUNT {
             let result = Pin::new(&mut this.socket).poll_read(context, output);
@@ -69,11 +78,19 @@ impl AsyncRead for ReadAhead {
 }
 
 impl AsyncWrite for ReadAhead {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 
-    fn poll_write_vectored(mut self: Pin<&mut Self>, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.socket).poll_write_vectored(context, slices)
     }
 

@@ -79,6 +79,21 @@ pub fn apply_parent_binding() -> Result<()> {
     Ok(())
 }
 
+/// Keeps freed frame buffers in the heap. By default glibc returns them to the kernel, and each
+/// frame then faults its pages in again. See `journal/data-path.md`.
+#[cfg_attr(
+    target_env = "gnu",
+    expect(unsafe_code, reason = "no safe binding has mallopt")
+)]
+pub fn retain_frame_buffers() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` takes no pointer. It is called before any other thread exists.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 8 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
+    }
+}
+
 /// Runs `client` on a runtime without worker threads, which is the cheapest to start.
 pub fn run_client<T>(client: impl Future<Output = Result<T>>) -> Result<T> {
     run_to_completion(Builder::new_current_thread(), client)

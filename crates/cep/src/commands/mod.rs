@@ -80,6 +80,9 @@ impl Cli {
             LevelFilter::WARN
         });
         process::apply_parent_binding()?;
+        if matches!(self.command, Command::Get(_) | Command::Node(_)) {
+            process::retain_frame_buffers();
+        }
         match self.command {
             Command::Get(arguments) => return run_client(get::run(arguments, config)),
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
