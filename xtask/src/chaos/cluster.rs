@@ -70,7 +70,8 @@ pub enum Disruption {
 
 impl<'a> Cluster<'a> {
     /// Starts the processes and publishes the versions. Faults may last for `duration` from then.
-    /// Bit 0 of `seed` selects five replicas instead of three, and bit 1 weak worker uplinks.
+    /// Bit 0 of `seed` selects five replicas instead of three, bit 1 weak worker uplinks, and
+    /// bit 2 frequent snapshots, so that restarted replicas have to install one.
     pub fn start(
         environment: &'a Environment,
         seed: u64,
@@ -119,13 +120,18 @@ impl<'a> Cluster<'a> {
             deadline: Instant::now(),
             network,
         };
-        cluster.start_schedulers(scheduler_hosts)?;
+        let options: &[&str] = if seed & 4 == 0 {
+            &[]
+        } else {
+            &["--snapshot-threshold", "1"]
+        };
+        cluster.start_schedulers(scheduler_hosts, options)?;
         cluster.start_holders(holder_hosts)?;
         cluster.deadline = Instant::now() + duration;
         Ok(cluster)
     }
 
-    fn start_schedulers(&mut self, hosts: Vec<Host>) -> anyhow::Result<()> {
+    fn start_schedulers(&mut self, hosts: Vec<Host>, options: &[&str]) -> anyhow::Result<()> {
         let describe_host = |host: &Host| Ok(format!("{}={}", host.name, find_free_address(host)?));
         let addresses: Vec<String> = hosts
             .iter()
@@ -142,6 +148,7 @@ impl<'a> Cluster<'a> {
                 &self.log_directory,
                 &self.recorder,
             );
+            service.set_options(options);
             service.start()?;
             self.schedulers.push(service);
         }

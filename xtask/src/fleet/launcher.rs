@@ -410,9 +410,8 @@ impl Launcher {
         if self.has_completed(worker) {
             return download.check_output();
         }
-        thread::sleep(get_duration_until(
-            self.arguments.start_time + worker.start_s,
-        ));
+        let start_time_s = self.arguments.start_time + worker.start_s;
+        thread::sleep(get_duration_until(start_time_s.min(self.end_time_s)));
         while get_time() < self.end_time_s {
             let mut command = download.build_command(&self.cli);
             command.args(self.build_peer_options(self.workload.holders.len() + index, worker));
