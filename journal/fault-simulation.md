@@ -7,12 +7,12 @@ machines with small models of their drivers. The first would cover more code, bu
 openraft, TLS and file system, and would hash and encrypt every byte. The second was built. A run has
 about 2,800 events, and 50,000 seeds took 33 to 40 s on 8 threads.
 
-The seed count mattered. The first 1,000 seeds found one of the four bugs below, and the rarest needed
-45,000.
+The seed count mattered. The first 1,000 seeds found one of the five bugs below, and the rarest needed
+over 100,000.
 
 ## Bugs found in the product
 
-All four were in the worker's state machine, and its unit tests passed. Seeds refer to the generator
+All five were in the worker's state machine, and its unit tests passed. Seeds refer to the generator
 of that time.
 
 | Checker | Seeds of the first 20,000 | Cause | Fix |
@@ -21,6 +21,7 @@ of that time.
 | `BoundedSilence` | 2 | A source status that a partition or a paused leader had delayed counted as evidence from the time of its arrival | A status is dated at most one interval after the previous one |
 | `Liveness` | 1 | Resuming a strided selection marked gaps as unverified that no verification step covered. With some ranges unavailable, the worker never exited | Only gaps next to a resumed leaf are absorbed |
 | `NoFalseUnavailability` | None; seed 45,405 | A holder with restored files kept its old denials for the segments that a slow download had not reached | Serving one denied range clears all its denials |
+| `BoundedSilence` | None; seed 111,849 | A replica that the worker heard of late counted as evidence for 20 s, although it was dead by then | A new holder brings no evidence |
 
 ## False alarms
 
@@ -28,7 +29,12 @@ of that time.
 that it no longer had. The model now clears a mark when the leaf is written again, and the checker looks
 only at held leaves.
 
+`BoundedSilence` fired on seed 79,381. The range had been reported in time, but 44 s into the outage
+the leader named a relay that had finished other bytes of the same cell, and the worker withdrew the
+report in order to try it. That is intended. The checker required an uninterrupted report; it now allows
+a withdrawal of 5 s after a report. The deadline of the first report is unchanged.
+
 ## Checkers that the promises do not name
 
 The five promises can be kept by reporting everything as unavailable, or by never finishing. That is
-why there are also `NoFalseUnavailability` and `Liveness`, which found three of the four bugs.
+why there are also `NoFalseUnavailability` and `Liveness`, which found three of the five bugs.

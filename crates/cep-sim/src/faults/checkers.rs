@@ -16,6 +16,8 @@ use super::world::World;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The promised limit for a report of unavailable ranges.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
+/// A worker may withdraw a report for this long, in order to try a source that it has just heard of.
+const WITHDRAWAL_LIMIT: Duration = Duration::from_secs(5);
 /// A holder must have been fine for this long before a report of its ranges counts as false: the
 /// worker has to probe it, or ask again for a range that it had denied, and wait for its queue.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
@@ -233,7 +235,11 @@ impl World {
                 acknowledged_at.max(self.network.get_pause_end(host)),
                 Duration::max,
             );
-            if now >= silent_since + SILENCE_LIMIT {
+            let is_withdrawn = (run.reported_at.get(&segment))
+                .is_some_and(|&time| silent_since <= time && now <= time + WITHDRAWAL_LIMIT);
+            if !unreported.overlaps(&get_segment_keys(segment)) {
+                self.get_run(process).reported_at.insert(segment, now);
+            } else if now >= silent_since + SILENCE_LIMIT && !is_withdrawn {
                 let claim = format!(
                     "has had no source since {silent_since:.3?} and does not report the leaves"
                 );

@@ -34,6 +34,8 @@ pub struct Run {
     exit_at: Duration,
     /// The last time at which each segment's leaves arrived, or could have come from a relay.
     pub supplied_at: BTreeMap<SegmentId, Duration>,
+    /// The last time at which all missing leaves of each segment were reported as unavailable.
+    pub reported_at: BTreeMap<SegmentId, Duration>,
 }
 
 impl Run {
@@ -78,6 +80,7 @@ impl World {
             outcome: None,
             exit_at: NEVER,
             supplied_at: BTreeMap::new(),
+            reported_at: BTreeMap::new(),
         });
         self.last_progress = now;
     }
@@ -207,7 +210,7 @@ impl World {
             .expect("the process is a worker")
     }
 
-    fn get_run(&mut self, process: ProcessId) -> &mut Run {
+    pub fn get_run(&mut self, process: ProcessId) -> &mut Run {
         self.get_receiver(process)
             .run
             .as_mut()
