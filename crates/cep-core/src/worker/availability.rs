@@ -107,14 +107,18 @@ pub(super) struct Availability {
     relayed: (RangeSet, Duration),
     /// The estimated time at which the leader sent its last status, or acknowledged the session.
     status_at: Duration,
+    /// When the first holders became known.
+    started_at: Option<Duration>,
 }
 
 impl Availability {
-    /// Adds that `node` holds `positions`. A holder that is new counts as evidence at `now`.
+    /// Adds that `node` holds `positions`. The time without evidence starts with the first
+    /// holders, so news of a replica that is already dead does not postpone a report.
     pub fn add_holdings(&mut self, now: Duration, node: NodeId, positions: &RangeSet) {
+        let started_at = *self.started_at.get_or_insert(now);
         let holder = self.holders.entry(node).or_insert_with(|| Holder {
-            evidence_at: now,
-            vouched_at: now,
+            evidence_at: started_at,
+            vouched_at: started_at,
             ..Holder::default()
         });
         holder.positions = holder.positions.union(positions);
