@@ -55,6 +55,10 @@ impl BlockIndex {
         self.held_bytes
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn generation(&self) -> u64 {
         self.generation
     }

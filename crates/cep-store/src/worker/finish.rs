@@ -61,7 +61,7 @@ impl WorkerStore {
                 let path = output.paths.payload.clone();
                 return Err(StoreError::StateChanged { path });
             }
-            // A concurrent check may have found damage during the fsync.
+            self.check_all_if_cheap();
             self.check_complete()?;
             output.install_output(&output.paths.payload)?;
             output.complete()?;

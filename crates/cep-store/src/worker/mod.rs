@@ -38,6 +38,7 @@ mod view;
 mod write_hints;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use cep_layout::{RequestId, RequestLayout};
 use parking_lot::{Mutex, RwLock};
@@ -59,6 +60,7 @@ use self::reverify::Unverified;
 pub struct WorkerStore {
     layout: Arc<RequestLayout>,
     request_id: RequestId,
+    opened_at: Instant,
     /// `None` for a store in memory.
     output: Option<OutputLock>,
     payload: Payload,
@@ -77,6 +79,7 @@ impl WorkerStore {
             index: Mutex::new(BlockIndex::new(layout.clone())),
             layout,
             request_id: RequestId::default(),
+            opened_at: Instant::now(),
             output: None,
             payload,
             journal,

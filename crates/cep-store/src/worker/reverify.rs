@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_proof::{Tree, TreeSource};
@@ -13,6 +14,13 @@ use super::journal::Location;
 use super::leaf_spans::Spans;
 use super::record::Record;
 use super::view::View;
+
+/// The estimated cost of hashing stored blocks again.
+const CHECK_BYTES_PER_S: f64 = 2e9;
+const CHECK_DURATION_PER_BLOCK: Duration = Duration::from_micros(20);
+/// The final check may take this share of the transfer's duration, or the minimum.
+const FINAL_CHECK_SHARE: f64 = 0.01;
+const MIN_FINAL_CHECK_DURATION: Duration = Duration::from_millis(2);
 
 /// The result of one step of [`WorkerStore::verify_next`].
 ///
@@ -106,6 +114,25 @@ impl WorkerStore {
     /// have to be fetched again. The sets may include leaves that are not selected. Does no I/O.
     pub fn take_lost_leaves(&self) -> Vec<(SegmentId, RangeSet)> {
         self.index.lock().take_lost_spans()
+    }
+
+    /// Hashes all held blocks again if that hardly delays the output, and retires damaged groups.
+    ///
+    /// Each block was verified before it was written. This finds a later write by another program,
+    /// which a slow transfer leaves the most time for.
+    pub(super) fn check_all_if_cheap(&self) {
+        let block_count = self.index.lock().count_entries() as f64;
+        let cost = CHECK_DURATION_PER_BLOCK.mul_f64(block_count)
+            + Duration::from_secs_f64(self.layout.requested_bytes() as f64 / CHECK_BYTES_PER_S);
+        let budget = self.opened_at.elapsed().mul_f64(FINAL_CHECK_SHARE);
+        if cost > budget.max(MIN_FINAL_CHECK_DURATION) {
+            return;
+        }
+        let all_leaves = RangeSet::from(0..u64::MAX);
+        for segment in self.layout.segments() {
+            let entries = self.index.lock().find_entries(segment.id, &all_leaves);
+            self.check_entries(segment, &entries);
+        }
     }
 
     /// Hashes the blocks of `entries` again, and retires their damaged groups.

@@ -166,6 +166,22 @@ fn payload_truncated_during_the_transfer_is_not_delivered() {
 }
 
 #[test]
+fn payload_modified_during_a_small_transfer_is_repaired() {
+    let run = Interrupted::new();
+    let store = run.open();
+    resume(&store);
+    pull_missing(&store, &run.version);
+    edit_file(&run.output.get_state_path("payload"), |bytes| bytes[0] ^= 1);
+    assert!(matches!(store.finish(), Err(StoreError::Incomplete { .. })));
+    assert_eq!(store.take_lost_leaves().len(), 1);
+    complete(&store, &run.version);
+    assert_eq!(
+        run.output.read(),
+        gather_bytes(run.version.get_content(0), &run.offsets)
+    );
+}
+
+#[test]
 fn full_disk_is_reported_as_such() {
     let run = Interrupted::new();
     let journal_path = run.output.get_state_path("journal");
