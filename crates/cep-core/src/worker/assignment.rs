@@ -7,12 +7,9 @@ use std::ops::Range;
 use cep_layout::{NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
 
+use super::availability::DirectPull;
 use super::coverage::Coverage;
 use super::positions::{PositionSet, clip};
-
-/// The priority of a direct pull from a holder, which no leader has ordered. It goes first, because
-/// it may be what shows that a range is unavailable.
-const DIRECT_PRIORITY: u8 = 0;
 
 /// Orders the active assignments of a worker. The sequence number is local.
 pub(super) type AssignmentKey = (u8, u64);
@@ -64,6 +61,7 @@ impl Leg {
 pub(super) struct ActiveAssignment {
     /// The leader's message, or none for a direct pull.
     pub message: Option<Assignment>,
+    pub priority: u8,
     pub positions: RangeSet,
     /// The source, followed by the fallbacks.
     pub legs: Vec<Leg>,
@@ -75,27 +73,30 @@ impl ActiveAssignment {
         let sources = std::iter::once(&message.source).chain(&message.fallbacks);
         let legs = sources.map(|source| Leg::new(source.address, Some(source.peer), source.node));
         let positions = coverage.positions.expand_cells(&message.cells);
-        Self::new(legs.collect(), positions, Some(message))
+        Self::new(legs.collect(), positions, message.priority, Some(message))
     }
 
-    pub fn direct(node: NodeId, address: SocketAddr, positions: RangeSet) -> Self {
-        Self::new(vec![Leg::new(address, None, Some(node))], positions, None)
+    /// A direct pull precedes the leader's assignments, because it may be what shows that a range
+    /// is unavailable. The retry of a denied range precedes other direct pulls.
+    pub fn direct(pull: DirectPull) -> Self {
+        let leg = Leg::new(pull.address, None, Some(pull.node));
+        Self::new(vec![leg], pull.positions, u8::from(!pull.is_retry), None)
     }
 
-    fn new(mut legs: Vec<Leg>, positions: RangeSet, message: Option<Assignment>) -> Self {
+    fn new(
+        mut legs: Vec<Leg>,
+        positions: RangeSet,
+        priority: u8,
+        message: Option<Assignment>,
+    ) -> Self {
         legs[0].pending.extend(positions.ranges().iter().cloned());
         Self {
             message,
+            priority,
             positions,
             legs,
             pull_count: 0,
         }
-    }
-
-    pub fn get_priority(&self) -> u8 {
-        self.message
-            .as_ref()
-            .map_or(DIRECT_PRIORITY, |message| message.priority)
     }
 
     pub fn get_rank(&self) -> Option<Rank> {

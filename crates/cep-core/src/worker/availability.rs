@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
@@ -29,13 +28,13 @@ pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
 const FAILURE_THRESHOLD: Duration = Duration::from_secs(4);
 /// The longest interval at which a live leader sends its status, including timer slack.
 const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
-/// A range is reported this long after its holder has denied it. That answer is definite, but can
-/// come several seconds after the loss.
-const DENIAL_THRESHOLD: Duration = Duration::from_secs(12);
+/// A denial is confirmed when the holder repeats it after this long. The first one can come
+/// several seconds after the loss, so this is shorter than [`UNAVAILABLE_THRESHOLD`].
+const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
 /// The interval between the probes of one holder.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval at which a holder is asked again for the ranges that it has denied.
-const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(4);
+const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Why a range is unavailable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +52,7 @@ struct Denial {
     /// The whole seconds of the time of the first denial, so that adjacent denials merge.
     since_s: u64,
     reason: UnavailableReason,
+    is_confirmed: bool,
 }
 
 #[derive(Default)]
@@ -72,28 +72,30 @@ struct Holder {
 }
 
 impl Holder {
-    /// Returns the denials that are at least `age` old, with their reasons.
-    fn list_denials(
-        &self,
-        now: Duration,
-        age: Duration,
-    ) -> impl Iterator<Item = (&Range<u64>, &Denial)> {
-        let denials = self.denials.iter();
-        denials.filter(move |(_, denial)| Duration::from_secs(denial.since_s) + age <= now)
+    /// Returns the denied positions: all, or only those with a confirmed denial.
+    fn get_denied(&self, requires_confirmation: bool) -> RangeSet {
+        let denials = self
+            .denials
+            .iter()
+            .filter(|(_, denial)| denial.is_confirmed || !requires_confirmation);
+        denials.map(|(range, _)| range.clone()).collect()
     }
+}
 
-    fn get_denied(&self, now: Duration, age: Duration) -> RangeSet {
-        self.list_denials(now, age)
-            .map(|(range, _)| range.clone())
-            .collect()
-    }
+/// A pull from a holder that no leader has ordered.
+pub(super) struct DirectPull {
+    pub node: NodeId,
+    pub address: SocketAddr,
+    pub positions: RangeSet,
+    /// Whether the holder has denied `positions` before.
+    pub is_retry: bool,
 }
 
 /// What the worker should do about ranges that lack evidence.
 #[derive(Default)]
 pub(super) struct Recovery {
     pub probes: Vec<SocketAddr>,
-    pub direct_pulls: Vec<(NodeId, SocketAddr, RangeSet)>,
+    pub direct_pulls: Vec<DirectPull>,
     /// The missing positions that the leader cannot be relied on to assign.
     pub unplanned: RangeSet,
 }
@@ -208,14 +210,27 @@ impl Availability {
         let Some(holder) = self.holders.get_mut(&node) else {
             return;
         };
-        let denial = Denial {
+        let first = Denial {
             since_s: now.as_secs(),
             reason,
+            is_confirmed: false,
         };
         for range in positions.ranges() {
-            for gap in holder.denials.gaps(range).collect::<Vec<_>>() {
-                holder.denials.insert(gap, denial);
-            }
+            let repeated = holder.denials.overlapping(range).map(|(known, denial)| {
+                let is_confirmed = now >= Duration::from_secs(denial.since_s) + DENIAL_THRESHOLD;
+                (
+                    known.start.max(range.start)..known.end.min(range.end),
+                    Denial {
+                        reason,
+                        is_confirmed,
+                        ..*denial
+                    },
+                )
+            });
+            let denials: Vec<_> = repeated
+                .chain(holder.denials.gaps(range).map(|gap| (gap, first)))
+                .collect();
+            holder.denials.extend(denials);
         }
     }
 
@@ -244,12 +259,11 @@ impl Availability {
         }
     }
 
-    /// Returns the missing positions whose holders are all quiet or have denied them for `age`.
+    /// Returns the missing positions whose holders are all quiet or have denied them.
     fn find_unsupported(
         &self,
-        now: Duration,
         coverage: &Coverage,
-        age: Duration,
+        requires_confirmation: bool,
         is_quiet: impl Fn(&Holder) -> bool,
     ) -> RangeSet {
         let mut unsupported = RangeSet::new();
@@ -257,16 +271,19 @@ impl Availability {
             if is_quiet(holder) {
                 unsupported = unsupported.union(&coverage.intersect_missing(&holder.positions));
             } else if !holder.denials.is_empty() {
-                unsupported =
-                    unsupported.union(&coverage.intersect_missing(&holder.get_denied(now, age)));
+                unsupported = unsupported
+                    .union(&coverage.intersect_missing(&holder.get_denied(requires_confirmation)));
             }
         }
         for holder in self.holders.values().filter(|holder| !is_quiet(holder)) {
             if unsupported.is_empty() {
                 break;
             }
-            unsupported =
-                unsupported.subtract(&holder.positions.subtract(&holder.get_denied(now, age)));
+            unsupported = unsupported.subtract(
+                &holder
+                    .positions
+                    .subtract(&holder.get_denied(requires_confirmation)),
+            );
         }
         unsupported
     }
@@ -276,7 +293,7 @@ impl Availability {
         let since = |time: Duration| now.saturating_sub(time);
         // The leader assigns neither what only unvouched holders have, nor what it knows as lost.
         let unplanned = self
-            .find_unsupported(now, coverage, Duration::ZERO, |holder| {
+            .find_unsupported(coverage, false, |holder| {
                 since(holder.vouched_at.min(holder.evidence_at)) >= PROBE_THRESHOLD
             })
             .union(&coverage.intersect_missing(&self.lost));
@@ -302,12 +319,21 @@ impl Availability {
             if needed.is_empty() || holder.is_failing || !(is_unleased || is_leased) {
                 continue;
             }
-            let untried = needed.subtract(&holder.get_denied(now, Duration::ZERO));
-            if now >= holder.next_retry_at {
+            let denied = needed.intersect(&holder.get_denied(false));
+            let mut add_pull = |positions: RangeSet, is_retry| {
+                recovery
+                    .direct_pulls
+                    .extend((!positions.is_empty()).then_some(DirectPull {
+                        node,
+                        address,
+                        positions,
+                        is_retry,
+                    }));
+            };
+            add_pull(needed.subtract(&denied), false);
+            if !denied.is_empty() && now >= holder.next_retry_at {
                 holder.next_retry_at = now + DENIAL_RETRY_INTERVAL;
-                recovery.direct_pulls.push((node, address, needed));
-            } else if !untried.is_empty() {
-                recovery.direct_pulls.push((node, address, untried));
+                add_pull(denied, true);
             }
         }
         Recovery {
@@ -322,7 +348,7 @@ impl Availability {
         now: Duration,
         coverage: &Coverage,
     ) -> Vec<(UnavailableReason, RangeSet)> {
-        let mut unavailable = self.find_unsupported(now, coverage, DENIAL_THRESHOLD, |holder| {
+        let mut unavailable = self.find_unsupported(coverage, true, |holder| {
             let is_failing = holder
                 .failing_since
                 .is_some_and(|time| now >= time + FAILURE_THRESHOLD);

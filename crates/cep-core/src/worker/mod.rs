@@ -271,10 +271,8 @@ impl Worker {
 
     fn add_assignment(&mut self, assignment: ActiveAssignment) {
         self.assignment_count += 1;
-        self.assignments.insert(
-            (assignment.get_priority(), self.assignment_count),
-            assignment,
-        );
+        self.assignments
+            .insert((assignment.priority, self.assignment_count), assignment);
         self.may_pull = true;
     }
 }

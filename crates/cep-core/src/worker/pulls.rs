@@ -128,7 +128,7 @@ impl Worker {
         let rank = assignment.get_rank();
         // A fallback's pulls are small, and complete cells that children wait for.
         let priority = if leg_index == 0 {
-            assignment.get_priority()
+            assignment.priority
         } else {
             0
         };

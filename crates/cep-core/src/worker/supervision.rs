@@ -150,12 +150,19 @@ impl Worker {
         {
             assignment.revoke(&assignment.positions.subtract(&recovery.unplanned));
         }
-        for (node, address, positions) in recovery.direct_pulls {
-            let mut assignments = self.assignments.values();
-            if !assignments.any(|assignment| {
-                assignment.message.is_none() && assignment.legs[0].node == Some(node)
-            }) {
-                self.add_assignment(ActiveAssignment::direct(node, address, positions));
+        for direct in recovery
+            .direct_pulls
+            .into_iter()
+            .map(ActiveAssignment::direct)
+        {
+            let identify =
+                |assignment: &ActiveAssignment| (assignment.legs[0].node, assignment.priority);
+            let mut active = self
+                .assignments
+                .values()
+                .filter(|assignment| assignment.message.is_none());
+            if !active.any(|assignment| identify(assignment) == identify(&direct)) {
+                self.add_assignment(direct);
             }
         }
     }

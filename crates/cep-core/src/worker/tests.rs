@@ -375,3 +375,15 @@ fn resumed_leaves_are_pulled_again_only_if_corrupt() {
     scenario.run(Duration::from_secs(1), &serve_all);
     scenario.assert_complete();
 }
+
+#[test]
+fn denial_that_the_holder_does_not_repeat_is_not_reported() {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, 0..25, &[0]);
+    scenario.run(TICK, &|_, _| Some(BlockOutcome::absent(Absence::Damaged)));
+    // The holder answers probes, but has not come to the repeated pulls.
+    scenario.run(Duration::from_secs(25), &|_, block| {
+        block.leaves.is_empty().then_some(BlockOutcome::Complete)
+    });
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
