@@ -1,12 +1,22 @@
-//! Holder and worker drivers, and the Rust client API.
+//! Holder and worker drivers, and the Rust client API. Applications start with [`Client`].
 
 pub mod catalog;
+mod client;
 mod error;
 pub mod node;
 mod options;
 mod publish;
+mod pull;
 mod scheduler_client;
+mod server;
+mod source;
+mod stage;
+mod transfer;
 
+pub use cep_layout::{NamedPattern, Pattern, VersionInfo, VersionName};
+pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
+pub use cep_transport::Config;
+pub use client::{ByteSelection, Client, ClientError, Read, ReadStatistics};
 pub use error::{Error, ErrorKind};
 pub use options::PeerOptions;
 pub use publish::{PublishOptions, PublishSummary, publish};
@@ -14,11 +24,6 @@ pub use scheduler_client::{
     ClusterStatus, LEADER_TIMEOUT, ReplicaEntry, SchedulerClient, Session, SessionEnd,
     SessionEvent, get_cluster_status,
 };
-mod pull;
-mod server;
-mod stage;
-mod transfer;
-
 pub use transfer::{
     Destination, GetRequest, Query, ResolvedQuery, Summary, Transfer, TransferEvent,
     UnavailableRange,

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cep_core::worker::PlannedPull;
-use cep_messages::pull::{BlockRequest, FromSource, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource};
-use cep_transport::{Connection, Endpoint, Service};
+use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
+use cep_transport::Connection;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
@@ -16,6 +16,7 @@ use tokio::time::{MissedTickBehavior, interval_at, timeout};
 use super::response::MalformedResponse;
 use super::storing::{Response, StoreTasks};
 use super::{Receiver, SourceRequest};
+use crate::source::{connect_source, request_check};
 
 /// The interval at which the arrival of part of a frame is reported as activity.
 const ACTIVITY_INTERVAL: Duration = Duration::from_millis(400);
@@ -38,16 +39,6 @@ pub(super) enum SourceError {
 pub(super) struct SentPull {
     pub pull: Pull,
     pub is_from_holder: bool,
-}
-
-/// Opens a connection for pulls. The caller bounds its duration.
-pub(crate) async fn connect_source(
-    endpoint: &Endpoint,
-    address: SocketAddr,
-) -> Result<Connection, cep_transport::Error> {
-    endpoint
-        .connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES)
-        .await
 }
 
 /// Runs until the connection fails. The state machine detects stalls and aborts this task.
@@ -122,18 +113,6 @@ async fn run_connection(
                 }
             }
         }
-    }
-}
-
-/// Asks the source to check a block, and waits until it closes the connection after that check.
-/// The next pull then gets only the intact bytes.
-async fn request_check(
-    Connection { reader, writer, .. }: &mut Connection,
-    check: &ToSource,
-) -> Result<Infallible, cep_transport::Error> {
-    writer.send(check).await?;
-    loop {
-        reader.read_with_payload::<FromSource>().await?;
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
-use super::summary::list_unavailable;
+use super::summary::{describe_unavailable, list_unavailable};
 use super::{
     Attachment, AttachmentEvent, Destination, GetRequest, Summary, TransferEvent, run_blocking,
     startup,
@@ -385,25 +385,8 @@ impl Driver {
         if self.summary.unavailable != announced {
             self.emit(TransferEvent::Unavailable);
         }
-        let ranges = &self.summary.unavailable;
-        let byte_count: u64 = ranges.iter().map(|range| range.length).sum();
-        let first = ranges.first().map_or_else(String::new, |range| {
-            format!(
-                "; the first is [{}, {}) of {:?} ({})",
-                range.offset,
-                range.offset + range.length,
-                range.file,
-                range.reason
-            )
-        });
-        let version = &self.layout.version().name;
-        Error::new(
-            ErrorKind::Unavailable,
-            format_args!(
-                "{byte_count} bytes of {version} in {} ranges are unavailable{first}",
-                ranges.len()
-            ),
-        )
+        let message = describe_unavailable(&self.layout.version().name, &self.summary.unavailable);
+        Error::new(ErrorKind::Unavailable, message)
     }
 
     fn emit(&mut self, create_event: fn(Summary) -> TransferEvent) {

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{Error, PeerOptions};
 pub(crate) use attachment::{Attachment, AttachmentEvent};
 pub use request::{Destination, Query, ResolvedQuery};
+pub(crate) use summary::describe_unavailable;
 pub use summary::{Summary, TransferEvent, UnavailableRange};
 
 /// The parameters of a [`Transfer`].
@@ -66,10 +67,9 @@ impl Transfer {
         self.stop().await.0
     }
 
-    /// Waits until the transfer has finished, stops it, and returns the packed bytes of
-    /// [`Destination::Memory`].
-    pub async fn take_bytes(mut self) -> Result<Vec<u8>, Error> {
-        while !matches!(self.next_event().await, TransferEvent::Finished(_)) {}
+    /// Stops the transfer and returns the packed bytes of [`Destination::Memory`]. Call it after
+    /// [`TransferEvent::Finished`].
+    pub async fn take_bytes(self) -> Result<Vec<u8>, Error> {
         match self.stop().await {
             (
                 Summary {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cep_core::worker::{UnavailableReason, Worker};
-use cep_layout::{FileId, RequestId, RequestLayout};
+use cep_layout::{FileId, RequestId, RequestLayout, VersionName};
 use serde::Serialize;
 
 use crate::Error;
@@ -50,6 +50,22 @@ pub struct UnavailableRange {
     pub length: u64,
     /// `unreachable`, `missing` or `corrupt`.
     pub reason: &'static str,
+}
+
+/// Returns the message of the error that `ranges` of `version` are unavailable.
+pub(crate) fn describe_unavailable(version: &VersionName, ranges: &[UnavailableRange]) -> String {
+    let byte_count: u64 = ranges.iter().map(|range| range.length).sum();
+    let first = ranges.first().map_or_else(String::new, |range| {
+        format!(
+            "; the first is [{}, {}) of {:?} ({})",
+            range.offset,
+            range.offset + range.length,
+            range.file,
+            range.reason
+        )
+    });
+    let range_count = ranges.len();
+    format!("{byte_count} bytes of {version} in {range_count} ranges are unavailable{first}")
 }
 
 /// Returns the unavailable ranges of `worker`, sorted and merged.

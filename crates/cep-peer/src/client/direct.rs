@@ -1,0 +1,228 @@
+//! Pulls a small selection from its holders without the scheduler, and verifies it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cep_layout::{LEAF_BYTES, RangeSet};
+use cep_messages::pull::BlockRequest;
+use cep_proof::{Anchors, Block, ProofError, Tree, get_leaf_bytes};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rustc_hash::FxHashSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::connection::Refusal;
+use super::holders::{HolderPool, MAX_CONNECTION_COUNT};
+use super::locations::LocatedSegment;
+use super::packed::FileSelection;
+
+/// A batch whose leaves have more bytes than this is left to the scheduler.
+pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
+/// The limit of the leaves of one block: 256 KiB of data.
+const BLOCK_LEAF_COUNT: u64 = 1 << 10;
+/// The leaves of a selection that are expanded at once.
+const WINDOW_LEAF_COUNT: u64 = 1 << 14;
+/// The limit of the replicas that are tried for one block. With their stall timeouts and
+/// [`DRAIN_TIMEOUT`], it leaves a scheduled request time to report unavailable bytes within 30 s.
+const MAX_ATTEMPT_COUNT: usize = 3;
+/// How long the other blocks may take once one of them has failed at all of its holders.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What has arrived of one [`FileSelection`].
+pub(super) struct ReceivedFile {
+    /// The selected bytes in ascending order. Those in `missing_offsets` are not valid.
+    pub packed: Bytes,
+    pub missing_offsets: RangeSet,
+    /// Whether a block is missing for another reason than busy holders.
+    pub may_be_stale: bool,
+}
+
+/// Some selected leaves of one segment.
+struct PlannedBlock<'a> {
+    file_index: usize,
+    segment: &'a LocatedSegment,
+    request: BlockRequest,
+}
+
+/// The verified bytes of a block, and their file offsets.
+struct BlockData {
+    offsets: RangeSet,
+    bytes: Bytes,
+}
+
+/// Returns what the holders deliver of each of `files`, or `None` if they are too large to try.
+pub(super) async fn fetch_files(
+    holders: &HolderPool,
+    files: &[FileSelection],
+) -> Option<Vec<ReceivedFile>> {
+    let blocks = plan_blocks(files)?;
+    let mut buffers: Vec<Vec<u8>> = (files.iter())
+        .map(|file| vec![0; file.extent.byte_count() as usize])
+        .collect();
+    // A block that does not finish in time counts as refused by a busy holder.
+    let mut outcomes = vec![Err(Refusal::Busy); blocks.len()];
+    let mut fetches: FuturesUnordered<_> = (blocks.iter().enumerate())
+        .map(|(index, block)| async move {
+            let file = &files[block.file_index];
+            (index, fetch_block(holders, file, block, index).await)
+        })
+        .collect();
+    let mut deadline = None;
+    while let Some((index, result)) = match deadline {
+        Some(deadline) => timeout_at(deadline, fetches.next()).await.ok().flatten(),
+        None => fetches.next().await,
+    } {
+        let file_index = blocks[index].file_index;
+        outcomes[index] =
+            result.map(|data| copy_selected(&data, &files[file_index], &mut buffers[file_index]));
+        if outcomes[index].is_err() {
+            deadline.get_or_insert_with(|| Instant::now() + DRAIN_TIMEOUT);
+        }
+    }
+    drop(fetches);
+
+    let create_file = |buffer: Vec<u8>| ReceivedFile {
+        packed: buffer.into(),
+        missing_offsets: RangeSet::new(),
+        may_be_stale: false,
+    };
+    let mut received: Vec<_> = buffers.into_iter().map(create_file).collect();
+    for (block, outcome) in blocks.iter().zip(outcomes) {
+        if let Err(refusal) = outcome {
+            let file = &mut received[block.file_index];
+            let leaves = block.request.leaves.bounds().unwrap_or_default();
+            file.missing_offsets.insert(get_leaf_bytes(leaves));
+            file.may_be_stale |= refusal != Refusal::Busy;
+        }
+    }
+    Some(received)
+}
+
+/// Cuts `files` into blocks. Returns `None` if they need too many leaves or connections, or if
+/// their segments do not cover them.
+fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
+    let mut blocks = Vec::new();
+    let mut addresses = FxHashSet::default();
+    let mut remaining_leaf_count = MAX_DIRECT_BYTES / LEAF_BYTES;
+    for (file_index, file) in files.iter().enumerate() {
+        let mut covered_bytes = 0;
+        for segment in &file.location.segments {
+            if !file.extent.overlaps(&segment.record.extent.bounds()) {
+                continue;
+            }
+            let selected = segment.record.extent.intersect(&file.extent).ok()?;
+            let (mut leaves, mut end_leaf) = (RangeSet::new(), 0);
+            while let Some(offset) = selected.find_next(end_leaf * LEAF_BYTES) {
+                end_leaf = offset / LEAF_BYTES + WINDOW_LEAF_COUNT;
+                let window = selected.expand_leaves(offset / LEAF_BYTES..end_leaf);
+                remaining_leaf_count = remaining_leaf_count.checked_sub(window.count())?;
+                window.iter().for_each(|run| leaves.push(run));
+            }
+            covered_bytes += selected.byte_count();
+            addresses.extend(segment.addresses.iter().copied());
+            blocks.extend(
+                split_leaves(&leaves)
+                    .into_iter()
+                    .map(|leaves| PlannedBlock {
+                        file_index,
+                        segment,
+                        request: BlockRequest {
+                            segment: segment.record.id,
+                            leaves,
+                            anchors: Anchors::root(),
+                        },
+                    }),
+            );
+        }
+        if covered_bytes != file.extent.byte_count() || addresses.len() > MAX_CONNECTION_COUNT {
+            return None;
+        }
+    }
+    Some(blocks)
+}
+
+/// Splits `leaves` into sets of at most [`BLOCK_LEAF_COUNT`].
+fn split_leaves(leaves: &RangeSet) -> Vec<RangeSet> {
+    let mut blocks: Vec<RangeSet> = Vec::new();
+    let mut free_count = 0;
+    for Range { mut start, end } in leaves.iter() {
+        while start < end {
+            if free_count == 0 {
+                blocks.push(RangeSet::new());
+                free_count = BLOCK_LEAF_COUNT;
+            }
+            let (count, last_index) = (free_count.min(end - start), blocks.len() - 1);
+            blocks[last_index].push(start..start + count);
+            (start, free_count) = (start + count, free_count - count);
+        }
+    }
+    blocks
+}
+
+/// Tries the holders of `block` in turn. `rotation` spreads the blocks of a batch over replicas.
+async fn fetch_block(
+    holders: &HolderPool,
+    file: &FileSelection,
+    block: &PlannedBlock<'_>,
+    rotation: usize,
+) -> Result<BlockData, Refusal> {
+    let (version, request) = (file.location.version, &block.request);
+    let addresses = holders.order_replicas(&block.segment.addresses, rotation);
+    let mut refusal = Refusal::Failed;
+    for address in addresses.into_iter().take(MAX_ATTEMPT_COUNT) {
+        let result = holders.pull_block(address, version, request.clone()).await;
+        match result.map(|payload| verify_block(block, payload)) {
+            Ok(Ok(data)) => return Ok(data),
+            Ok(Err(error)) => {
+                let segment = request.segment;
+                tracing::warn!("a block of segment {segment} from {address} is corrupt: {error}");
+                holders.report_corruption(address, version, request.clone());
+            }
+            Err(Refusal::Busy) => refusal = Refusal::Busy,
+            Err(Refusal::Failed) => {}
+        }
+    }
+    Err(refusal)
+}
+
+fn verify_block(block: &PlannedBlock<'_>, payload: Bytes) -> Result<BlockData, ProofError> {
+    let (record, request) = (&block.segment.record, &block.request);
+    let tree = Tree::new(&record.extent);
+    let shape = Block::new(tree, &request.leaves, &request.anchors, &request.leaves)?;
+    let verified = shape.verify(&record.root, &payload, |_| None)?;
+    Ok(BlockData {
+        offsets: shape.offsets().clone(),
+        bytes: payload.slice_ref(verified.data),
+    })
+}
+
+/// Copies those bytes of `data` that `file` selects to their positions in `packed`.
+fn copy_selected(data: &BlockData, file: &FileSelection, packed: &mut [u8]) {
+    let mut source_position = 0;
+    for offsets in data.offsets.iter() {
+        let source = &data.bytes[source_position..];
+        let mut position = file.extent.count_bytes_before(offsets.start) as usize;
+        for run in file.extent.iter_runs(offsets.clone()) {
+            let length = (run.end - run.start) as usize;
+            let bytes = &source[(run.start - offsets.start) as usize..][..length];
+            packed[position..position + length].copy_from_slice(bytes);
+            position += length;
+        }
+        source_position += (offsets.end - offsets.start) as usize;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn splits_leaves_into_full_blocks() {
+        let leaves: RangeSet = [3..10, 20..BLOCK_LEAF_COUNT * 2 + 20].into_iter().collect();
+        let blocks = split_leaves(&leaves);
+        let counts: Vec<_> = blocks.iter().map(RangeSet::count).collect();
+        assert_eq!(counts, [BLOCK_LEAF_COUNT, BLOCK_LEAF_COUNT, 7]);
+        assert_eq!(blocks.into_iter().flatten().collect::<RangeSet>(), leaves);
+    }
+}

@@ -1,0 +1,130 @@
+//! A client's pool of connections to holders, and what it remembers of their refusals.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cep_layout::VersionId;
+use cep_messages::pull::{BlockRequest, ToSource};
+use cep_transport::Endpoint;
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::connection::{BlockReply, HolderConnection, Refusal};
+use super::statistics::SharedStatistics;
+use crate::source::{connect_source, request_check};
+
+/// The limit of the pooled connections.
+pub(super) const MAX_CONNECTION_COUNT: usize = 128;
+/// How long a holder is not asked again after it has refused a pull.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long other replicas are preferred to a holder that has refused a pull.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
+/// The limit of the time spent on reporting one corrupt block.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Holder {
+    connection: Option<HolderConnection>,
+    last_refusal: Option<(Instant, Refusal)>,
+}
+
+impl Holder {
+    /// Returns the last refusal if it is younger than `age`.
+    fn get_recent_refusal(&self, age: Duration) -> Option<Refusal> {
+        let (time, refusal) = self.last_refusal?;
+        (time.elapsed() < age).then_some(refusal)
+    }
+}
+
+pub(super) struct HolderPool {
+    endpoint: Endpoint,
+    statistics: SharedStatistics,
+    holders: Mutex<LruCache<SocketAddr, Holder>>,
+    /// Makes different clients prefer different replicas.
+    replica_offset: usize,
+}
+
+impl HolderPool {
+    pub fn new(endpoint: Endpoint, statistics: SharedStatistics) -> Self {
+        let capacity = const { NonZeroUsize::new(MAX_CONNECTION_COUNT).unwrap() };
+        Self {
+            endpoint,
+            statistics,
+            holders: Mutex::new(LruCache::new(capacity)),
+            replica_offset: rand::random::<u16>().into(),
+        }
+    }
+
+    /// Returns `addresses` in the order in which to try them.
+    pub fn order_replicas(&self, addresses: &[SocketAddr], rotation: usize) -> Vec<SocketAddr> {
+        let mut ordered = addresses.to_vec();
+        ordered.rotate_left((self.replica_offset + rotation) % addresses.len().max(1));
+        let holders = self.holders.lock();
+        ordered.sort_by_key(|address| {
+            holders
+                .peek(address)?
+                .get_recent_refusal(AVOIDANCE_DURATION)
+        });
+        ordered
+    }
+
+    /// Returns the unverified payload of `block` from the holder at `address`.
+    pub async fn pull_block(
+        &self,
+        address: SocketAddr,
+        version: VersionId,
+        block: BlockRequest,
+    ) -> Result<Bytes, Refusal> {
+        let reply = {
+            let mut holders = self.holders.lock();
+            let holder = holders.get_or_insert_mut(address, Holder::default);
+            if let Some(refusal) = holder.get_recent_refusal(RETRY_DELAY) {
+                return Err(refusal);
+            }
+            holder.connection.take_if(|open| open.is_closed());
+            let connection = holder.connection.get_or_insert_with(|| {
+                HolderConnection::open(self.endpoint.clone(), address, self.statistics.clone())
+            });
+            connection.submit(version, block)
+        };
+        let refusal = match reply.await {
+            Ok(BlockReply::Served(payload)) => return Ok(payload),
+            // The holder may well have the other blocks.
+            Ok(BlockReply::Absent) => return Err(Refusal::Failed),
+            Ok(BlockReply::Busy) => Refusal::Busy,
+            Err(_) => Refusal::Failed,
+        };
+        self.record_refusal(address, refusal);
+        Err(refusal)
+    }
+
+    /// Avoids the holder at `address`, and asks it in the background to check its copy of `block`.
+    pub fn report_corruption(&self, address: SocketAddr, version: VersionId, block: BlockRequest) {
+        if !self.record_refusal(address, Refusal::Failed) {
+            return;
+        }
+        let endpoint = self.endpoint.clone();
+        let check = ToSource::CheckBlock {
+            version,
+            source: None,
+            block,
+        };
+        // The holder closes the connection after the check, so it is not the pooled one.
+        tokio::spawn(timeout(REPORT_TIMEOUT, async move {
+            let mut connection = connect_source(&endpoint, address).await?;
+            request_check(&mut connection, &check).await
+        }));
+    }
+
+    /// Returns false if the holder has refused another pull just before.
+    fn record_refusal(&self, address: SocketAddr, refusal: Refusal) -> bool {
+        let mut holders = self.holders.lock();
+        let holder = holders.get_or_insert_mut(address, Holder::default);
+        let is_first = holder.get_recent_refusal(RETRY_DELAY).is_none();
+        holder.last_refusal = Some((Instant::now(), refusal));
+        is_first
+    }
+}

@@ -1,0 +1,170 @@
+//! The client API for applications: publish, seal, list, and read into memory or to a file.
+//!
+//! A read looks up its files in [`locations`], and pulls them [`direct`]ly from their holders if
+//! it is small. What remains becomes a [`scheduled`] request. See `journal/direct-reads.md`.
+
+mod connection;
+mod direct;
+mod error;
+mod holders;
+mod locations;
+mod packed;
+mod read;
+mod scheduled;
+mod statistics;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cep_layout::{VersionInfo, VersionName};
+use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
+use cep_transport::{Config, Endpoint, Role};
+
+use crate::{
+    Destination, Error, GetRequest, PeerOptions, PublishOptions, PublishSummary, Query,
+    SchedulerClient, Summary, Transfer, TransferEvent, catalog,
+};
+pub use error::ClientError;
+use holders::HolderPool;
+use locations::Locations;
+pub use read::{ByteSelection, Read};
+use scheduled::ScheduledReader;
+pub use statistics::ReadStatistics;
+use statistics::SharedStatistics;
+
+/// A handle to one cluster. Clones share connections and caches.
+///
+/// Every byte that it returns has been verified against the version's checksums. Dropping a future
+/// cancels its operation.
+///
+/// ```no_run
+/// use cep_peer::{Client, Config, Pattern, Read};
+///
+/// # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+/// let client = Client::new(Config::load("reader.toml")?)?;
+/// let version = "ocean@v1".parse()?;
+/// let header = client.read(&version, Read::range("snapshot.nc", 0..4096)).await?;
+///
+/// // 120 rows of 640 bytes, 2,880 bytes apart, in one request.
+/// let rows = Pattern::new(354_716, 640, [(2880, 120)])?;
+/// let basin = client.read(&version, Read::patterns("snapshot.nc", [rows])).await?;
+/// assert_eq!((header.len(), basin.len()), (4096, 120 * 640));
+/// # Ok(())
+/// # }
+/// ```
+#[derive(Clone)]
+pub struct Client(Arc<ClientState>);
+
+struct ClientState {
+    config: Config,
+    peer: PeerOptions,
+    scheduler: SchedulerClient,
+    locations: Locations,
+    holders: HolderPool,
+    scheduled: ScheduledReader,
+    statistics: SharedStatistics,
+}
+
+impl Client {
+    /// Starts to connect to the cluster of `config`. Must be called within a tokio runtime.
+    pub fn new(config: Config) -> Result<Self, ClientError> {
+        Self::with_peer_options(config, PeerOptions::default())
+    }
+
+    /// Like [`Self::new`]. `peer` applies to each scheduled request, which relays while it runs.
+    pub fn with_peer_options(config: Config, peer: PeerOptions) -> Result<Self, ClientError> {
+        let endpoint = Endpoint::new(&config).map_err(Error::other)?;
+        let scheduler = SchedulerClient::with_endpoint(&config, endpoint.clone());
+        let statistics = SharedStatistics::default();
+        Ok(Self(Arc::new(ClientState {
+            locations: Locations::new(scheduler.clone()),
+            holders: HolderPool::new(endpoint, statistics.clone()),
+            scheduled: ScheduledReader::new(config.clone(), peer.clone(), statistics.clone()),
+            config,
+            peer,
+            scheduler,
+            statistics,
+        })))
+    }
+
+    /// Publishes files in place, on the host of a running node. Returns when they are durable.
+    pub async fn publish(&self, options: PublishOptions) -> Result<PublishSummary, ClientError> {
+        // The scheduler would refuse only after all files have been hashed.
+        (self.0.config)
+            .require_role(Role::Publisher, "publishing")
+            .map_err(Error::other)?;
+        Ok(crate::publish(&self.0.scheduler, options).await?)
+    }
+
+    /// Checks the parts of `version`, and makes it readable and immutable.
+    pub async fn seal(
+        &self,
+        version: &VersionName,
+        options: SealOptions,
+    ) -> Result<VersionInfo, ClientError> {
+        Ok(catalog::seal(&self.0.scheduler, version, options).await?)
+    }
+
+    /// Returns all open and sealed versions in the order of their names.
+    pub async fn list_versions(&self) -> Result<Vec<VersionSummary>, ClientError> {
+        Ok(catalog::list_versions(&self.0.scheduler).await?)
+    }
+
+    /// Returns the children of the directory `path`, or with `is_recursive` all files below it. The
+    /// empty path is the root directory, and a file lists itself.
+    pub async fn list_directory(
+        &self,
+        version: &VersionName,
+        path: &str,
+        is_recursive: bool,
+    ) -> Result<Vec<PathEntry>, ClientError> {
+        let location = self.0.locations.find_one(version, path).await?;
+        let (scheduler, path) = (&self.0.scheduler, &location.entry.path);
+        Ok(catalog::list_directory(scheduler, location.version, path, is_recursive).await?)
+    }
+
+    /// Returns the name and length of the file or directory `path`.
+    pub async fn stat(&self, version: &VersionName, path: &str) -> Result<PathEntry, ClientError> {
+        let location = self.0.locations.find_one(version, path).await?;
+        Ok(location.entry.clone())
+    }
+
+    /// Reads some bytes of one file into memory.
+    pub async fn read(&self, version: &VersionName, read: Read) -> Result<Bytes, ClientError> {
+        self.read_many(version, vec![read]).await?.swap_remove(0)
+    }
+
+    /// Executes `reads` as one request, and returns their results in the same order. They may
+    /// overlap. The outer error concerns the whole request.
+    pub async fn read_many(
+        &self,
+        version: &VersionName,
+        reads: Vec<Read>,
+    ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
+        self.0.read_many(version, reads).await
+    }
+
+    /// Writes `query` to `destination` as `cep get` does. The same call resumes after a failure.
+    pub async fn download(
+        &self,
+        query: Query,
+        destination: Destination,
+    ) -> Result<Summary, ClientError> {
+        let request = GetRequest {
+            query,
+            destination,
+            peer: self.0.peer.clone(),
+            is_relay: true,
+        };
+        let mut transfer = Transfer::start(&self.0.config, request);
+        while !matches!(transfer.next_event().await, TransferEvent::Finished(_)) {}
+        let summary = transfer.shutdown().await;
+        ClientError::check_summary(&summary)?;
+        Ok(summary)
+    }
+
+    /// Returns the totals of all reads into memory so far.
+    pub fn get_statistics(&self) -> ReadStatistics {
+        *self.0.statistics.lock()
+    }
+}

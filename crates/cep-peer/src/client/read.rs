@@ -1,0 +1,147 @@
+//! Executes a batch of reads: directly where possible, and through the scheduler otherwise.
+
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use cep_layout::{Extent, LayoutError, Pattern, VersionName};
+
+use super::locations::Location;
+use super::packed::{LocatedRead, extract_bytes, find_file_index, unite_reads};
+use super::{ClientError, ClientState, direct};
+use crate::Error;
+
+/// The limit of the bytes of one batch: this machine's memory. A failed allocation would abort.
+static MAX_BATCH_BYTES: LazyLock<u64> = LazyLock::new(|| {
+    let system = rustix::system::sysinfo();
+    system.totalram.saturating_mul(system.mem_unit.into())
+});
+
+/// Some bytes of one file.
+#[derive(Clone, Debug)]
+pub struct Read {
+    pub path: String,
+    pub bytes: ByteSelection,
+}
+
+/// Which bytes of a file a [`Read`] returns.
+#[derive(Clone, Debug)]
+pub enum ByteSelection {
+    /// A range that is clipped to the file. A negative offset counts from the end of the file.
+    Slice { start: i64, end: i64 },
+    /// The union of the patterns in ascending order of offset. A byte past the end is an error.
+    Patterns(Vec<Pattern>),
+}
+
+impl Read {
+    /// Returns the read of the whole file `path`.
+    pub fn whole_file(path: impl Into<String>) -> Self {
+        Self::range(path, 0..u64::MAX)
+    }
+
+    /// Returns the read of `range`, which is clipped to the file.
+    pub fn range(path: impl Into<String>, range: Range<u64>) -> Self {
+        let [start, end] =
+            [range.start, range.end].map(|offset| offset.min(i64::MAX as u64) as i64);
+        let (path, bytes) = (path.into(), ByteSelection::Slice { start, end });
+        Self { path, bytes }
+    }
+
+    /// Returns the read of the union of `patterns`.
+    pub fn patterns(path: impl Into<String>, patterns: impl Into<Vec<Pattern>>) -> Self {
+        let (path, bytes) = (path.into(), ByteSelection::Patterns(patterns.into()));
+        Self { path, bytes }
+    }
+
+    /// Checks the read against its file. Returns `None` if it selects no byte.
+    fn locate(
+        self,
+        version: &VersionName,
+        location: Arc<Location>,
+    ) -> Result<Option<LocatedRead>, ClientError> {
+        let Some(length) = location.entry.length else {
+            let (version, path) = (version.clone(), self.path);
+            return Err(ClientError::IsDirectory { version, path });
+        };
+        let patterns = match self.bytes {
+            ByteSelection::Patterns(patterns) => patterns,
+            ByteSelection::Slice { start, end } => {
+                let [start, end] = [start, end].map(|offset| clip_offset(offset, length));
+                vec![Pattern::new(start, end.saturating_sub(start), []).map_err(Error::invalid)?]
+            }
+        };
+        let extent = Extent::from_patterns(&patterns).map_err(Error::invalid)?;
+        let (file, end) = (self.path, extent.bounds().end);
+        if end > length {
+            return Err(Error::invalid(LayoutError::PastEnd { file, end, length }).into());
+        }
+        Ok((!extent.is_empty()).then_some(LocatedRead {
+            location,
+            patterns,
+            extent,
+        }))
+    }
+}
+
+/// Interprets `offset` like a bound of a Python slice of `length` bytes.
+fn clip_offset(offset: i64, length: u64) -> u64 {
+    u64::try_from(offset).map_or(length.saturating_add_signed(offset), |offset| {
+        offset.min(length)
+    })
+}
+
+impl ClientState {
+    pub(super) async fn read_many(
+        &self,
+        version: &VersionName,
+        reads: Vec<Read>,
+    ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
+        let paths: Vec<&str> = reads.iter().map(|read| read.path.as_str()).collect();
+        let locations = self.locations.find_all(version, &paths).await?;
+        let mut results = vec![Ok(Bytes::new()); reads.len()];
+        // The reads that have no result yet, with their indexes.
+        let mut pending = Vec::with_capacity(reads.len());
+        for (index, (read, location)) in reads.into_iter().zip(locations).enumerate() {
+            match location.and_then(|location| read.locate(version, location)) {
+                Ok(read) => pending.extend(read.map(|read| (index, read))),
+                Err(error) => results[index] = Err(error),
+            }
+        }
+        check_batch_size(pending.iter().map(|(_, read)| read))?;
+
+        let files = unite_reads(pending.iter().map(|(_, read)| read))?;
+        if let Some(received) = direct::fetch_files(&self.holders, &files).await {
+            pending.retain(|(index, read)| {
+                let file_index = find_file_index(&files, read);
+                let (extent, file) = (&files[file_index].extent, &received[file_index]);
+                let is_missing = file.missing_offsets.overlaps(&read.extent.bounds());
+                if !is_missing {
+                    results[*index] = Ok(extract_bytes(extent, &file.packed, &read.extent));
+                } else if file.may_be_stale {
+                    self.locations.evict(version, read.get_path());
+                }
+                is_missing
+            });
+        }
+
+        let (indexes, reads): (Vec<_>, Vec<_>) = pending.into_iter().unzip();
+        for (index, result) in indexes
+            .into_iter()
+            .zip(self.scheduled.read(version, reads).await)
+        {
+            results[index] = result;
+        }
+        Ok(results)
+    }
+}
+
+fn check_batch_size<'a>(reads: impl Iterator<Item = &'a LocatedRead>) -> Result<(), Error> {
+    let byte_counts = reads.map(|read| read.extent.byte_count());
+    match (byte_counts.fold(0, u64::saturating_add), *MAX_BATCH_BYTES) {
+        (byte_count, limit) if byte_count > limit => Err(Error::invalid(format_args!(
+            "a read of {byte_count} bytes exceeds this machine's memory of {limit} bytes; \
+             download it to a file"
+        ))),
+        _ => Ok(()),
+    }
+}
