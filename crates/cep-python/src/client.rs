@@ -1,0 +1,182 @@
+//! The binding of [`cep_peer::Client`]. Each call returns an [`Operation`].
+
+use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
+
+use cep_peer::{Config, Destination, PublishOptions, Query, SealOptions};
+use pyo3::prelude::*;
+
+use crate::convert::{
+    PatternFields, ReadFields, build_read, build_unnamed_patterns, convert_entry, convert_results,
+    convert_seal, parse_version,
+};
+use crate::errors::{convert_error, reject_argument};
+use crate::operation::Operation;
+use crate::runtime::{ProcessLocal, get_runtime};
+
+/// Connects on first use, and again in a forked process.
+#[pyclass(frozen, module = "cep._native")]
+pub struct Client {
+    config: Config,
+    client: Mutex<ProcessLocal<cep_peer::Client>>,
+}
+
+impl Client {
+    fn get_client(&self, py: Python<'_>) -> PyResult<cep_peer::Client> {
+        let mut client = self.client.lock().unwrap_or_else(PoisonError::into_inner);
+        client.get_or_create(|| {
+            let _guard = get_runtime(py)?.enter();
+            cep_peer::Client::new(self.config.clone()).map_err(|error| convert_error(&error))
+        })
+    }
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(config_path: PathBuf) -> PyResult<Self> {
+        Ok(Self {
+            config: Config::load(config_path).map_err(reject_argument)?,
+            client: Mutex::new(ProcessLocal::EMPTY),
+        })
+    }
+
+    #[expect(
+        clippy::too_many_arguments,
+        reason = "these are the options of `cep publish`"
+    )]
+    fn publish(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        path: PathBuf,
+        node_directory: PathBuf,
+        file_name: Option<String>,
+        offset: Option<u64>,
+        file_size: Option<u64>,
+        patterns: Option<Vec<PatternFields>>,
+    ) -> PyResult<Operation> {
+        let client = self.get_client(py)?;
+        let options = PublishOptions {
+            name: parse_version(version)?,
+            path,
+            node_directory,
+            file_name,
+            offset,
+            file_size,
+            selection: patterns.map(build_unnamed_patterns).transpose()?,
+        };
+        Ok(Operation::new(async move {
+            let summary = client.publish(options).await?;
+            Ok((summary.file_count, summary.byte_count, summary.is_replica))
+        }))
+    }
+
+    fn seal(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        expected_file_count: Option<u64>,
+        expected_byte_count: Option<u64>,
+    ) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        let options = SealOptions {
+            expected_file_count,
+            expected_byte_count,
+            ..SealOptions::default()
+        };
+        Ok(Operation::new(async move {
+            client.seal(&version, options).await.map(convert_seal)
+        }))
+    }
+
+    fn list_versions(&self, py: Python<'_>) -> PyResult<Operation> {
+        let client = self.get_client(py)?;
+        Ok(Operation::new(async move {
+            let versions = client.list_versions().await?.into_iter();
+            let fields = versions
+                .map(|version| (version.name.to_string(), version.sealed.map(convert_seal)));
+            Ok(fields.collect::<Vec<_>>())
+        }))
+    }
+
+    fn list_directory(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        path: String,
+        is_recursive: bool,
+    ) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(Operation::new(async move {
+            let entries = client.list_directory(&version, &path, is_recursive).await?;
+            Ok(entries.into_iter().map(convert_entry).collect::<Vec<_>>())
+        }))
+    }
+
+    fn stat(&self, py: Python<'_>, version: &str, path: String) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(Operation::new(async move {
+            client.stat(&version, &path).await.map(convert_entry)
+        }))
+    }
+
+    fn read_many(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        reads: Vec<ReadFields>,
+        is_mutable: bool,
+    ) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        let reads = reads.into_iter().map(build_read).collect::<PyResult<_>>()?;
+        Ok(Operation::with_conversion(
+            async move { client.read_many(&version, reads).await },
+            move |py, results| convert_results(py, results, is_mutable),
+        ))
+    }
+
+    fn download(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        paths: Vec<String>,
+        patterns: Vec<PatternFields>,
+        output: PathBuf,
+        overwrite: bool,
+    ) -> PyResult<Operation> {
+        let client = self.get_client(py)?;
+        let query = Query {
+            version: parse_version(version)?,
+            paths,
+            patterns: build_unnamed_patterns(patterns)?,
+        };
+        let destination = Destination::Path {
+            path: output,
+            overwrite,
+            allow_partial: false,
+            has_index: false,
+        };
+        Ok(Operation::new(async move {
+            let summary = client.download(query, destination).await?;
+            Ok((
+                summary.requested_bytes,
+                summary.received_bytes,
+                summary.resumed_bytes,
+            ))
+        }))
+    }
+
+    /// Returns the fields of [`cep_peer::ReadStatistics`] in their order.
+    fn get_statistics(&self, py: Python<'_>) -> PyResult<[u64; 6]> {
+        let statistics = self.get_client(py)?.get_statistics();
+        Ok([
+            statistics.direct_pull_count,
+            statistics.direct_wire_bytes,
+            statistics.busy_pull_count,
+            statistics.scheduled_request_count,
+            statistics.scheduled_bytes,
+            statistics.relayed_bytes,
+        ])
+    }
+}

@@ -1,0 +1,75 @@
+//! Converts between the client's types and the plain tuples that cross into Python.
+
+use bytes::Bytes;
+use cep_peer::{
+    ByteSelection, ClientError, NamedPattern, PathEntry, Pattern, Read, VersionInfo, VersionName,
+};
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use pyo3::types::{PyByteArray, PyBytes};
+
+use crate::errors::{convert_error, reject_argument};
+
+/// Offset, length, and (stride, count) pairs.
+pub type PatternFields = (u64, u64, Vec<(u64, u64)>);
+/// Path, slice start, slice end, and the patterns that replace the slice.
+pub type ReadFields = (String, i64, i64, Option<Vec<PatternFields>>);
+/// File count, byte count, and the digest in hexadecimal.
+pub type SealFields = (u32, u64, String);
+
+pub fn parse_version(text: &str) -> PyResult<VersionName> {
+    text.parse().map_err(reject_argument)
+}
+
+pub fn build_pattern(fields: PatternFields) -> PyResult<Pattern> {
+    Pattern::try_from(fields).map_err(reject_argument)
+}
+
+/// Returns patterns that apply to each file of a request.
+pub fn build_unnamed_patterns(patterns: Vec<PatternFields>) -> PyResult<Vec<NamedPattern>> {
+    let build = |fields| {
+        build_pattern(fields).map(|pattern| NamedPattern {
+            file: None,
+            pattern,
+        })
+    };
+    patterns.into_iter().map(build).collect()
+}
+
+pub fn build_read((path, start, end, patterns): ReadFields) -> PyResult<Read> {
+    let bytes = match patterns {
+        None => ByteSelection::Slice { start, end },
+        Some(patterns) => ByteSelection::Patterns(
+            patterns
+                .into_iter()
+                .map(build_pattern)
+                .collect::<PyResult<_>>()?,
+        ),
+    };
+    Ok(Read { path, bytes })
+}
+
+/// Returns the path and the length, which is `None` for a directory.
+pub fn convert_entry(entry: PathEntry) -> (String, Option<u64>) {
+    (entry.path, entry.length)
+}
+
+pub fn convert_seal(version: VersionInfo) -> SealFields {
+    let digest = version.digest.iter().map(|byte| format!("{byte:02x}"));
+    (version.file_count, version.byte_count, digest.collect())
+}
+
+/// Returns a list with the exception or the bytes of each read, as `bytearray` if `is_mutable`.
+pub fn convert_results(
+    py: Python<'_>,
+    results: Vec<Result<Bytes, ClientError>>,
+    is_mutable: bool,
+) -> PyResult<Py<PyAny>> {
+    let convert = |result: Result<Bytes, ClientError>| match result {
+        Ok(bytes) if is_mutable => PyByteArray::new(py, &bytes).into_any().unbind(),
+        Ok(bytes) => PyBytes::new(py, &bytes).into_any().unbind(),
+        Err(error) => convert_error(&error).into_value(py).into_any(),
+    };
+    let objects: Vec<_> = results.into_iter().map(convert).collect();
+    objects.into_py_any(py)
+}

@@ -1,0 +1,65 @@
+//! The tokio runtime of this process, and values that must not outlive a `fork`.
+//!
+//! A forked child has none of its parent's threads, but shares its sockets and its epoll instance.
+//! It must therefore neither use nor drop anything that belongs to the parent's runtime.
+
+use std::sync::{Mutex, PoisonError};
+
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+/// The limit of the worker threads. Many Python processes usually share one host.
+const MAX_THREAD_COUNT: usize = 4;
+
+/// A value that is invisible, and is leaked, in every process but the one that created it.
+pub struct ProcessLocal<T>(Option<(u32, T)>);
+
+impl<T> ProcessLocal<T> {
+    pub const EMPTY: Self = Self(None);
+
+    pub fn new(value: T) -> Self {
+        Self(Some((std::process::id(), value)))
+    }
+
+    pub fn get(&self) -> Option<&T> {
+        let (process_id, value) = self.0.as_ref()?;
+        (*process_id == std::process::id()).then_some(value)
+    }
+}
+
+impl<T: Clone> ProcessLocal<T> {
+    /// Returns the value of this process, after calling `create` if there is none.
+    pub fn get_or_create(&mut self, create: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+        if let Some(value) = self.get() {
+            return Ok(value.clone());
+        }
+        let value = create()?;
+        *self = Self::new(value.clone());
+        Ok(value)
+    }
+}
+
+impl<T> Drop for ProcessLocal<T> {
+    fn drop(&mut self) {
+        if self.get().is_none() {
+            std::mem::forget(self.0.take());
+        }
+    }
+}
+
+/// Returns the runtime of this process. Holding the GIL excludes a `fork` while the lock is held.
+pub fn get_runtime(_py: Python<'_>) -> PyResult<&'static Runtime> {
+    static RUNTIME: Mutex<ProcessLocal<&Runtime>> = Mutex::new(ProcessLocal::EMPTY);
+    let mut runtime = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
+    runtime.get_or_create(|| {
+        // A forked thread would repeat its parent's random numbers.
+        rand::rng().reseed().map_err(std::io::Error::other)?;
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(core_count.min(MAX_THREAD_COUNT))
+            .thread_name("cep")
+            .enable_all()
+            .build()?;
+        Ok(Box::leak(Box::new(runtime)))
+    })
+}

@@ -1,0 +1,52 @@
+"""Makes the operations of the extension module awaitable on any asyncio event loop."""
+
+import asyncio
+import itertools
+import weakref
+from typing import Any, TypeVar
+
+from cep import _native
+
+_Value = TypeVar("_Value")
+
+
+class _Dispatcher:
+    """Resolves the futures of one event loop. It refers to the loop only through those futures."""
+
+    def __init__(self) -> None:
+        self.queue = _native.CompletionQueue()
+        self.futures: dict[int, asyncio.Future[Any]] = {}
+
+    def resolve_futures(self) -> None:
+        for token, result in self.queue.take_finished():
+            future = self.futures.get(token)
+            if future is None or future.done():
+                continue
+            if isinstance(result, BaseException):
+                future.set_exception(result)
+            else:
+                future.set_result(result)
+
+
+_dispatchers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = (
+    weakref.WeakKeyDictionary()
+)
+_tokens = itertools.count()
+
+
+async def run_operation(operation: "_native.Operation[_Value]") -> _Value:
+    """Returns the value of `operation`. Cancelling the calling task cancels it."""
+    loop = asyncio.get_running_loop()
+    dispatcher = _dispatchers.get(loop)
+    if dispatcher is None:
+        dispatcher = _dispatchers[loop] = _Dispatcher()
+        loop.add_reader(dispatcher.queue.fileno(), dispatcher.resolve_futures)
+    token = next(_tokens)
+    future: asyncio.Future[_Value] = loop.create_future()
+    dispatcher.futures[token] = future
+    try:
+        dispatcher.queue.start(token, operation)
+        return await future
+    finally:
+        dispatcher.queue.cancel(token)
+        del dispatcher.futures[token]

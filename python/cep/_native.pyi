@@ -1,0 +1,59 @@
+from collections.abc import Sequence
+from os import PathLike
+from typing import Any, Generic, TypeAlias, TypeVar, final
+
+_Value_co = TypeVar("_Value_co", covariant=True)
+_Path: TypeAlias = str | PathLike[str]
+_Pattern: TypeAlias = tuple[int, int, list[tuple[int, int]]]
+_Read: TypeAlias = tuple[str, int, int, list[_Pattern] | None]
+_Seal: TypeAlias = tuple[int, int, str]
+_Entry: TypeAlias = tuple[str, int | None]
+
+VERSION: str
+
+def run_command(arguments: list[str], program: str, program_arguments: list[str]) -> int: ...
+
+@final
+class Operation(Generic[_Value_co]):
+    def wait(self) -> _Value_co: ...
+
+@final
+class CompletionQueue:
+    def fileno(self) -> int: ...
+    def start(self, token: int, operation: Operation[object]) -> None: ...
+    def cancel(self, token: int) -> None: ...
+    def take_finished(self) -> list[tuple[int, object]]: ...
+
+@final
+class Client:
+    def __new__(cls, config_path: _Path) -> Client: ...
+    def publish(
+        self,
+        version: str,
+        path: _Path,
+        node_directory: _Path,
+        file_name: str | None,
+        offset: int | None,
+        file_size: int | None,
+        patterns: list[_Pattern] | None,
+    ) -> Operation[tuple[int, int, bool]]: ...
+    def seal(
+        self, version: str, expected_file_count: int | None, expected_byte_count: int | None
+    ) -> Operation[_Seal]: ...
+    def list_versions(self) -> Operation[list[tuple[str, _Seal | None]]]: ...
+    def list_directory(
+        self, version: str, path: str, is_recursive: bool
+    ) -> Operation[list[_Entry]]: ...
+    def stat(self, version: str, path: str) -> Operation[_Entry]: ...
+    def read_many(
+        self, version: str, reads: Sequence[_Read], is_mutable: bool
+    ) -> Operation[list[Any]]: ...
+    def download(
+        self,
+        version: str,
+        paths: list[str],
+        patterns: list[_Pattern],
+        output: _Path,
+        overwrite: bool,
+    ) -> Operation[tuple[int, int, int]]: ...
+    def get_statistics(self) -> list[int]: ...

@@ -1,0 +1,181 @@
+"""The blocking client: publish, seal, list, and read into memory or to a file."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from cep import _native
+from cep._arguments import (
+    PathArgument,
+    Pattern,
+    build_pattern_read,
+    build_slice_read,
+    convert_patterns,
+    find_config,
+    get_value,
+    join_url,
+    split_url,
+)
+from cep.errors import InvalidRequestError
+
+
+class Publication(NamedTuple):
+    """What `Client.publish` has added. `is_replica` means that the version was sealed already."""
+
+    file_count: int
+    byte_count: int
+    is_replica: bool
+
+
+class Version(NamedTuple):
+    """A version. All fields but `name` are None until it is sealed."""
+
+    name: str
+    file_count: int | None = None
+    byte_count: int | None = None
+    digest: str | None = None
+
+
+class Entry(NamedTuple):
+    """A file or directory. `url` is `NAME@VERSION/path`, and `size` is None for a directory."""
+
+    url: str
+    size: int | None
+
+
+class Download(NamedTuple):
+    """The selected bytes of a download: all, those received now, and those of earlier calls."""
+
+    requested_bytes: int
+    received_bytes: int
+    resumed_bytes: int
+
+
+class Statistics(NamedTuple):
+    """The totals of one client's reads into memory, in this process."""
+
+    direct_pull_count: int
+    direct_wire_bytes: int
+    busy_pull_count: int
+    scheduled_request_count: int
+    scheduled_bytes: int
+    relayed_bytes: int
+
+
+class Client:
+    """A handle to the cluster of the file `config`, which defaults to `$CEP_CONFIG`.
+
+    A URL is `cep://NAME@VERSION/path`, where the protocol is optional. Methods release the GIL,
+    and `KeyboardInterrupt` cancels them. A client can be shared by threads, pickled and forked.
+    """
+
+    def __init__(self, config: PathArgument | None = None) -> None:
+        self.config = find_config(config)
+        self.binding = _native.Client(self.config)
+
+    def __reduce__(self) -> tuple[type["Client"], tuple[str]]:
+        return type(self), (self.config,)
+
+    def __repr__(self) -> str:
+        return f"cep.Client({self.config!r})"
+
+    def publish(
+        self,
+        version: str,
+        path: PathArgument,
+        node_directory: PathArgument,
+        *,
+        file_name: str | None = None,
+        offset: int | None = None,
+        file_size: int | None = None,
+        patterns: Iterable[Pattern] | None = None,
+    ) -> Publication:
+        """Adds the file or directory `path` to `version` in place, like `cep publish`.
+
+        Args:
+            version: `NAME@VERSION`, which the first publication creates.
+            path: A file, or a directory whose content goes to the version's root.
+            node_directory: The data directory of the node on this host that will serve `path`.
+            file_name: The name of `path` in the version.
+            offset: The offset of the first byte of `path` in the whole file.
+            file_size: The size of the whole file. `offset` requires it.
+            patterns: The ranges of `path` that are valid.
+        """
+        selection = None if patterns is None else convert_patterns(patterns)
+        operation = self.binding.publish(
+            version, path, node_directory, file_name, offset, file_size, selection
+        )
+        return Publication(*operation.wait())
+
+    def seal(
+        self,
+        version: str,
+        *,
+        expected_file_count: int | None = None,
+        expected_byte_count: int | None = None,
+    ) -> Version:
+        """Checks the parts of `version`, and makes it readable and immutable."""
+        operation = self.binding.seal(version, expected_file_count, expected_byte_count)
+        return Version(version, *operation.wait())
+
+    def list_versions(self) -> list[Version]:
+        """Returns all open and sealed versions in the order of their names."""
+        return [
+            Version(name) if seal is None else Version(name, *seal)
+            for name, seal in self.binding.list_versions().wait()
+        ]
+
+    def list_directory(self, url: str, *, recursive: bool = False) -> list[Entry]:
+        """Returns the children of a directory, or with `recursive` all files below it."""
+        version, path = split_url(url)
+        entries = self.binding.list_directory(version, path, recursive).wait()
+        return [Entry(join_url(version, name), size) for name, size in entries]
+
+    def stat(self, url: str) -> Entry:
+        """Returns the entry of a file or directory."""
+        version, path = split_url(url)
+        name, size = self.binding.stat(version, path).wait()
+        return Entry(join_url(version, name), size)
+
+    def read(self, url: str, start: int | None = None, end: int | None = None) -> bytes:
+        """Returns `content[start:end]` of a file."""
+        return self.read_ranges(url, [(start, end)])[0]
+
+    def read_ranges(self, url: str, ranges: Iterable[tuple[int | None, int | None]]) -> list[bytes]:
+        """Returns `content[start:end]` for each of `ranges`, in their order, with one request."""
+        version, path = split_url(url)
+        reads = [build_slice_read(path, start, end) for start, end in ranges]
+        results = self.binding.read_many(version, reads, False).wait()
+        return [get_value(result) for result in results]
+
+    def read_patterns(self, url: str, patterns: Iterable[Pattern]) -> bytes:
+        """Returns the union of `patterns` in ascending order of offset, with one request.
+
+        A pattern is `(offset, length, stride, count, ...)`, and must end within the file.
+        """
+        version, path = split_url(url)
+        read = build_pattern_read(path, patterns)
+        content: bytes = get_value(self.binding.read_many(version, [read], False).wait()[0])
+        return content
+
+    def download(
+        self,
+        url: str,
+        output: PathArgument,
+        patterns: Iterable[Pattern] | None = None,
+        *,
+        overwrite: bool = False,
+    ) -> Download:
+        """Writes a file, a directory or the union of `patterns` to `output`, like `cep get`.
+
+        `output` appears atomically. After a failure, the same call resumes from `output.cep/`.
+        """
+        version, path = split_url(url)
+        selection = [] if patterns is None else convert_patterns(patterns)
+        if patterns is not None and not selection:
+            raise InvalidRequestError("patterns is empty; pass None to download whole files")
+        paths = [path] if path else []
+        return Download(*self.binding.download(version, paths, selection, output, overwrite).wait())
+
+    def get_statistics(self) -> Statistics:
+        """Returns the traffic that reads into memory have caused so far."""
+        return Statistics(*self.binding.get_statistics())

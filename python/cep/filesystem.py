@@ -1,0 +1,247 @@
+"""The read-only asynchronous fsspec filesystem for URLs `cep://NAME@VERSION/path`."""
+
+# fsspec passes arbitrary options to every method, and has no annotations for the results.
+# ruff: noqa: ANN401
+
+import asyncio
+import errno
+import os
+import tempfile
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NoReturn
+
+from fsspec.asyn import AsyncFileSystem, get_loop
+from fsspec.callbacks import DEFAULT_CALLBACK, Callback
+from fsspec.config import conf as fsspec_settings
+
+from cep._arguments import (
+    NativeRead,
+    PathArgument,
+    build_slice_read,
+    find_config,
+    get_value,
+    join_url,
+    split_url,
+)
+from cep._asyncio import run_operation
+from cep._file import CepFile, SmallReadCache
+from cep.client import Client
+from cep.errors import CepError, InvalidRequestError, PathIsDirectoryError, PathNotFoundError
+
+# `get` passes files up to this size through memory, and streams larger ones to the disk.
+_MAX_BUFFERED_FILE_BYTES = 4 * 1024 * 1024
+
+_Bounds = int | None | Iterable[int | None]
+
+
+class _ConfiguredType(type(AsyncFileSystem)):  # type: ignore[misc]
+    """Resolves `config` before fsspec uses it as the key of its instance cache and in pickles."""
+
+    def __call__(cls, config: PathArgument | None = None, **options: Any) -> Any:
+        config = config or fsspec_settings.get("cep", {}).get("config")
+        return super().__call__(config=find_config(config), **options)
+
+
+class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
+    """The sealed versions of one cluster, each as a top-level directory `NAME@VERSION`.
+
+    Args:
+        config: The cluster's configuration file. The default is `$CEP_CONFIG`.
+    """
+
+    protocol = "cep"
+
+    def __init__(self, config: PathArgument | None = None, **options: Any) -> None:
+        super().__init__(**options)
+        self.client = Client(config)
+
+    @property
+    def loop(self) -> asyncio.AbstractEventLoop | None:
+        """The event loop of the blocking methods. A forked process gets its own."""
+        if self._pid != os.getpid():  # type: ignore[has-type]
+            self._pid, self._loop = os.getpid(), None if self.asynchronous else get_loop()
+        return self._loop
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        stripped = super()._strip_protocol(path)
+        return stripped if isinstance(stripped, list) else stripped.lstrip("/")
+
+    # Metadata
+
+    async def _info(self, path: str, **options: Any) -> dict[str, Any]:
+        version, name = split_url(path)
+        if not version:
+            return _describe_entry("", "", None)
+        with _report_version_as_path():
+            entry = await run_operation(self.client.binding.stat(version, name))
+        return _describe_entry(version, *entry)
+
+    def info(self, path: str, **options: Any) -> dict[str, Any]:
+        """Returns the name, type and size of `path`."""
+        version, name = split_url(path)
+        if not version:
+            return _describe_entry("", "", None)
+        with _report_version_as_path():
+            return _describe_entry(version, *self.client.binding.stat(version, name).wait())
+
+    async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+        version, name = split_url(path)
+        if version:
+            with _report_version_as_path():
+                listing = self.client.binding.list_directory(version, name, False)
+                entries = [_describe_entry(version, *row) for row in await run_operation(listing)]
+        else:
+            versions = await run_operation(self.client.binding.list_versions())
+            entries = [_describe_entry(version, "", None) for version, seal in versions if seal]
+        return entries if detail else [entry["name"] for entry in entries]
+
+    async def _find_type(self, path: str) -> str | None:
+        return (await self._info(path))["type"] if await self._exists(path) else None
+
+    # The inherited versions of the next three methods would report an outage as an absent path.
+
+    async def _isfile(self, path: str) -> bool:
+        return await self._find_type(path) == "file"
+
+    async def _isdir(self, path: str) -> bool:
+        return await self._find_type(path) == "directory"
+
+    async def _walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        on_error: str | Callable[[OSError], None] = "omit",
+        **options: Any,
+    ) -> AsyncIterator[Any]:
+        on_error = _raise_unless_absent if on_error == "omit" else on_error
+        async for step in super()._walk(path, maxdepth, on_error=on_error, **options):
+            yield step
+
+    # Content
+
+    async def _cat_file(
+        self, path: str, start: int | None = None, end: int | None = None, **options: Any
+    ) -> bytes:
+        version, name = split_url(path)
+        reads = [build_slice_read(name, start, end)]
+        results = await run_operation(self.client.binding.read_many(version, reads, False))
+        content: bytes = get_value(results[0])
+        return content
+
+    def cat_file(
+        self, path: str, start: int | None = None, end: int | None = None, **options: Any
+    ) -> bytes:
+        """Returns `content[start:end]` of `path`, without a detour through the event loop."""
+        return self.client.read(path, start, end)
+
+    async def _cat_ranges(
+        self,
+        paths: list[str],
+        starts: _Bounds,
+        ends: _Bounds,
+        max_gap: int | None = None,
+        batch_size: int | None = None,
+        on_error: str = "return",
+        **options: Any,
+    ) -> list[Any]:
+        """Reads all ranges of each version as one request. Ignores `max_gap` and `batch_size`."""
+        if not isinstance(paths, list):
+            raise TypeError(f"paths is a {type(paths).__name__}; expected a list")
+        bounds = (_broadcast_bounds(values, len(paths)) for values in (starts, ends))
+        batches: dict[str, dict[int, NativeRead]] = defaultdict(dict)
+        for index, (path, start, end) in enumerate(zip(paths, *bounds, strict=True)):
+            version, name = split_url(path)
+            batches[version][index] = build_slice_read(name, start, end)
+        results: dict[int, bytes | CepError] = {}
+
+        async def read_batch(version: str, reads: dict[int, NativeRead]) -> None:
+            try:
+                operation = self.client.binding.read_many(version, list(reads.values()), False)
+                results.update(zip(reads, await run_operation(operation), strict=True))
+            except CepError as error:
+                results.update(dict.fromkeys(reads, error))
+
+        await asyncio.gather(*(read_batch(*batch) for batch in batches.items()))
+        ordered = [results[index] for index in range(len(paths))]
+        return ordered if on_error == "return" else [get_value(result) for result in ordered]
+
+    async def _get_file(
+        self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **options: Any
+    ) -> None:
+        info = await self._info(rpath)
+        if info["type"] == "directory":
+            os.makedirs(lpath, exist_ok=True)
+            return
+        callback.set_size(info["size"])
+        if hasattr(lpath, "write"):
+            for start in range(0, info["size"], _MAX_BUFFERED_FILE_BYTES):
+                lpath.write(await self._cat_file(rpath, start, start + _MAX_BUFFERED_FILE_BYTES))
+        elif info["size"] <= _MAX_BUFFERED_FILE_BYTES:
+            content = await self._cat_file(rpath)
+            await asyncio.to_thread(Path(lpath).write_bytes, content)
+        else:
+            await self._download_file(rpath, Path(lpath))
+        callback.absolute_update(info["size"])
+
+    async def _download_file(self, url: str, output: Path) -> None:
+        """Makes `output` appear atomically, and leaves no state beside it."""
+        version, name = split_url(url)
+        with tempfile.TemporaryDirectory(
+            prefix=".cep-", dir=output.parent, ignore_cleanup_errors=True
+        ) as directory:
+            temporary = Path(directory, "output")
+            await run_operation(self.client.binding.download(version, [name], [], temporary, False))
+            temporary.replace(output)
+
+    def _open(
+        self,
+        path: str,
+        mode: str = "rb",
+        cache_type: str = SmallReadCache.name,
+        size: int | None = None,
+        **options: Any,
+    ) -> CepFile:
+        if mode != "rb":
+            _refuse_write(path)
+        info = self.info(path)
+        if info["type"] == "directory":
+            raise PathIsDirectoryError(f"{path!r} is a directory")
+        return CepFile(self, path, cache_type=cache_type, size=info["size"], **options)
+
+    # Every modification ends in this method.
+
+    async def _reject_modification(self, path: str, *arguments: Any, **options: Any) -> None:
+        _refuse_write(path)
+
+    _pipe_file = _put_file = _cp_file = _rm_file = _mkdir = _makedirs = _reject_modification
+
+
+def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]:
+    entry_type = "directory" if size is None else "file"
+    return {"name": join_url(version, path), "type": entry_type, "size": size or 0}
+
+
+@contextmanager
+def _report_version_as_path() -> Iterator[None]:
+    """Makes an unknown or invalid version an absent directory. Reads must not do so."""
+    try:
+        yield
+    except InvalidRequestError as error:
+        raise PathNotFoundError(str(error)) from None
+
+
+def _raise_unless_absent(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError):
+        raise error
+
+
+def _broadcast_bounds(bounds: _Bounds, count: int) -> Iterable[int | None]:
+    return bounds if isinstance(bounds, Iterable) else [bounds] * count
+
+
+def _refuse_write(path: str) -> NoReturn:
+    raise OSError(errno.EROFS, "cep:// is read-only; publish with cep.Client", path)

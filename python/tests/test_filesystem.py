@@ -1,0 +1,165 @@
+"""The fsspec filesystem, compared with Python slices of the published content."""
+
+import asyncio
+import errno
+import io
+import random
+from pathlib import Path
+
+import fsspec
+import pytest
+from local_cluster import LocalCluster, run_command
+
+import cep
+
+
+@pytest.fixture(scope="module")
+def tree(cluster: LocalCluster) -> str:
+    names = ["a.nc", "d/b.nc", "d/c.txt", "d/e/f.nc", "d-1"]
+    return cluster.publish_files({name: name.encode() for name in names})
+
+
+def test_protocol_is_registered(cluster: LocalCluster, url: str, content: bytes) -> None:
+    assert isinstance(fsspec.filesystem("cep", config=cluster.config), cep.CepFileSystem)
+    with fsspec.open(url) as file:
+        assert file.read() == content
+
+
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [
+        *[(10, 20), (None, 5), (0, 1), (-7, None), (5, 5), (2_999_999, 4_000_000)],
+        *[(None, None), (9, 3), (-9, -2), (None, 0), (-(10**30), 10**30), (4_000_000, None)],
+    ],
+)
+def test_cat_file_equals_a_slice(
+    filesystem: cep.CepFileSystem, url: str, content: bytes, start: int | None, end: int | None
+) -> None:
+    assert filesystem.cat_file(url, start, end) == content[start:end]
+    assert asyncio.run(filesystem._cat_file(url, start, end)) == content[start:end]
+
+
+def test_cat_ranges_keeps_the_request_order(
+    filesystem: cep.CepFileSystem, url: str, content: bytes
+) -> None:
+    results = filesystem.cat_ranges([url] * 4, [900, 0, 100, 900], [1000, 500, 200, 1000])
+    assert results == [content[900:1000], content[:500], content[100:200], content[900:1000]]
+    assert filesystem.client.get_statistics().direct_pull_count == 1
+
+
+@pytest.mark.parametrize("count", [1024, 1025, 70_000])
+def test_cat_ranges_has_no_vector_limit(
+    filesystem: cep.CepFileSystem, url: str, content: bytes, count: int
+) -> None:
+    starts = range(0, 40 * count, 40)
+    results = filesystem.cat_ranges([url] * count, starts, [start + 7 for start in starts])
+    assert results == [content[start : start + 7] for start in starts]
+
+
+def test_cat_ranges_reports_each_error_at_its_index(
+    filesystem: cep.CepFileSystem, url: str, tree: str, content: bytes
+) -> None:
+    paths = [f"{tree}/d/b.nc", f"{tree}/absent", url, "absent@v1/a", f"{tree}/d"]
+    results = filesystem.cat_ranges(paths, 0, 4)
+    assert (results[0], results[2]) == (b"d/b.", content[:4])
+    error_types = [type(results[index]) for index in (1, 3, 4)]
+    assert error_types == [
+        cep.PathNotFoundError,
+        cep.VersionNotFoundError,
+        cep.PathIsDirectoryError,
+    ]
+    with pytest.raises(FileNotFoundError):
+        filesystem.cat_ranges(paths, 0, 4, on_error="raise")
+
+
+def test_concurrent_reads_are_merged(cluster: LocalCluster, url: str, content: bytes) -> None:
+    filesystem = cep.CepFileSystem(asynchronous=True, skip_instance_cache=True)
+    starts = range(0, 500_000, 1000)
+
+    async def read_all() -> list[bytes]:
+        await filesystem._info(url)
+        return await asyncio.gather(*(filesystem._cat_file(url, s, s + 100) for s in starts))
+
+    assert asyncio.run(read_all()) == [content[start : start + 100] for start in starts]
+    assert filesystem.client.get_statistics().direct_pull_count < len(starts)
+
+
+@pytest.mark.parametrize("options", [{}, {"block_size": 1000}, {"cache_type": "readahead"}])
+def test_file_equals_a_buffer(
+    filesystem: cep.CepFileSystem, url: str, content: bytes, options: dict[str, object]
+) -> None:
+    generator, expected = random.Random(3), io.BytesIO(content)
+    with filesystem.open(url, **options) as file:
+        for _ in range(300):
+            offset = generator.choice([0, 65_536, len(content)]) + generator.randrange(600)
+            offset = max(0, offset - generator.randrange(600))
+            length = generator.choice([0, 1, 499, 5000, 200_000])
+            assert file.seek(offset) == expected.seek(offset)
+            assert file.read(length) == expected.read(length)
+
+
+def test_small_reads_share_small_blocks(filesystem: cep.CepFileSystem, url: str) -> None:
+    with filesystem.open(url) as file:
+        for offset in [0, 2_500_000, 100, 2_500_100]:
+            file.seek(offset)
+            file.read(8)
+    statistics = filesystem.client.get_statistics()
+    assert statistics.direct_pull_count == 2
+    assert statistics.direct_wire_bytes < 140_000
+
+
+def test_lists_and_globs(filesystem: cep.CepFileSystem, tree: str) -> None:
+    assert tree in filesystem.ls("", detail=False)
+    assert filesystem.ls(f"cep://{tree}/d/") == [
+        {"name": f"{tree}/d/b.nc", "type": "file", "size": 6},
+        {"name": f"{tree}/d/c.txt", "type": "file", "size": 7},
+        {"name": f"{tree}/d/e", "type": "directory", "size": 0},
+    ]
+    assert filesystem.ls(f"{tree}/a.nc") == [filesystem.info(f"{tree}/a.nc")]
+    expected = [f"{tree}/{name}" for name in ["a.nc", "d/b.nc", "d/e/f.nc"]]
+    assert filesystem.glob(f"cep://{tree}/**/*.nc") == expected
+    assert filesystem.du(tree) == 28
+    assert filesystem.isdir(tree) and filesystem.isfile(f"{tree}/d-1")
+    assert filesystem.cat(f"{tree}/d/*.txt") == {f"{tree}/d/c.txt": b"d/c.txt"}
+
+
+@pytest.mark.parametrize("path", ["{}/absent", "{}/a.nc/b", "{}/../a.nc", "absent@v1", "invalid"])
+def test_absent_paths(filesystem: cep.CepFileSystem, tree: str, path: str) -> None:
+    path = path.format(tree)
+    assert not filesystem.exists(path)
+    assert filesystem.find(path) == []
+    for method in (filesystem.info, filesystem.ls, filesystem.open):
+        with pytest.raises(FileNotFoundError):
+            method(path)
+
+
+def test_a_removed_version_is_not_an_absent_chunk(cluster: LocalCluster) -> None:
+    version = cluster.publish_files({"chunk": b"1"})
+    run_command("rm", version)
+    with pytest.raises(cep.VersionNotFoundError) as raised:
+        cluster.create_filesystem().cat_file(f"{version}/chunk")
+    assert not isinstance(raised.value, FileNotFoundError)
+
+
+def test_gets_a_large_file_without_leaving_state(cluster: LocalCluster, tmp_path: Path) -> None:
+    content = random.Random(4).randbytes(9 << 20)
+    url = f"{cluster.publish_files({'large': content})}/large"
+    filesystem, buffer = cluster.create_filesystem(), io.BytesIO()
+    (tmp_path / "output").write_bytes(b"old")
+    filesystem.get(url, str(tmp_path / "output"))
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"output": content}
+    filesystem.get_file(url, buffer)
+    assert buffer.getvalue() == content
+
+
+def test_is_read_only(filesystem: cep.CepFileSystem, url: str) -> None:
+    for modify in (
+        lambda: filesystem.open(url, "wb"),
+        lambda: filesystem.pipe(url, b"1"),
+        lambda: filesystem.rm(url),
+        lambda: filesystem.mkdir(f"{url}-directory"),
+        lambda: filesystem.copy(url, f"{url}-copy"),
+    ):
+        with pytest.raises(OSError, match="read-only") as raised:
+            modify()
+        assert raised.value.errno == errno.EROFS

@@ -1,0 +1,110 @@
+"""Pickling, `fork`, dask with processes, and interruption."""
+
+import asyncio
+import multiprocessing
+import pickle
+import signal
+import subprocess
+import sys
+import textwrap
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+import xarray as xr
+from local_cluster import LocalCluster
+
+import cep
+
+
+def run_in_forked_processes(function: Callable[[int], None]) -> None:
+    """Calls `function` in 4 processes, and fails if it raises an exception or hangs."""
+    context = multiprocessing.get_context("fork")
+    processes = [context.Process(target=function, args=(index,), daemon=True) for index in range(4)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join(120)
+    assert [process.exitcode for process in processes] == [0] * 4
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_objects_work_after_fork(cluster: LocalCluster, url: str, content: bytes) -> None:
+    filesystem, version = cluster.create_filesystem(), cluster.create_version_name()
+    file, source = filesystem.open(url), cluster.write_files({"part": b"12"}) / "part"
+
+    def read_and_publish(index: int) -> None:
+        start = index * 500_000
+        expected = content[start : start + 100]
+        assert filesystem.cat_file(url, start, start + 100) == expected
+        assert filesystem.cat_ranges([url], [start], [start + 100]) == [expected]
+        file.seek(start)
+        assert file.read(100) == expected
+        node_directory = cluster.get_node_directory(0)
+        filesystem.client.publish(version, source, node_directory, file_name=str(index))
+
+    read_and_publish(4)
+    run_in_forked_processes(read_and_publish)
+    read_and_publish(5)
+    assert filesystem.client.seal(version).file_count == 6
+
+
+def test_pickles_keep_their_configuration(
+    url: str, content: bytes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    filesystem = cep.CepFileSystem()
+    file = filesystem.open(url)
+    file.seek(10)
+    pickled = pickle.dumps((filesystem, file, filesystem.client))
+    monkeypatch.delenv("CEP_CONFIG")
+    cep.CepFileSystem.clear_instance_cache()
+    filesystem, file, client = pickle.loads(pickled)
+    assert filesystem.cat_file(url, 10, 15) == file.read(5) == client.read(url, 10, 15)
+    assert client.read(url, 10, 15) == content[10:15]
+
+
+@pytest.mark.parametrize(("name", "engine"), [("data.zarr", "zarr"), ("data.nc", "h5netcdf")])
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_dask_computes_in_processes(cluster: LocalCluster, name: str, engine: str) -> None:
+    original = xr.Dataset({"t": (("y", "x"), np.arange(4000.0).reshape(40, 100))})
+    directory = cluster.write_files({"empty": b""})
+    if engine == "zarr":
+        original.chunk(y=10).to_zarr(directory / name)
+    else:
+        original.to_netcdf(directory / name, engine=engine)
+    url = f"cep://{cluster.publish_path(directory)}/{name}"
+    with xr.open_dataset(url, engine=engine, chunks={"y": 10}) as dataset:
+        result = dataset.t.sum("x").compute(scheduler="processes", num_workers=2)
+    xr.testing.assert_equal(result, original.t.sum("x"))
+
+
+def test_keyboard_interrupt_ends_a_blocked_read(own_cluster: LocalCluster) -> None:
+    version = own_cluster.publish_files({"a": b"1"})
+    own_cluster.send_signal("node-0", signal.SIGSTOP)
+    # The timer's thread can send the signal only if the read has released the GIL.
+    script = textwrap.dedent(f"""
+        import os, signal, threading, cep
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        client = cep.Client({str(own_cluster.config)!r})
+        client.stat("{version}/a")
+        threading.Timer(2, os.kill, [os.getpid(), signal.SIGINT]).start()
+        try:
+            client.read("{version}/a")
+        except KeyboardInterrupt as interrupt:
+            print(interrupt.__context__, client.stat("{version}/a").size)
+    """)
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, check=False)
+    assert (result.returncode, result.stdout) == (0, b"None 1\n"), result.stderr
+
+
+def test_cancelling_a_task_leaves_other_reads_intact(own_cluster: LocalCluster) -> None:
+    blocked, other = (own_cluster.publish_files({"a": b"1"}, [node]) for node in (0, 1))
+    own_cluster.send_signal("node-0", signal.SIGSTOP)
+    filesystem = cep.CepFileSystem(own_cluster.config, asynchronous=True)
+
+    async def cancel_and_read() -> bytes:
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(filesystem._cat_file(f"{blocked}/a"), 0.5)
+        return await filesystem._cat_file(f"{other}/a")
+
+    assert asyncio.run(cancel_and_read()) == b"1"
