@@ -20,12 +20,16 @@ const RAMP_ROUNDS: f64 = 4.0;
 /// Over the last rounds of a job they shrink to this share, so that all queues drain together.
 const LAST_ROUND_SHARE: f64 = 0.4;
 const FINAL_ROUNDS: f64 = 8.0;
+/// The number of requests up to which searches have their full size.
+const FULL_SEARCH_REQUEST_COUNT: usize = 1500;
 const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.2;
 const MAX_OVERLOAD_FACTOR: f64 = 6.0;
 /// The limit of the factor by which rounds are longer because requests wait for their sources.
 const MAX_WAIT_FACTOR: f64 = 2.0;
 /// The quantile of the peak download rates that is typical. Starved receivers have low peaks.
-const TYPICAL_RATE_QUANTILE: f64 = 0.75;
+const TYPICAL_RATE_QUANTILE: f64 = 0.85;
+/// The factor by which one tick can lower the typical rate.
+const MAX_RATE_DECLINE: f64 = 0.9;
 /// The interval of the periodic work, unless that is below 1/16 or above 1/2 of a round.
 const TICK_S: f64 = 0.25;
 /// Until a rate has been observed, a request of mean size is assumed to take this long, within
@@ -70,6 +74,11 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Scales the size of a search, so that the leader's work grows more slowly than the requests.
+    pub fn scale_search(&self, count: usize) -> usize {
+        (count * FULL_SEARCH_REQUEST_COUNT / self.active_count.max(1)).clamp(count / 4, count)
+    }
+
     pub fn record_queue_delay(&mut self, delay_s: f64) {
         self.min_queue_delay_s = Some(
             self.min_queue_delay_s
@@ -173,7 +182,7 @@ impl Planner {
         let is_growing = self.pace.joined_count * 20 > self.pace.active_count;
         let (was_measured, old_round_s) = (self.pace.is_measured, self.pace.round_s);
         self.update_pace();
-        if self.pace.is_measured && !was_measured {
+        if !was_measured {
             self.scale_due_times(self.pace.round_s / old_round_s);
         }
         self.suspend_silent_sources();
@@ -216,7 +225,10 @@ impl Planner {
             .map(|request| request.peak_bytes_per_s)
             .filter(|&rate| rate > 0.0);
         if let Some(rate) = get_quantile(rates.collect(), TYPICAL_RATE_QUANTILE) {
-            (self.pace.typical_bytes_per_s, self.pace.is_measured) = (rate, true);
+            // The first samples come from receivers that have had little to pull.
+            let floor = self.pace.typical_bytes_per_s * MAX_RATE_DECLINE;
+            self.pace.typical_bytes_per_s = rate.max(floor);
+            self.pace.is_measured |= rate >= floor;
         } else if !self.pace.is_measured {
             self.pace.typical_bytes_per_s = (mean_bytes / ASSUMED_DOWNLOAD_S)
                 .clamp(MIN_ASSUMED_BYTES_PER_S, MAX_ASSUMED_BYTES_PER_S);

@@ -21,7 +21,7 @@ const MAX_TRANSIT_S: f64 = 1.0;
 /// The number of a snapshot's assignments that count as load. Cells of further ones are assigned
 /// again, which moves no byte twice.
 const MAX_ADOPTED_ASSIGNMENT_COUNT: usize = 256;
-/// The backlog from which a source takes no failed cells, which then wait like any others.
+/// The backlog from which a source takes no cells that a relay lacked. They then wait like others.
 const REASSIGNMENT_LIMIT_ROUNDS: f64 = 5.0;
 /// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
 const HOLDER_EXCLUSION_S: f64 = 5.0;
@@ -158,7 +158,14 @@ impl Planner {
         let incomplete = self.remove_assignments(key, |assignment| {
             results.iter().any(|result| result.id == assignment.id)
         });
-        self.reassign(key, &incomplete, REASSIGNMENT_LIMIT_ROUNDS);
+        let mut shortfalls = results.iter().flat_map(|result| &result.shortfalls);
+        let has_failure = shortfalls.any(|shortfall| shortfall.cause == ShortfallCause::Failed);
+        let limit_rounds = if has_failure {
+            f64::INFINITY
+        } else {
+            REASSIGNMENT_LIMIT_ROUNDS
+        };
+        self.reassign(key, &incomplete, limit_rounds);
         self.resume_indexing(key);
         self.queue_receiver(key);
     }

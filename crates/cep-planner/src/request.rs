@@ -90,8 +90,10 @@ pub struct DispatchState {
     pub retry_at: f64,
     /// The last time at which the receiver had an assignment, or its first report.
     pub last_active_at: f64,
-    /// A relay and a region of it that the next search tries first.
-    pub hint: Option<(PeerKey, RegionId)>,
+    /// A relay with free capacity, and a region in which it has needed cells.
+    pub offer: Option<(PeerKey, RegionId)>,
+    /// Whether the receiver is queued for a search, and not only for `offer` and its commands.
+    pub needs_search: bool,
 }
 
 impl Request {

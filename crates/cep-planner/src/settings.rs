@@ -73,7 +73,7 @@ define_settings! {
     /// The work that a holder has assigned at most.
     holder_rounds: f64 = 2.5,
     /// The size of an assignment.
-    assignment_rounds: f64 = 0.5,
+    assignment_rounds: f64 = 0.6,
     /// The factor by which a receiver without slack may exceed a source's limit.
     overbooking: f64 = 1.3,
     /// The share of the job's remaining time from which a receiver has no slack.

@@ -24,7 +24,7 @@ impl Planner {
         let rate = (self.get_download_rate(request)).min(self.get_upload_rate(pick.source));
         let target_bytes = match self.is_small(request) {
             true => request.get_shape().total_bytes * 2.0,
-            false => self.settings.assignment_rounds * self.pace.round_s * rate,
+            false => self.get_assignment_bytes(rate),
         };
         let cells = self.select_first_cells(request, &pick, target_bytes);
         let mut pick = Pick { cells, ..pick };
@@ -33,6 +33,11 @@ impl Planner {
         draft.is_replacement = false;
         self.extend_draft(key, &pick, &mut draft, target_bytes);
         self.commit_draft(key, pick.kind, draft);
+    }
+
+    /// Returns the size of an assignment whose slower link has `rate`.
+    pub(super) fn get_assignment_bytes(&self, rate: f64) -> f64 {
+        self.settings.assignment_rounds * self.pace.round_s * rate
     }
 
     /// Assigns exactly the cells of `pick`, and returns those that the assignment has.
@@ -246,6 +251,6 @@ impl Planner {
 }
 
 /// Returns the number of cells of `request` that have about `bytes`, and at least 1.
-fn count_cells(request: &Request, bytes: f64) -> u32 {
+pub(super) fn count_cells(request: &Request, bytes: f64) -> u32 {
     ((bytes / request.get_shape().cell_bytes).round() as u32).max(1)
 }

@@ -84,7 +84,7 @@ impl Planner {
                     cost: 0.0,
                 };
                 self.assign_pick(candidate.receiver.request, pick);
-                self.queue_receiver(candidate.receiver.request);
+                self.queue_flush(candidate.receiver.request);
                 return;
             }
             underfilled = underfilled.or(findings.underfilled);
@@ -125,7 +125,7 @@ impl Planner {
             cursor = (cursor + 1) % intact.len();
             remembered.retain(|&(index, _)| index != cursor);
             evaluate(cursor, &mut findings);
-            if findings.visited_waiter_count >= MAX_VISITED_WAITER_COUNT {
+            if findings.visited_waiter_count >= self.pace.scale_search(MAX_VISITED_WAITER_COUNT) {
                 break;
             }
         }

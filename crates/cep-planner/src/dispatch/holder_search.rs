@@ -92,7 +92,10 @@ impl Planner {
     pub(super) fn search_holders(&self, key: PeerKey) -> Option<Pick> {
         let request = &self.requests[key];
         let limit_rounds = self.settings.holder_rounds * self.get_overbooking(request);
-        let entries = self.sample(&request.open_entries, ENTRY_SAMPLE_COUNT);
+        let entries = self.sample(
+            &request.open_entries,
+            self.pace.scale_search(ENTRY_SAMPLE_COUNT),
+        );
         select_cheapest(entries.flat_map(|&index| {
             let entry = &request.entries[index as usize];
             (self.iter_holders(request, entry.region, entry.get_needed())).filter_map(

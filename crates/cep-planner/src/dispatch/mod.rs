@@ -80,6 +80,12 @@ impl Planner {
     }
 
     pub(crate) fn queue_receiver(&mut self, key: PeerKey) {
+        self.requests[key].dispatch.needs_search = true;
+        self.queue_flush(key);
+    }
+
+    /// Queues a receiver for its offer and its unsent commands, without a search.
+    fn queue_flush(&mut self, key: PeerKey) {
         if !std::mem::replace(&mut self.requests[key].dispatch.is_queued, true) {
             self.requests[key].dispatch.queued_at = self.now;
             self.receiver_queue.push_back(key);
@@ -113,6 +119,16 @@ impl Planner {
 
     /// Fills a receiver's queue, and sends the new assignments.
     fn serve_receiver(&mut self, key: PeerKey) {
+        if let Some((source, region)) = self.requests[key].dispatch.offer.take()
+            && self.has_free_capacity(&self.requests[key])
+            && let Some(pick) = self.evaluate_offer(key, source, region)
+        {
+            self.assign_pick(key, pick);
+        }
+        if !std::mem::take(&mut self.requests[key].dispatch.needs_search) {
+            self.requests[key].dispatch.is_underfilled = self.is_underfilled(&self.requests[key]);
+            return self.flush_commands(key);
+        }
         while self.share_late_assignment(key) {}
         while self.assign_needed_cells(key) {
             self.requests[key].dispatch.miss_count = 0;
@@ -134,23 +150,25 @@ impl Planner {
     }
 
     fn assign_needed_cells(&mut self, key: PeerKey) -> bool {
-        let hint = self.requests[key].dispatch.hint.take();
         let request = &self.requests[key];
-        if request.open_entries.is_empty()
-            || request.assignments.len() >= MAX_ASSIGNMENT_COUNT
-            || self.get_assigned_share(request) >= 1.0
-        {
+        if !self.has_free_capacity(request) {
             return false;
         }
         let pick = match self.is_small(request) {
             true => select_cheapest(
-                [self.search_holders(key), self.search_relays(key, hint)]
+                [self.search_holders(key), self.search_relays(key)]
                     .into_iter()
                     .flatten(),
             ),
-            false => (self.search_relays(key, hint)).or_else(|| self.search_holders(key)),
+            false => (self.search_relays(key)).or_else(|| self.search_holders(key)),
         };
         pick.map(|pick| self.assign_pick(key, pick)).is_some()
+    }
+
+    fn has_free_capacity(&self, request: &Request) -> bool {
+        !request.open_entries.is_empty()
+            && request.assignments.len() < MAX_ASSIGNMENT_COUNT
+            && self.get_assigned_share(request) < 1.0
     }
 
     /// Returns the assigned work of `request` over its limit. The limit grows with the urgency,
@@ -198,8 +216,8 @@ impl Planner {
     /// a relay with free capacity.
     pub(crate) fn offer_source(&mut self, source: PeerKey, region: RegionId) {
         if let Some(key) = self.find_waiting_receiver(source, region) {
-            self.requests[key].dispatch.hint = Some((source, region));
-            self.queue_receiver(key);
+            self.requests[key].dispatch.offer = Some((source, region));
+            self.queue_flush(key);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::drafting::count_cells;
 use super::{Pick, PickKind, select_cheapest};
 use crate::assignments::ActiveAssignment;
 use crate::cells::{CellMask, RegionId};
@@ -32,6 +33,10 @@ const MAX_EXTRA_WAIT_ROUNDS: f64 = 1.0;
 const MAX_WAIT_S: f64 = 5.0;
 /// The share of its limit below which a receiver's work may depend on a relay's progress.
 const MAX_CUT_THROUGH_SHARE: f64 = 0.7;
+/// The number of assignments from which a receiver takes no less than half of a full one, and the
+/// penalty for the smallest one. Both bound the leader's work per byte.
+const MAX_FRAGMENT_COUNT: usize = 3;
+const FRAGMENT_COST: f64 = 1.0;
 /// The number of workers of one host that are checked for a local copy.
 const MAX_LOCAL_RELAY_COUNT: usize = 256;
 /// The factor by which a relay on the receiver's host may exceed its limit.
@@ -46,6 +51,9 @@ struct Demand<'a> {
     cells: CellMask,
     /// The rarity cost of the rarest of `cells`.
     min_rarity_cost: f64,
+    /// The cell counts of a full assignment in this entry, and of the smallest admissible one.
+    full_count: u32,
+    min_count: u32,
 }
 
 /// One receiver's search.
@@ -57,6 +65,7 @@ struct Search<'a> {
     limit_rounds: f64,
     /// The time at which the receiver has finished its current assignments.
     free_at: f64,
+    assignment_cell_count: u32,
     allows_cut_through: bool,
     /// The time by which a relay must have forwarded cells that it is still receiving.
     latest_due_at: f64,
@@ -86,6 +95,10 @@ impl<'a> Search<'a> {
                     >= planner.settings.cut_through_urgency
                         * f64::from(u8::from(!request.is_stage))
                 && planner.get_assigned_share(request) < MAX_CUT_THROUGH_SHARE,
+            assignment_cell_count: count_cells(
+                request,
+                planner.get_assignment_bytes(planner.get_download_rate(request)),
+            ),
             connected: None,
             evaluation_count: 0,
             best: None,
@@ -98,7 +111,16 @@ impl<'a> Search<'a> {
         let region = self.version.get_region(entry.region);
         let cells =
             cells & entry.get_needed() & self.planner.select_copied(self.request, entry, region);
-        (cells != 0).then(|| Demand {
+        let full_count = self
+            .assignment_cell_count
+            .min(entry.get_needed().count_ones());
+        let min_count = match self.request.assignments.len() >= MAX_FRAGMENT_COUNT {
+            true => full_count.div_ceil(2),
+            false => 1,
+        };
+        (cells != 0 && cells.count_ones() >= min_count).then(|| Demand {
+            full_count,
+            min_count,
             index,
             entry,
             region,
@@ -181,7 +203,7 @@ impl<'a> Search<'a> {
         } else {
             relay.held
         };
-        if demand.cells & usable != 0 {
+        if (demand.cells & usable).count_ones() >= demand.min_count {
             self.evaluation_count += 1;
             let pick = self.evaluate_relay(demand, relay, demand.cells & usable);
             self.best = select_cheapest(self.best.into_iter().chain(pick));
@@ -200,7 +222,7 @@ impl<'a> Search<'a> {
             + self.request.get_shape().cell_bytes
                 / (planner.get_upload_rate(source) * planner.pace.round_s);
         let allowed = cells & !self.request.get_excluded_cells(source, region, planner.now);
-        let (kind, cells) = if allowed & relay.held != 0 {
+        let (kind, cells) = if (allowed & relay.held).count_ones() >= demand.min_count {
             (PickKind::Relay, allowed & relay.held)
         } else {
             cost = Some(cost + settings.cut_through_cost).filter(can_be_best)?;
@@ -216,7 +238,11 @@ impl<'a> Search<'a> {
                 allowed & parent.get_cells(relay.entry.index),
             )
         };
-        cost = Some(cost).filter(can_be_best)? + self.get_rarity_cost(demand.region, cells);
+        let full_share = f64::from(cells.count_ones()) / f64::from(demand.full_count);
+        cost += FRAGMENT_COST * (1.0 - full_share).max(0.0);
+        cost = Some(cost)
+            .filter(|cost| cells.count_ones() >= demand.min_count && can_be_best(cost))?
+            + self.get_rarity_cost(demand.region, cells);
         let coverage = planner.get_coverage(
             self.request,
             source,
@@ -255,21 +281,14 @@ impl<'a> Search<'a> {
 
 impl Planner {
     /// Returns the cheapest relay with free capacity for some needed cells of `key`.
-    pub(super) fn search_relays(
-        &self,
-        key: PeerKey,
-        hint: Option<(PeerKey, RegionId)>,
-    ) -> Option<Pick> {
+    pub(super) fn search_relays(&self, key: PeerKey) -> Option<Pick> {
         let request = &self.requests[key];
         let mut search = Search::new(self, key, self.get_overbooking(request));
-        if let Some((source, region)) = hint
-            && let Some(&index) = request.entry_indexes.get(&region)
-            && let Some(demand) = search.find_demand(index, CellMask::MAX)
-        {
-            search.visit_sources(demand, [source]);
-        }
         let mut result_count = 0;
-        for &index in self.sample(&request.open_entries, ENTRY_SAMPLE_COUNT) {
+        for &index in self.sample(
+            &request.open_entries,
+            self.pace.scale_search(ENTRY_SAMPLE_COUNT),
+        ) {
             if let Some(demand) = search.find_demand(index, CellMask::MAX) {
                 search.visit_region(demand);
                 result_count += usize::from(search.best.is_some());
@@ -278,6 +297,20 @@ impl Planner {
                 break;
             }
         }
+        search.best
+    }
+
+    /// Returns the pick of one relay in one region, if it is admissible.
+    pub(super) fn evaluate_offer(
+        &self,
+        key: PeerKey,
+        source: PeerKey,
+        region: RegionId,
+    ) -> Option<Pick> {
+        let request = &self.requests[key];
+        let mut search = Search::new(self, key, self.get_overbooking(request));
+        let demand = search.find_demand(*request.entry_indexes.get(&region)?, CellMask::MAX)?;
+        search.visit_sources(demand, [source]);
         search.best
     }
 
@@ -290,6 +323,7 @@ impl Planner {
         let workers = self.hosts.get(&host).filter(|workers| workers.len() > 1)?;
         let mut search = Search::new(self, key, LOCAL_OVERBOOKING);
         search.allows_cut_through = self.settings.cut_through;
+        search.assignment_cell_count = 1;
         let demand = search.find_demand(pick.entry, pick.cells)?;
         search.visit_sources(demand, self.sample(workers, MAX_LOCAL_RELAY_COUNT).copied());
         search.best
