@@ -39,7 +39,7 @@ impl LeaderView {
     }
 }
 
-/// The latest news about one replica.
+/// The latest observation of one replica.
 enum Observation {
     Open(Arc<Link>, Leadership),
     Failed(cep_transport::Error),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 /// How long a connection attempt is the only one. Doubles with each attempt in progress.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
-/// How long a follower's word about a leader that does not answer is trusted: about one election.
+/// How long a follower's hint at a leader that does not answer is trusted: about one election.
 const HINT_DELAY: Duration = Duration::from_secs(2);
 /// After this much silence of the leader, other replicas are asked.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
@@ -50,7 +50,7 @@ pub(super) struct Locator {
     replicas: Vec<Replica>,
     /// In `0.0..1.0`. Spreads the clients over time and over the followers.
     jitter: f64,
-    /// The time of the latest attempt at discovery, or news about the leader.
+    /// The time of the latest attempt at discovery, or claim about the leader.
     last_progress: Duration,
     leader_last_heard: Duration,
     highest_hint_term: u64,

@@ -67,7 +67,7 @@ impl LeaderHandle {
         Ok(Self(sender))
     }
 
-    /// Queues `event`, waiting for room.
+    /// Queues `event`, waiting while the queue is full.
     pub(super) async fn send(&self, event: Event) {
         // If the thread has ended, the replica is stopping.
         let _ = self.0.send(event).await;

@@ -1,7 +1,7 @@
 //! The driver of client connections and of the [`cep_core::leader::Leader`].
 //!
 //! Each [`connection`] is a task of the replica's runtime, which does its TLS, encoding and
-//! [`calls`]. One [`leader_thread`] owns the leader and the planner. Connections wait for room in
+//! [`calls`]. One [`leader_thread`] owns the leader and the planner. Connections wait for capacity in
 //! its event queue, but it never waits for a connection: one whose queue is full is closed.
 
 mod admin;

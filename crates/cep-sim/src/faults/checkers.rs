@@ -18,7 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 /// A worker may withdraw a report for this long, in order to try a source that it has just heard of.
 const WITHDRAWAL_LIMIT: Duration = Duration::from_secs(5);
-/// A holder must have been fine for this long before a report of its ranges counts as false: the
+/// A holder must have been healthy for this long before a report of its ranges counts as false: the
 /// worker has to probe it, or ask again for a range that it had denied, and wait for its queue.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// After the last fault, some worker receives a leaf or is answered at least this often.
@@ -180,10 +180,10 @@ impl World {
                 .network
                 .get_blockage_end(host, holder)
                 .max(self.network.get_blockage_end(holder, host));
-            let fine_since = blockage_end
+            let healthy_since = blockage_end
                 .max(self.hosts[holder].disturbed_until)
                 .max(self.network.get_pause_end(host));
-            if self.network.now >= fine_since + RECOVERY_LIMIT {
+            if self.network.now >= healthy_since + RECOVERY_LIMIT {
                 let store = &self.hosts[holder].store;
                 let available = store
                     .held

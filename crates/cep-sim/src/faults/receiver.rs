@@ -260,7 +260,7 @@ impl World {
         let address = self
             .find_source(process, connection)
             .expect("a closed connection delivers nothing");
-        let (now, verifies) = (
+        let (now, is_verifying) = (
             self.network.now,
             !self.has_bug(InjectedBug::SkipVerification),
         );
@@ -271,7 +271,7 @@ impl World {
             FromSource::ProbeReply { is_readable } => {
                 worker.handle_probe_reply(now, address, is_readable)
             }
-            FromSource::Blocks { corrupt, .. } if verifies && !corrupt.is_empty() => {
+            FromSource::Blocks { corrupt, .. } if is_verifying && !corrupt.is_empty() => {
                 self.increment(Counter::FailedProofs);
                 self.send_to_source(process, address, ToSource::Check(corrupt));
                 return self.handle_source_closure(process, connection);
