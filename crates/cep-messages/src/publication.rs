@@ -45,6 +45,13 @@ pub enum Task {
         version: VersionInfo,
         publication: PublicationId,
     },
+    /// Durably discards the publications that are not in `recorded`, the catalog's list for this
+    /// node: [`TaskOutput::Done`]. They have failed or been superseded, or they belong to a version
+    /// that had the same ID before the schedulers lost their log.
+    RetainPublications {
+        version: VersionId,
+        recorded: Vec<PublicationId>,
+    },
     /// Checks the files of the parts from `start` on, and lists them: [`TaskOutput::Parts`].
     ListParts {
         version: VersionId,

@@ -136,6 +136,11 @@ impl TaskRunner {
                 .add_replica(version, publication)
                 .await
                 .map(TaskOutput::Replicated),
+            Task::RetainPublications { version, recorded } => {
+                self.write(move |writer| writer.retain_publications(version, &recorded))
+                    .await?;
+                Ok(TaskOutput::Done)
+            }
             Task::ListParts { version, start } => self
                 .write(move |writer| writer.list_parts(version, start))
                 .await

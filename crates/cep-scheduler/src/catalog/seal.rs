@@ -95,7 +95,7 @@ impl CatalogService {
             .iter()
             .map(|(&node, expected)| async move {
                 let label = self.get_node_label(node);
-                let page = match self.list_parts(version, node).await {
+                let page = match self.list_parts(version, node, expected).await {
                     Ok(page) => page,
                     Err(TaskError::Unreachable) if options.ignore_lost_parts => PartPage::default(),
                     Err(error) => return Err(self.describe_task_error(node, &error)),
@@ -114,8 +114,16 @@ impl CatalogService {
         SealError::collect_results(join_all(inventories).await)
     }
 
-    /// Returns all pages of the parts of `node` as one.
-    async fn list_parts(&self, version: VersionId, node: NodeId) -> Result<PartPage, TaskError> {
+    /// Returns the parts of the `recorded` publications of `node`, all pages as one.
+    async fn list_parts(
+        &self,
+        version: VersionId,
+        node: NodeId,
+        recorded: &BTreeMap<String, PublicationId>,
+    ) -> Result<PartPage, TaskError> {
+        let recorded = recorded.values().copied().collect();
+        self.run_task(node, Task::RetainPublications { version, recorded })
+            .await?;
         let mut all = PartPage::default();
         while !all.is_last {
             let task = Task::ListParts {

@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::Extent;
@@ -17,6 +17,7 @@ use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
 use super::source_file::SourceFile;
+use crate::files::{get_parent_directory, sync_directory};
 
 const PARTS_EXTENSION: &str = "parts";
 /// The group hashes of each part with several groups, in ascending order and without holes.
@@ -54,8 +55,8 @@ impl PartEntry {
 /// The parts that no later publication has replaced, by file name and then newest first.
 #[derive(Default)]
 pub(super) struct PartTable {
-    /// Includes the publications that have been replaced.
-    pub publications: Vec<PublicationId>,
+    /// The ID and the index file of each publication, also of those that have been replaced.
+    pub publications: Vec<(PublicationId, PathBuf)>,
     pub entries: Vec<PartEntry>,
 }
 
@@ -68,7 +69,7 @@ impl PartTable {
             let Some(publication) = read_optional_index::<Publication>(&path)? else {
                 continue;
             };
-            table.publications.push(publication.id);
+            table.publications.push((publication.id, path.clone()));
             if descriptions.insert(publication.description) {
                 table
                     .entries
@@ -97,7 +98,7 @@ impl PartTable {
     pub(super) fn load_publication(path: &Path) -> Result<Self, HolderError> {
         let Publication { id, parts, .. } = read_index(path)?;
         Ok(Self {
-            publications: vec![id],
+            publications: vec![(id, path.to_owned())],
             entries: create_entries(parts, path).collect(),
         })
     }
@@ -144,6 +145,17 @@ pub(super) fn remove_publications(directory: &Path) -> Result<(), HolderError> {
         remove_index(&path, HASHES_EXTENSION);
     }
     Ok(())
+}
+
+/// Durably removes the publications whose index files are `paths`, which are in one directory.
+pub(super) fn discard_publications(paths: &[PathBuf]) -> Result<(), HolderError> {
+    for path in paths {
+        fs::remove_file(path).context("remove", path)?;
+        // Hashes without an index are ignored, and are removed with their version.
+        let _ = fs::remove_file(path.with_extension(HASHES_EXTENSION));
+    }
+    let directory = paths.first().map(|path| get_parent_directory(path));
+    directory.map_or(Ok(()), |path| sync_directory(path).context("sync", path))
 }
 
 /// Returns whether every byte of `inner` is in `outer`.

@@ -144,17 +144,20 @@ fn hash_parts(parts: &mut [Part], hashes_path: &Path) -> Result<(), HolderError>
 /// Makes the content and the names of `files` durable.
 fn sync_files(files: &[ScannedFile]) -> Result<(), HolderError> {
     let paths = files.iter().map(|file| file.source.path.as_path());
-    let directories: BTreeSet<_> = paths.clone().map(get_parent_directory).collect();
+    let parents: BTreeSet<_> = paths.clone().map(get_parent_directory).collect();
+
     if files.len() <= MAX_SEPARATELY_SYNCED_FILE_COUNT {
         for path in paths {
             ignore_unsupported(File::open(path).and_then(|file| file.sync_data()), path)?;
         }
+        // A name is durable only if the entries of all directories above it are.
+        let directories: BTreeSet<_> = parents.iter().flat_map(|path| path.ancestors()).collect();
         return directories
             .iter()
             .try_for_each(|path| ignore_unsupported(sync_directory(path), path));
     }
     let mut synced_devices = BTreeSet::new();
-    for path in directories {
+    for path in parents {
         if synced_devices.insert(path.metadata().context("access", path)?.dev()) {
             let result = File::open(path).and_then(|file| Ok(rustix::fs::syncfs(file)?));
             ignore_unsupported(result, path)?;

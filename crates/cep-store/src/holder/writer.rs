@@ -1,6 +1,6 @@
 //! The changes that publication, seal and removal make to a holder's files, one at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::Arc;
 
@@ -13,7 +13,8 @@ use super::directory::create_directory;
 use super::error::{HolderError, IoContext};
 use super::part_tree::PartTree;
 use super::parts::{
-    PartEntry, PartTable, adopt_publication, covers, has_publications, remove_publications,
+    PartEntry, PartTable, adopt_publication, covers, discard_publications, has_publications,
+    remove_publications,
 };
 use super::store::HolderStore;
 use super::version::HeldVersion;
@@ -68,6 +69,22 @@ impl HolderWriter {
         adopt_publication(&incoming_path, &directory.get_version_directory(version))
     }
 
+    /// Durably discards the publications of the open `version` that are not in `recorded`.
+    pub fn retain_publications(
+        &mut self,
+        version: VersionId,
+        recorded: &[PublicationId],
+    ) -> Result<(), HolderError> {
+        let recorded: BTreeSet<_> = recorded.iter().collect();
+        let publications = self.get_table(version)?.publications.iter();
+        let unrecorded = publications.filter(|(id, _)| !recorded.contains(id));
+        let paths: Vec<_> = unrecorded.map(|(_, path)| path.clone()).collect();
+        if !paths.is_empty() {
+            self.tables.remove(&version);
+        }
+        discard_publications(&paths)
+    }
+
     /// Lists the current parts from `start` on. Fails if the bytes of one have changed.
     pub fn list_parts(
         &mut self,
@@ -86,7 +103,7 @@ impl HolderWriter {
         run_on_all_cores(|| entries.par_iter().try_for_each(check_part))?;
         Ok(PartPage {
             publications: if start == 0 {
-                table.publications.clone()
+                table.publications.iter().map(|(id, _)| *id).collect()
             } else {
                 Vec::new()
             },

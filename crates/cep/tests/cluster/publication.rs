@@ -188,3 +188,20 @@ fn publication_requires_a_running_node() {
         .cep("seal ocean@v1")
         .expect_failure(2, &["does not exist"]);
 }
+
+#[test]
+fn seal_omits_the_parts_of_a_version_that_the_schedulers_have_lost() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 1");
+    cluster.publish_part("lost@v1", "old", 0, b"old content", 0..11);
+    cluster.kill("scheduler-0");
+    std::fs::remove_dir_all(cluster.get_path("cluster/scheduler-0")).unwrap();
+    cluster.restart_missing();
+
+    // The new log has the same entries so far, so this version gets the ID of the lost one.
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+
+    cluster
+        .cep("seal ocean@v1 --expect-files 1")
+        .expect_success();
+    assert_version(&cluster, b"content");
+}
