@@ -56,6 +56,17 @@ impl OpenVersion {
         }
     }
 
+    /// Decodes the chunks of `attempt` and offers the result, unless content has been offered. The
+    /// offer lasts as long as the result. A replica calls this before it locks its state to commit.
+    pub fn prepare_content(&self, attempt: TaskId) -> Option<Arc<SealedContent>> {
+        if attempt != self.attempt || self.offered_content.get().is_some() {
+            return None;
+        }
+        let content = Arc::new(decode_chunks(&self.chunks)?);
+        self.offer_content(attempt, &content);
+        Some(content)
+    }
+
     pub(super) fn add_publication(
         &mut self,
         log_index: u64,
@@ -113,7 +124,7 @@ impl OpenVersion {
         digest: Hash,
     ) -> Result<SealedContent, CallError> {
         self.check_attempt(attempt)?;
-        let chunks: Vec<_> = std::mem::take(&mut self.chunks).into_values().collect();
+        let chunks = std::mem::take(&mut self.chunks);
         let offered = self
             .offered_content
             .take()
@@ -124,7 +135,7 @@ impl OpenVersion {
                 "the parts of {name} changed during the seal"
             )));
         }
-        let decode = || cep_messages::decode(&chunks.concat()).ok();
+        let decode = || decode_chunks(&chunks);
         match offered.map(Arc::unwrap_or_clone).or_else(decode) {
             Some(content) if content.manifest.digest() == digest => Ok(content),
             _ => Err(CallError::Retry(format!(
@@ -142,4 +153,9 @@ impl OpenVersion {
             self.name
         )))
     }
+}
+
+fn decode_chunks(chunks: &BTreeMap<u32, Arc<[u8]>>) -> Option<SealedContent> {
+    let chunks: Vec<&[u8]> = chunks.values().map(|chunk| &**chunk).collect();
+    cep_messages::decode(&chunks.concat()).ok()
 }

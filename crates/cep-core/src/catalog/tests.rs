@@ -318,3 +318,37 @@ fn assembly_reports_every_incomplete_file_and_unexpected_totals() {
     );
     assert_error(assemble(Vec::new(), options), "no file");
 }
+
+#[test]
+fn commit_uses_the_manifest_that_was_decoded_before_it() {
+    let content = create_content(["a".to_owned()], 1);
+    let (mut catalog, version, attempt) = (Catalog::default(), VersionId(1), ATTEMPT);
+    catalog
+        .apply(1, CatalogCommand::Open { name: get_name() })
+        .unwrap();
+    let bytes = cep_messages::encode(&content);
+    let chunk = CatalogCommand::AddManifestChunk {
+        version,
+        attempt,
+        index: 0,
+        bytes,
+    };
+    catalog.apply(2, chunk).unwrap();
+
+    let prepared = catalog
+        .get_open(version)
+        .unwrap()
+        .prepare_content(attempt)
+        .unwrap();
+    let digest = content.manifest.digest();
+    let commit = CatalogCommand::CommitSeal {
+        version,
+        attempt,
+        revision: 1,
+        digest,
+    };
+    catalog.apply(3, commit).unwrap();
+
+    let sealed = catalog.get_sealed(version).unwrap();
+    assert!(Arc::ptr_eq(&sealed.manifest, &prepared.manifest));
+}

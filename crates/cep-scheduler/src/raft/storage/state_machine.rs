@@ -10,8 +10,13 @@ use std::{
     },
 };
 
-use cep_core::state::ClusterState;
-use cep_messages::{log::CommandResult, session::CallError};
+use cep_core::{catalog::SealedContent, state::ClusterState};
+use cep_messages::{
+    DecodeError,
+    catalog::CatalogCommand,
+    log::{Command, CommandResult},
+    session::CallError,
+};
 use futures_util::{Stream, TryStreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
@@ -48,23 +53,33 @@ impl AppliedState {
         Ok(Self { meta, ..state })
     }
 
-    fn apply(&mut self, entry: Entry) -> Option<CommandResult> {
+    /// `command` is the result of [`decode_command`] for `entry`.
+    fn apply(
+        &mut self,
+        entry: Entry,
+        command: Option<Result<Command, DecodeError>>,
+    ) -> Option<CommandResult> {
         self.meta.last_log_id = Some(entry.log_id);
         match entry.payload {
-            EntryPayload::Blank => {}
+            EntryPayload::Blank | EntryPayload::Normal(LogCommand::Application(_)) => {}
             EntryPayload::Membership(membership) => {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
             }
             EntryPayload::Normal(LogCommand::Roster(change)) => self.roster.apply(change),
-            EntryPayload::Normal(LogCommand::Application(bytes)) => {
-                return Some(match cep_messages::decode(&bytes) {
-                    Ok(command) => self.cluster.apply(entry.log_id.index, command),
-                    // Every replica reaches the same result, whereas stopping would stop them all.
-                    Err(error) => Err(CallError::Invalid(format!("invalid log command: {error}"))),
-                });
-            }
         }
-        None
+        Some(match command? {
+            Ok(command) => self.cluster.apply(entry.log_id.index, command),
+            // Every replica reaches the same result, whereas stopping would stop them all.
+            Err(error) => Err(CallError::Invalid(format!("invalid log command: {error}"))),
+        })
+    }
+}
+
+/// Returns the command of the cluster state in `entry`, if it has one.
+fn decode_command(entry: &Entry) -> Option<Result<Command, DecodeError>> {
+    match &entry.payload {
+        EntryPayload::Normal(LogCommand::Application(bytes)) => Some(cep_messages::decode(bytes)),
+        _ => None,
     }
 }
 
@@ -127,7 +142,13 @@ impl Shared {
                 .fetch_add(estimate_entry_bytes(&entry), Relaxed);
             let changes_roster =
                 matches!(entry.payload, EntryPayload::Normal(LogCommand::Roster(_)));
-            let result = self.state.write().apply(entry);
+            // Decoding a manifest can take seconds, during which readers must not wait for the lock.
+            let command = decode_command(&entry);
+            let _content = command
+                .iter()
+                .flatten()
+                .find_map(|command| self.prepare_seal(command));
+            let result = self.state.write().apply(entry, command);
             if changes_roster {
                 self.save_roster()?;
             }
@@ -136,6 +157,18 @@ impl Shared {
             }
         }
         Ok(())
+    }
+
+    /// Decodes the manifest that `command` commits, if it does. Keep the result until it is applied.
+    fn prepare_seal(&self, command: &Command) -> Option<Arc<SealedContent>> {
+        let &Command::Catalog(CatalogCommand::CommitSeal {
+            version, attempt, ..
+        }) = command
+        else {
+            return None;
+        };
+        let open = self.state.read().cluster.catalog.get_open(version)?.clone();
+        open.prepare_content(attempt)
     }
 
     fn save_roster(&self) -> io::Result<()> {
