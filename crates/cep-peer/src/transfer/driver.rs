@@ -24,6 +24,9 @@ use crate::{Error, ErrorKind};
 const SYNC_INTERVAL: Duration = Duration::from_millis(450);
 /// A request without an acknowledgement after this time should be retried later.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(22);
+/// The registration gets this long even if the startup, which may hash a large existing output,
+/// has used up [`ACKNOWLEDGEMENT_TIMEOUT`].
+const MIN_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a shutdown waits for a leader to record the outcome.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest interval between two announcements of unavailable ranges.
@@ -97,6 +100,7 @@ pub(super) async fn run_transfer(
                     has_announcement: false,
                     announced_at: None,
                 };
+                let deadline = deadline.max(Instant::now() + MIN_REGISTRATION_TIMEOUT);
                 return (driver.run(deadline, stop).await, Some(started.store));
             }
             Some(started.store)

@@ -70,6 +70,7 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
             }
             let stored = StoredRequest {
                 id: RequestId(rand::random()),
+                owner: endpoint.identity().name.clone(),
                 key,
                 form: query.form.clone(),
                 layout: query.layout.clone(),

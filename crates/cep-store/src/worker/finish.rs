@@ -93,13 +93,15 @@ impl WorkerStore {
             let path = output.paths.directory.clone();
             return Err(StoreError::SyncFailed { path });
         }
-        self.journal.flush()?;
+        let flushed_offset = self.journal.flush()?;
         output.sync_request(durability)?;
-        durability.has_failed = true;
-        self.payload.sync()?;
-        self.journal.sync()?;
-        durability.has_failed = false;
-        Ok(())
+        let result = self.payload.sync();
+        result
+            .and_then(|()| self.journal.sync(flushed_offset))
+            .inspect_err(|_| {
+                durability.has_failed = true;
+                self.journal.discard_unsynced();
+            })
     }
 }
 

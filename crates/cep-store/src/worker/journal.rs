@@ -32,6 +32,10 @@ pub(super) struct Journal {
 struct Tail {
     offset: u64,
     bytes: Vec<u8>,
+    /// The end of the records of earlier runs and of those whose payload is durable.
+    synced_offset: u64,
+    /// Set by [`Journal::discard_unsynced`]. Nothing more is written to the file.
+    is_closed: bool,
 }
 
 impl Journal {
@@ -58,7 +62,8 @@ impl Journal {
             file: Some((file, path.to_owned())),
             tail: Mutex::new(Tail {
                 offset,
-                bytes: Vec::new(),
+                synced_offset: offset,
+                ..Tail::default()
             }),
         })
     }
@@ -78,7 +83,9 @@ impl Journal {
     }
 
     fn write_tail(&self, tail: &mut Tail) -> Result<(), StoreError> {
-        if let Some((file, path)) = &self.file {
+        if let Some((file, path)) = &self.file
+            && !tail.is_closed
+        {
             let result = file.write_all_at(&tail.bytes, tail.offset);
             result.context("write", path)?;
             tail.offset += tail.bytes.len() as u64;
@@ -106,14 +113,37 @@ impl Journal {
     }
 
     /// Hands the appended records to the operating system, so that they survive this process.
-    pub fn flush(&self) -> Result<(), StoreError> {
-        self.write_tail(&mut self.tail.lock())
+    /// Returns their end offset.
+    pub fn flush(&self) -> Result<u64, StoreError> {
+        let mut tail = self.tail.lock();
+        self.write_tail(&mut tail)?;
+        Ok(tail.offset)
     }
 
-    /// Makes the flushed records durable.
-    pub fn sync(&self) -> Result<(), StoreError> {
-        let mut file = self.file.iter();
-        file.try_for_each(|(file, path)| file.sync_data().context("fsync", path))
+    /// Makes the records before `flushed_offset` durable. Their payload must be durable already.
+    pub fn sync(&self, flushed_offset: u64) -> Result<(), StoreError> {
+        if let Some((file, path)) = &self.file {
+            file.sync_data().context("fsync", path)?;
+        }
+        self.tail.lock().synced_offset = flushed_offset;
+        Ok(())
+    }
+
+    /// Removes the records since the last `sync` from the file, and keeps later ones out of it.
+    ///
+    /// After a failed fsync, Linux marks the unwritten pages as clean and keeps them in the page
+    /// cache. A rerun would verify those pages, and its fsync would succeed without writing them.
+    pub fn discard_unsynced(&self) {
+        let mut tail = self.tail.lock();
+        tail.is_closed = true;
+        if let Some((file, path)) = &self.file
+            && let Err(error) = file.set_len(tail.synced_offset)
+        {
+            tracing::warn!(
+                ?path,
+                "cannot remove the records of a failed fsync: {error}"
+            );
+        }
     }
 }
 

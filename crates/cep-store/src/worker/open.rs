@@ -44,10 +44,10 @@ pub fn verify_output(output: &Path) -> Result<VerifiedOutput, StoreError> {
 impl WorkerStore {
     /// Opens the store of `request`, which the caller has validated against the version.
     ///
-    /// The state of an equivalent request is resumed, and keeps its request ID. If that request is
-    /// complete, its output is hashed again, and [`is_finished`](Self::is_finished) is true. Any
-    /// other state or output is an error without `overwrite`. With it, the other state is discarded
-    /// now, and the output is replaced by `finish`.
+    /// The state of an equivalent request is resumed, with its request ID if the schedulers accept
+    /// that. If the request is complete, its output is hashed again, and
+    /// [`is_finished`](Self::is_finished) is true. Any other state or output is an error without
+    /// `overwrite`. With it, the other state is discarded now, and `finish` replaces the output.
     pub fn open(mut lock: OutputLock, mut request: StoredRequest) -> Result<Self, StoreError> {
         check_form(&request)?;
         let stored_request = lock.stored_request.take();
@@ -55,8 +55,14 @@ impl WorkerStore {
         let is_stored = stored_request
             .as_ref()
             .map(|stored| stored.is_equivalent(&request));
+        let mut is_saved = false;
         match stored_request {
-            Some(stored) if is_stored == Some(true) => request.id = stored.id,
+            Some(stored) if is_stored == Some(true) => {
+                is_saved = stored.is_same_registration(&request);
+                if is_saved {
+                    request.id = stored.id;
+                }
+            }
             Some(_) if !lock.overwrite => {
                 let path = paths.directory;
                 return Err(StoreError::OtherRequest { path });
@@ -71,7 +77,7 @@ impl WorkerStore {
         if is_reusable && has_output && !has_payload {
             match Self::open_complete(&paths, &request) {
                 Ok(store) => {
-                    if is_stored.is_none() {
+                    if !is_saved {
                         request.save(&paths.request)?;
                     }
                     return store.attach(lock, &request).confirm_finished();
@@ -88,7 +94,7 @@ impl WorkerStore {
             remove_path(&paths.payload)?;
             remove_path(&paths.journal)?;
         }
-        if is_stored != Some(true) {
+        if !is_saved {
             request.save(&paths.request)?;
         }
         let payload = Payload::open_for_update(&paths.payload, &request)?;

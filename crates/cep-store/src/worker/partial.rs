@@ -3,17 +3,18 @@
 //! Missing bytes are left out, never filled in. A packed output has only the held ranges, and comes
 //! with an index. A directory tree has only the complete files.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use cep_layout::{FileRecord, RangeSet};
+use walkdir::WalkDir;
 
 use super::WorkerStore;
 use super::error::{IoContext, StoreError};
 use super::payload::Payload;
-use super::state::{OutputLock, get_metadata, ignore_not_found, remove_path};
+use super::state::{OutputLock, ignore_not_found, remove_path};
 use super::tree_payload::TreePayload;
 use crate::files::{get_parent_directory, write_atomically};
 
@@ -120,22 +121,22 @@ impl OutputLock {
     }
 
     fn record_partial_output(&self, copy_path: &Path) -> Result<(), StoreError> {
-        let metadata = fs::metadata(copy_path).context("stat", copy_path)?;
-        let markers = self.read_markers()? + &format_marker(&metadata) + "\n";
+        let markers = self.read_markers()? + &compute_marker(copy_path)? + "\n";
         let path = self.get_marker_path();
         write_atomically(&path, markers.as_bytes()).context("write", &path)
     }
 
     /// Returns whether `overwrite` is set, or the output is an unmodified partial one.
     pub(super) fn may_replace_output(&self) -> Result<bool, StoreError> {
-        let marker = get_metadata(&self.paths.output)?
-            .as_ref()
-            .map(format_marker);
-        Ok(self.overwrite
-            || self
-                .read_markers()?
-                .lines()
-                .any(|line| Some(line) == marker.as_deref()))
+        if self.overwrite {
+            return Ok(true);
+        }
+        let markers = self.read_markers()?;
+        if markers.is_empty() {
+            return Ok(false);
+        }
+        let marker = compute_marker(&self.paths.output)?;
+        Ok(markers.lines().any(|line| line == marker))
     }
 
     pub(super) fn remove_partial_state(&self) -> Result<(), StoreError> {
@@ -144,12 +145,20 @@ impl OutputLock {
     }
 }
 
-/// Identifies a file or directory by attributes that a rename keeps and a modification changes.
-fn format_marker(metadata: &Metadata) -> String {
-    let (seconds, nanoseconds) = (metadata.mtime(), metadata.mtime_nsec());
-    format!(
-        "{} {} {seconds}.{nanoseconds}",
-        metadata.ino(),
-        metadata.len()
-    )
+/// Identifies a file or a directory tree by attributes that a rename keeps and a modification
+/// changes. The attributes of a directory alone do not reveal changes below it.
+fn compute_marker(root: &Path) -> Result<String, StoreError> {
+    let mut hasher = blake3::Hasher::new();
+    for entry in WalkDir::new(root).sort_by_file_name() {
+        let metadata = entry
+            .and_then(|entry| entry.metadata())
+            .context("list", root)?;
+        let modification_time = (metadata.mtime(), metadata.mtime_nsec());
+        hasher.update(&cep_messages::encode(&(
+            metadata.ino(),
+            metadata.len(),
+            modification_time,
+        )));
+    }
+    Ok(hasher.finalize().to_string())
 }

@@ -30,6 +30,8 @@ pub enum OutputForm {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredRequest {
     pub id: RequestId,
+    /// The name in the credential that registers `id`.
+    pub owner: String,
     /// A hash of the request as the user spelled it. It lets a rerun recognize its `layout`
     /// without a scheduler.
     pub key: Hash,
@@ -40,9 +42,17 @@ pub struct StoredRequest {
 impl StoredRequest {
     /// Returns whether both requests have the same output.
     pub(super) fn is_equivalent(&self, other: &Self) -> bool {
+        let (own_version, other_version) = (self.layout.version(), other.layout.version());
         self.form == other.form
-            && self.layout.version().digest == other.layout.version().digest
+            && own_version.name == other_version.name
+            && own_version.digest == other_version.digest
             && self.layout.selection() == other.layout.selection()
+    }
+
+    /// Returns whether the equivalent request `other` may use this ID. The schedulers tie an ID to
+    /// its owner and its version ID, which changes when a version is removed and sealed again.
+    pub(super) fn is_same_registration(&self, other: &Self) -> bool {
+        self.owner == other.owner && self.layout.version().id == other.layout.version().id
     }
 
     /// Returns `None` if the file is missing or damaged.

@@ -228,6 +228,7 @@ impl Output {
     ) -> Result<WorkerStore, StoreError> {
         let request = StoredRequest {
             id: RequestId(rand::random()),
+            owner: "reader".to_owned(),
             key: Hash::default(),
             form: self.form.clone(),
             layout: layout.clone(),

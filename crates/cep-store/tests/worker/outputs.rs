@@ -283,3 +283,46 @@ fn partial_tree_has_only_complete_files() {
     );
     assert_tree_is_complete(&version, &output);
 }
+
+#[test]
+fn rerun_keeps_a_partial_tree_that_was_changed_below_its_root() {
+    for name in ["a", "b/analysis.txt"] {
+        let (version, output) = generate_tree();
+        let store = output.open(&version.select(None));
+        pull_segment(&store, &version, 0);
+        store.finish_partial().unwrap();
+        drop(store);
+        fs::write(output.path.join(name), "edit").unwrap();
+
+        let result = output.try_open(&version.select(None), false);
+
+        assert!(
+            matches!(result, Err(StoreError::OutputExists { .. })),
+            "{name}"
+        );
+        assert_eq!(fs::read(output.path.join(name)).unwrap(), b"edit");
+    }
+}
+
+#[test]
+fn rerun_does_not_trust_blocks_whose_sync_failed() {
+    let (version, output) = generate_tree();
+    let store = output.open(&version.select(None));
+    pull_segment(&store, &version, 0);
+    assert_eq!(store.sync().unwrap(), 10);
+    pull_segment(&store, &version, 1);
+    // As after an I/O error, the sync fails although the bytes can be read afterwards.
+    let (path, moved_path) = (
+        output.get_state_path("payload/b"),
+        output.get_state_path("b"),
+    );
+    fs::rename(&path, &moved_path).unwrap();
+    assert!(store.sync().is_err());
+    fs::rename(&moved_path, &path).unwrap();
+    pull_segment(&store, &version, 2);
+    drop(store);
+
+    let store = output.open(&version.select(None));
+
+    assert_eq!(complete(&store, &version), (10, 50_000));
+}

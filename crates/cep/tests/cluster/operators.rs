@@ -226,3 +226,35 @@ fn bash_completions_offer_the_options_of_a_subcommand() {
         "--linger"
     );
 }
+
+#[test]
+fn rerun_keeps_its_data_under_another_credential_and_after_a_new_seal() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    let get = |options| {
+        let command = format!("get --output output --json {options}");
+        cluster.cep(&command).expect_success().parse_last_line()
+    };
+    let seal = |version| {
+        cluster.publish_part(version, "a", 0, b"content", 0..7);
+        cluster.cep(&format!("seal {version}")).expect_success();
+    };
+    get("ocean@v1");
+
+    assert_eq!(
+        get("ocean@v1 --config cluster/reader.toml")["resumed_bytes"],
+        7
+    );
+
+    cluster.cep("rm ocean@v1").expect_success();
+    seal("ocean@v1");
+    assert_eq!(
+        get("ocean@v1 --config cluster/reader.toml")["resumed_bytes"],
+        7
+    );
+
+    seal("ocean@v2");
+    cluster
+        .cep("get ocean@v2 --output output")
+        .expect_failure(2, &["another request", "--overwrite"]);
+    assert_eq!(get("ocean@v2 --overwrite")["state"], "complete");
+}
