@@ -15,10 +15,10 @@ from pathlib import Path
 import fsspec
 import xarray as xr
 from local_cluster import start_cluster
-from nginx import start_nginx
 from sample_data import build_snapshot, encode_fields, write_netcdf, write_zarr
 
 import cep
+from nginx import start_nginx
 
 VARIABLES = ["thetao", "so"]
 BASIN = {"depth": slice(0, 205), "lat": slice(-30, 30), "lon": slice(280, 360)}

@@ -26,7 +26,9 @@ def run_readers(
     barrier = context.Barrier(reader_count)
     with ProcessPoolExecutor(PROCESS_COUNT, context, _set_barrier, (barrier,)) as pool:
         futures = [pool.submit(_run_threads, *arguments) for _ in range(PROCESS_COUNT)]
-        durations, statistics = zip(*(row for future in futures for row in future.result()), strict=True)
+        durations, statistics = zip(
+            *(row for future in futures for row in future.result()), strict=True
+        )
     return max(durations), Statistics(*map(sum, zip(*statistics, strict=True)))
 
 

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use cep_peer::{Client, Config, Pattern, Read, VersionName};
 
 /// The size and the number of the reads in each test.
-const READ_SIZES: [(u64, usize); 4] = [(4096, 2000), (1 << 20, 200), (16 << 20, 20), (128 << 20, 4)];
+const READ_SIZES: [(u64, usize); 4] =
+    [(4096, 2000), (1 << 20, 200), (16 << 20, 20), (128 << 20, 4)];
 /// One ocean basin: 104 levels of 120 rows of 640 bytes.
 const BASIN_DIMENSIONS: [(u64, u64); 2] = [(2880, 120), (1_036_800, 104)];
 const BASIN_ROW_BYTES: u64 = 640;
@@ -44,7 +45,11 @@ impl Benchmark {
         durations.sort();
         let [median, tail] = [count / 2, count * 99 / 100].map(|index| durations[index]);
         let to_ms = |duration: Duration| duration.as_secs_f64() * 1000.0;
-        println!("| {label} | Rust | {:.3} | {:.3} |", to_ms(median), to_ms(tail));
+        println!(
+            "| {label} | Rust | {:.3} | {:.3} |",
+            to_ms(median),
+            to_ms(tail)
+        );
         Ok(())
     }
 
@@ -70,7 +75,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
         content: std::fs::read(local_copy)?,
     };
     for (size, count) in READ_SIZES {
-        benchmark.time_pattern(&size.to_string(), size, &[], count).await?;
+        benchmark
+            .time_pattern(&size.to_string(), size, &[], count)
+            .await?;
     }
-    benchmark.time_pattern("basin", BASIN_ROW_BYTES, &BASIN_DIMENSIONS, 20).await
+    benchmark
+        .time_pattern("basin", BASIN_ROW_BYTES, &BASIN_DIMENSIONS, 20)
+        .await
 }

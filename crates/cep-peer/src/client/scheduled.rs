@@ -11,6 +11,7 @@ use cep_transport::Config;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::ClientError;
@@ -26,6 +27,13 @@ use crate::{
 const MERGE_DELAY: Duration = Duration::from_millis(2);
 /// How long a request goes on after its first unavailable range, to learn of the others.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// How long a complete request keeps relaying.
+const RELAY_DURATION: Duration = Duration::from_secs(2);
+/// The limit of the bytes that complete requests keep in memory for that purpose.
+const RELAY_BUDGET_BYTES: usize = 128 << 20;
+/// The least that one request takes from that budget, which so bounds their descriptors too.
+const MIN_RELAY_COST_BYTES: u64 = 16 << 20;
 
 /// The bytes of a request, for each of its files.
 struct Delivery {
@@ -49,6 +57,7 @@ struct Submitter {
     config: Config,
     peer: PeerOptions,
     statistics: SharedStatistics,
+    relay_budget: Arc<Semaphore>,
 }
 
 pub(super) struct ScheduledReader {
@@ -62,6 +71,7 @@ impl ScheduledReader {
             config,
             peer,
             statistics,
+            relay_budget: Arc::new(Semaphore::new(RELAY_BUDGET_BYTES)),
         };
         Self {
             submitter: Arc::new(submitter),
@@ -161,7 +171,23 @@ impl Submitter {
             ClientError::check_summary(&summary)?;
             return Err(ClientError::unavailable(&version, summary.unavailable));
         }
-        Ok(Delivery::new(files, transfer.take_bytes().await?.into())?)
+        let output = transfer.share_bytes()?;
+        self.relay_in_background(transfer, output.len() as u64);
+        Ok(Delivery::new(files, output)?)
+    }
+
+    /// Lets a complete transfer of `byte_count` bytes serve other readers for a while, if the
+    /// budget allows. The readers of a hot region seldom reach the same bytes at the same time.
+    fn relay_in_background(&self, transfer: Transfer, byte_count: u64) {
+        let cost = u32::try_from(byte_count.max(MIN_RELAY_COST_BYTES)).unwrap_or(u32::MAX);
+        let permit = self.relay_budget.clone().try_acquire_many_owned(cost);
+        tokio::spawn(async move {
+            if permit.is_ok() {
+                sleep(RELAY_DURATION).await;
+            }
+            transfer.shutdown().await;
+            drop(permit);
+        });
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use cep_layout::{LEAF_BYTES, VersionId};
@@ -27,6 +28,8 @@ use super::{Origin, ServerState, count_pull_bytes, relay};
 const MAX_ACTIVE_RESPONSE_COUNT: usize = 8;
 /// A pull that waits this long, for its data or for the link, is reported to its receiver as deferred.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
+/// The interval at which a waiting optional pull checks whether the server has become busy.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A connection is closed when one response cannot be written for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -48,6 +51,7 @@ struct Responder {
     stream: Arc<SharedStream>,
     writer: Mutex<FrameWriter>,
     active_responses: Semaphore,
+    pending_pull_count: AtomicUsize,
 }
 
 /// The blocks of a pull, ready to be sent.
@@ -117,6 +121,7 @@ async fn read_requests(
         state,
         stream: Arc::new(connection.writer.get_ref().clone()),
         writer: Mutex::new(connection.writer),
+        pending_pull_count: AtomicUsize::new(0),
         active_responses: Semaphore::new(MAX_ACTIVE_RESPONSE_COUNT),
     });
     let mut tasks = JoinSet::new();
@@ -197,11 +202,15 @@ async fn check_block(
 impl Responder {
     async fn answer_pull(self: Arc<Self>, pull: Pull) -> Result<(), ServeError> {
         let (id, received_at) = (pull.id, Instant::now());
-        if pull.is_optional && self.state.send_queue.has_backlog() {
-            return self.send(&FromSource::Busy { id }, &[]).await;
-        }
-        let mut prepare = pin!(self.prepare_response(pull));
-        let (response, admission, _permit) = match timeout(DEFERRAL_DELAY, &mut prepare).await {
+        let _pending = self.state.contention.add_pull(&self.pending_pull_count);
+        let mut prepare = pin!(async {
+            tokio::select! {
+                biased;
+                () = self.wait_until_busy(), if pull.is_optional => None,
+                prepared = self.prepare_response(pull) => Some(prepared),
+            }
+        });
+        let prepared = match timeout(DEFERRAL_DELAY, &mut prepare).await {
             Ok(prepared) => prepared,
             Err(_) => {
                 // The notice is sent concurrently, because the first ticket holds up the queue.
@@ -209,6 +218,9 @@ impl Responder {
                 let (prepared, result) = tokio::join!(prepare, self.send(&notice, &[]));
                 result.map(|()| prepared)?
             }
+        };
+        let Some((response, admission, _permit)) = prepared else {
+            return self.send(&FromSource::Busy { id }, &[]).await;
         };
         let wait_us = received_at.elapsed().as_micros() as u64;
         let message = FromSource::Blocks {
@@ -223,6 +235,13 @@ impl Responder {
         match first_attempt {
             Some(result) => result,
             None => send.await,
+        }
+    }
+
+    async fn wait_until_busy(&self) {
+        let (contention, queue) = (&self.state.contention, &self.state.send_queue);
+        while !contention.is_busy(Instant::now(), queue.has_backlog()) {
+            tokio::time::sleep(BUSY_POLL_INTERVAL).await;
         }
     }
 

@@ -1,6 +1,7 @@
 //! The range server that holders and workers share: it answers pulls with blocks and proofs.
 
 mod connection;
+mod contention;
 mod disk;
 mod listener;
 mod relay;
@@ -23,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::pull::Receiver;
 use crate::{Error, PeerOptions};
+use contention::Contention;
 use disk::DiskSource;
 use send_queue::SendQueue;
 
@@ -41,6 +43,7 @@ struct ServerState {
     /// The stages of a holder by peer ID, or the only receiver of a worker under no ID.
     relays: Mutex<HashMap<Option<PeerId>, Arc<Receiver>>>,
     send_queue: SendQueue,
+    contention: Contention,
 }
 
 /// Where the blocks of a pull come from.
@@ -85,6 +88,7 @@ impl RangeServer {
             endpoint,
             holder: OnceLock::new(),
             relays: Mutex::default(),
+            contention: Contention::default(),
             send_queue: SendQueue::new(options.upload_limit),
         });
         let task = tokio::spawn(listener::accept_connections(listener, state.clone()));

@@ -14,8 +14,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::summary::{describe_unavailable, list_unavailable};
 use super::{
-    Attachment, AttachmentEvent, Destination, GetRequest, Summary, TransferEvent, run_blocking,
-    startup,
+    Attachment, AttachmentEvent, Destination, GetRequest, StoreCell, Summary, TransferEvent,
+    run_blocking, startup,
 };
 use crate::pull::Receiver;
 use crate::{Error, ErrorKind};
@@ -60,25 +60,24 @@ struct Driver {
     announced_at: Option<Instant>,
 }
 
-/// Runs a transfer until `stop`. Returns its final state and its store.
+/// Runs a transfer until `stop`. Returns its final state.
 pub(super) async fn run_transfer(
     config: Config,
     request: GetRequest,
     events: mpsc::UnboundedSender<TransferEvent>,
     mut stop: oneshot::Receiver<()>,
-) -> (Summary, Option<Arc<WorkerStore>>) {
+    store_cell: StoreCell,
+) -> Summary {
     let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
     let started = tokio::select! {
         started = startup::start(&config, &request) => started,
         _ = &mut stop => Err(describe_interruption()),
     };
     let mut summary = Summary::default();
-    let store = match started {
-        Err(error) => {
-            summary.error = Some(error);
-            None
-        }
+    match started {
+        Err(error) => summary.error = Some(error),
         Ok(started) => {
+            store_cell.get_or_init(|| started.store.clone());
             summary.request_id = Some(started.request_id);
             summary.requested_bytes = started.layout.requested_bytes();
             if started.store.is_finished() {
@@ -89,7 +88,7 @@ pub(super) async fn run_transfer(
                 let driver = Driver {
                     attachment,
                     layout: started.layout,
-                    store: started.store.clone(),
+                    store: started.store,
                     events,
                     summary,
                     disk_tasks: JoinSet::new(),
@@ -101,13 +100,12 @@ pub(super) async fn run_transfer(
                     announced_at: None,
                 };
                 let deadline = deadline.max(Instant::now() + MIN_REGISTRATION_TIMEOUT);
-                return (driver.run(deadline, stop).await, Some(started.store));
+                return driver.run(deadline, stop).await;
             }
-            Some(started.store)
         }
-    };
+    }
     let _ = events.send(TransferEvent::Finished(summary.clone()));
-    (summary, store)
+    summary
 }
 
 fn describe_interruption() -> Error {

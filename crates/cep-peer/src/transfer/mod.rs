@@ -6,8 +6,9 @@ mod request;
 mod startup;
 mod summary;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use cep_store::worker::WorkerStore;
 use cep_transport::Config;
 use tokio::sync::{mpsc, oneshot};
@@ -33,23 +34,30 @@ pub struct GetRequest {
 pub struct Transfer {
     events: mpsc::UnboundedReceiver<TransferEvent>,
     stop: oneshot::Sender<()>,
-    task: AbortOnDropHandle<(Summary, Option<Arc<WorkerStore>>)>,
+    store: StoreCell,
+    task: AbortOnDropHandle<Summary>,
 }
+
+/// The store of a transfer, once it has been opened.
+type StoreCell = Arc<OnceLock<Arc<WorkerStore>>>;
 
 impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (stop, stop_receiver) = oneshot::channel();
+        let store = StoreCell::default();
         let task = tokio::spawn(driver::run_transfer(
             config.clone(),
             request,
             event_sender,
             stop_receiver,
+            store.clone(),
         ));
         Self {
             events,
             stop,
+            store,
             task: AbortOnDropHandle::new(task),
         }
     }
@@ -64,30 +72,25 @@ impl Transfer {
 
     /// Stops the transfer, makes what it has received durable, and returns its final state.
     pub async fn shutdown(self) -> Summary {
-        self.stop().await.0
-    }
-
-    /// Stops the transfer and returns the packed bytes of [`Destination::Memory`]. Call it after
-    /// [`TransferEvent::Finished`].
-    pub async fn take_bytes(self) -> Result<Vec<u8>, Error> {
-        match self.stop().await {
-            (
-                Summary {
-                    error: Some(error), ..
-                },
-                _,
-            ) => Err(error),
-            (_, store) => Ok(store
-                .expect("a complete transfer has a store")
-                .take_bytes()?),
-        }
-    }
-
-    async fn stop(self) -> (Summary, Option<Arc<WorkerStore>>) {
         let _ = self.stop.send(());
         self.task
             .await
             .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    /// Returns the packed bytes of a complete [`Destination::Memory`], without copying them.
+    pub fn share_bytes(&self) -> Result<Bytes, Error> {
+        let store = self.store.get();
+        let store = store.ok_or_else(|| Error::other("the transfer has not started"))?;
+        Ok(Bytes::from_owner(SharedBuffer(store.share_bytes()?)))
+    }
+}
+
+struct SharedBuffer(Arc<Vec<u8>>);
+
+impl AsRef<[u8]> for SharedBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }
 

@@ -39,7 +39,7 @@ pub enum Destination {
         /// Whether a packed output gets an index that maps it back to files and offsets.
         has_index: bool,
     },
-    /// Packed bytes for [`Transfer::take_bytes`](super::Transfer::take_bytes).
+    /// Packed bytes for [`Transfer::share_bytes`](super::Transfer::share_bytes).
     Memory,
 }
 

@@ -96,13 +96,11 @@ impl WorkerStore {
         Self::new(layout, payload, Journal::in_memory())
     }
 
-    /// Moves the packed bytes out of a complete store in memory, which then holds nothing.
-    pub fn take_bytes(&self) -> Result<Vec<u8>, StoreError> {
+    /// Returns the packed bytes of a complete store in memory, which keeps relaying them.
+    pub fn share_bytes(&self) -> Result<Arc<Vec<u8>>, StoreError> {
         self.check_complete()?;
-        let bytes = self.payload.take_bytes();
-        let bytes = bytes.ok_or(StoreError::Unsupported("a store on disk has no buffer"))?;
-        *self.index.lock() = BlockIndex::new(self.layout.clone());
-        Ok(bytes)
+        let bytes = self.payload.share_bytes();
+        bytes.ok_or(StoreError::Unsupported("a store on disk has no buffer"))
     }
 
     pub fn layout(&self) -> &Arc<RequestLayout> {

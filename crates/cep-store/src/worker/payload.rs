@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use cep_layout::FileId;
 use parking_lot::RwLock;
@@ -14,14 +15,14 @@ use super::tree_payload::TreePayload;
 
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
 pub(super) enum Payload {
-    Memory(RwLock<Vec<u8>>),
+    Memory(RwLock<Arc<Vec<u8>>>),
     Packed(PackedPayload),
     Tree(TreePayload),
 }
 
 impl Payload {
     pub fn in_memory(length: u64) -> Self {
-        Self::Memory(RwLock::new(vec![0; length as usize]))
+        Self::Memory(RwLock::new(Arc::new(vec![0; length as usize])))
     }
 
     /// Opens or creates the payload at `path`, and removes from it whatever cannot belong to
@@ -64,9 +65,7 @@ impl Payload {
         match self {
             Self::Memory(bytes) => {
                 let mut bytes = bytes.write();
-                let target = bytes.get_mut(offset as usize..offset as usize + data.len());
-                let target = target.ok_or(StoreError::Unsupported("the buffer was taken"))?;
-                target.copy_from_slice(data);
+                Arc::make_mut(&mut bytes)[offset as usize..][..data.len()].copy_from_slice(data);
                 Ok(())
             }
             Self::Packed(packed) => packed.write(offset, data),
@@ -114,9 +113,9 @@ impl Payload {
         }
     }
 
-    pub fn take_bytes(&self) -> Option<Vec<u8>> {
+    pub fn share_bytes(&self) -> Option<Arc<Vec<u8>>> {
         match self {
-            Self::Memory(bytes) => Some(std::mem::take(&mut bytes.write())),
+            Self::Memory(bytes) => Some(bytes.read().clone()),
             _ => None,
         }
     }
