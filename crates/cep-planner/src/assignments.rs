@@ -10,7 +10,7 @@ use crate::peer::PeerKey;
 use crate::planner::{Output, Planner};
 
 /// The bytes that a relay receives before it forwards them.
-const BLOCK_BYTES: f64 = 16_384.0;
+pub const BLOCK_BYTES: f64 = 16_384.0;
 
 /// The incomplete cells of an assignment in one region.
 #[derive(Clone, Copy, Debug)]

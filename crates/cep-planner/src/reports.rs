@@ -23,6 +23,8 @@ const MAX_TRANSIT_S: f64 = 1.0;
 const MAX_ADOPTED_ASSIGNMENT_COUNT: usize = 256;
 /// The backlog from which a source takes no cells that a relay lacked. They then wait like others.
 const REASSIGNMENT_LIMIT_ROUNDS: f64 = 5.0;
+/// The number of regions of a report in which its new cells are offered to waiting receivers.
+const OFFERED_REGION_COUNT: usize = 2;
 /// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
 const HOLDER_EXCLUSION_S: f64 = 5.0;
 /// The rounds over which an upload rate is averaged, and the least time.
@@ -136,7 +138,8 @@ impl Planner {
 
     fn apply_progress(&mut self, key: PeerKey, progress: &Progress) {
         self.record_rates(key, progress);
-        for (region, cells) in self.collect_masks(key, &progress.completed_cells) {
+        let completed_masks = self.collect_masks(key, &progress.completed_cells);
+        for &(region, cells) in &completed_masks {
             let target = self.get_or_insert_entry(key, region);
             let completed = cells & self.get_entry(target).missing;
             self.update_entry(target, |entry| {
@@ -168,6 +171,9 @@ impl Planner {
         self.reassign(key, &incomplete, limit_rounds);
         self.resume_indexing(key);
         self.queue_receiver(key);
+        for &(region, _) in self.sample(&completed_masks, OFFERED_REGION_COUNT) {
+            self.offer_source(key, region);
+        }
     }
 
     fn record_rates(&mut self, key: PeerKey, progress: &Progress) {

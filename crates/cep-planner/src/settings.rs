@@ -92,6 +92,8 @@ define_settings! {
     cut_through_cost: f64 = 0.7,
     /// The urgency from which a receiver takes cells that a relay is still receiving.
     cut_through_urgency: f64 = 0.55,
+    /// The number of blocks per assignment from which cut-through is used.
+    cut_through_blocks: f64 = 6.0,
     /// The length of a chain of relays that are all still receiving the same cells.
     cut_through_depth: f64 = 16.0,
     /// The delay that each relay adds to a cut-through chain, beyond the time of one block.

@@ -246,7 +246,9 @@ impl Planner {
             true => self.queue_holder(source),
             false => self.offer_source(source, region),
         }
-        self.offer_source(key, region);
+        if self.allows_cut_through() {
+            self.offer_source(key, region);
+        }
     }
 }
 

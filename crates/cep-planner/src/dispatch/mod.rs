@@ -28,6 +28,8 @@ const WAITER_SAMPLE_COUNT: usize = 8;
 /// that is less than half a round.
 const MAX_RETRY_ROUNDS: u32 = 3;
 const MAX_RETRY_S: f64 = 2.0;
+/// The limit of the periodic searches of all receivers.
+const MAX_RETRIES_PER_S: f64 = 5000.0;
 
 /// A candidate source for some cells of one entry.
 #[derive(Clone, Copy, Debug)]
@@ -140,12 +142,13 @@ impl Planner {
         self.assign_to_idle_receiver(key);
         let request = &self.requests[key];
         let is_underfilled = !request.open_entries.is_empty() && self.is_underfilled(request);
+        let min_retry_s = self.pace.active_count as f64 / MAX_RETRIES_PER_S;
         let max_retry_s = self.get_max_retry_s();
         let dispatch = &mut self.requests[key].dispatch;
         dispatch.is_underfilled = is_underfilled;
         dispatch.miss_count = MAX_RETRY_ROUNDS.min(dispatch.miss_count + 1);
         let pause_s = f64::from(dispatch.miss_count) * self.pace.round_s;
-        dispatch.retry_at = self.now + pause_s.min(max_retry_s);
+        dispatch.retry_at = self.now + pause_s.min(max_retry_s).max(min_retry_s);
         self.flush_commands(key);
     }
 
@@ -224,7 +227,12 @@ impl Planner {
     fn find_waiting_receiver(&self, source: PeerKey, region: RegionId) -> Option<PeerKey> {
         self.get_admitted_rounds(source, self.settings.relay_rounds)?;
         let relay = self.requests.get(source).filter(|relay| relay.is_relay)?;
-        let offered = relay.find_entry(region)?.get_offered();
+        let entry = relay.find_entry(region)?;
+        let offered = if self.allows_cut_through() {
+            entry.get_offered()
+        } else {
+            entry.held
+        };
         let lists = self.versions[&relay.version].get_region(region);
         let waiters = [&lists.stage_waiters, &lists.waiters].into_iter();
         let sample = waiters.flat_map(|waiters| self.sample(waiters, WAITER_SAMPLE_COUNT));

@@ -19,10 +19,12 @@ const HOT_HOLDER_COST: f64 = 100.0;
 const SUSPENDED_COST: f64 = 1000.0;
 /// The number of exhausted relays of a cell after which no further sparse relay is tried.
 const MAX_EXHAUSTED_RELAY_COUNT: usize = 8;
-/// The time without an assignment, in rounds, after which a receiver gets one from a busy source,
-/// and its bounds in seconds.
-const IDLE_ROUNDS: f64 = 10.0;
-const IDLE_RANGE_S: (f64, f64) = (4.0, 10.0);
+/// The time without an assignment after which a receiver gets one from a busy source: the longer of
+/// both values.
+const IDLE_ROUNDS: f64 = 8.0;
+const IDLE_S: f64 = 4.0;
+/// The backlog from which a source is too busy even for that. It exceeds every other limit.
+const MAX_RESCUE_BACKLOG_ROUNDS: f64 = 8.0;
 const IDLE_ENTRY_SAMPLE_COUNT: usize = 4096;
 /// The rounds by which a second source must be earlier than the first.
 const SHARING_MARGIN_ROUNDS: f64 = 0.5;
@@ -80,7 +82,7 @@ impl Planner {
         if !request.assignments.is_empty() || request.missing_cell_count == 0 {
             return;
         }
-        let timeout_s = (IDLE_ROUNDS * self.pace.round_s).clamp(IDLE_RANGE_S.0, IDLE_RANGE_S.1);
+        let timeout_s = IDLE_S.max(IDLE_ROUNDS * self.pace.round_s);
         let is_overdue = self.now - request.dispatch.last_active_at >= timeout_s;
         let version = &self.versions[&request.version];
         let has_failures = !request.failures.is_empty();
@@ -95,6 +97,7 @@ impl Planner {
                 (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
             });
         match pick {
+            Some(pick) if self.get_upload_rounds(pick.source) >= MAX_RESCUE_BACKLOG_ROUNDS => {}
             Some(pick) => self.assign_pick(key, pick),
             None if request.unindexed.is_some() => self.index_queue.push_back(key),
             None => {}

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::drafting::count_cells;
 use super::{Pick, PickKind, select_cheapest};
-use crate::assignments::ActiveAssignment;
+use crate::assignments::{ActiveAssignment, BLOCK_BYTES};
 use crate::cells::{CellMask, RegionId};
 use crate::index::{Entry, EntryIndex, EntryRef, MIN_COVERAGE, Region, Relay};
 use crate::peer::PeerKey;
@@ -33,7 +33,7 @@ const MAX_EXTRA_WAIT_ROUNDS: f64 = 1.0;
 const MAX_WAIT_S: f64 = 5.0;
 /// The share of its limit below which a receiver's work may depend on a relay's progress.
 const MAX_CUT_THROUGH_SHARE: f64 = 0.7;
-/// The number of assignments from which a receiver takes no less than half of a full one, and the
+/// The number of assignments from which a receiver refuses small fractions of a full one, and the
 /// penalty for the smallest one. Both bound the leader's work per byte.
 const MAX_FRAGMENT_COUNT: usize = 3;
 const FRAGMENT_COST: f64 = 1.0;
@@ -66,6 +66,8 @@ struct Search<'a> {
     /// The time at which the receiver has finished its current assignments.
     free_at: f64,
     assignment_cell_count: u32,
+    /// The smallest admissible assignment is a full one divided by this.
+    fragment_divisor: u32,
     allows_cut_through: bool,
     /// The time by which a relay must have forwarded cells that it is still receiving.
     latest_due_at: f64,
@@ -89,8 +91,7 @@ impl<'a> Search<'a> {
             limit_rounds,
             latest_due_at: planner.now + max_wait_s,
             free_at: planner.now + assigned_rounds * planner.pace.round_s,
-            allows_cut_through: planner.settings.cut_through
-                && planner.settings.assignment_rounds * planner.pace.round_s < MAX_WAIT_S
+            allows_cut_through: planner.allows_cut_through()
                 && planner.get_urgency(request)
                     >= planner.settings.cut_through_urgency
                         * f64::from(u8::from(!request.is_stage))
@@ -99,6 +100,11 @@ impl<'a> Search<'a> {
                 request,
                 planner.get_assignment_bytes(planner.get_download_rate(request)),
             ),
+            fragment_divisor: match request.assignments.len() {
+                ..MAX_FRAGMENT_COUNT => u32::MAX,
+                count if count < 4 * MAX_FRAGMENT_COUNT && planner.is_underfilled(request) => 8,
+                _ => 2,
+            },
             connected: None,
             evaluation_count: 0,
             best: None,
@@ -114,10 +120,7 @@ impl<'a> Search<'a> {
         let full_count = self
             .assignment_cell_count
             .min(entry.get_needed().count_ones());
-        let min_count = match self.request.assignments.len() >= MAX_FRAGMENT_COUNT {
-            true => full_count.div_ceil(2),
-            false => 1,
-        };
+        let min_count = full_count.div_ceil(self.fragment_divisor);
         (cells != 0 && cells.count_ones() >= min_count).then(|| Demand {
             full_count,
             min_count,
@@ -280,6 +283,15 @@ impl<'a> Search<'a> {
 }
 
 impl Planner {
+    /// Returns whether an assignment has enough blocks to be pipelined, and is short enough for a
+    /// child to wait for it.
+    pub(super) fn allows_cut_through(&self) -> bool {
+        self.settings.cut_through
+            && self.get_assignment_bytes(self.pace.typical_bytes_per_s)
+                >= self.settings.cut_through_blocks * BLOCK_BYTES
+            && self.settings.assignment_rounds * self.pace.round_s < MAX_WAIT_S
+    }
+
     /// Returns the cheapest relay with free capacity for some needed cells of `key`.
     pub(super) fn search_relays(&self, key: PeerKey) -> Option<Pick> {
         let request = &self.requests[key];

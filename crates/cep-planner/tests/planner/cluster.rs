@@ -51,6 +51,9 @@ pub struct Cluster {
     pub receivers: BTreeMap<PeerId, Receiver>,
     /// The bytes that each source has sent.
     pub sent_bytes: BTreeMap<PeerId, u64>,
+    /// The bytes that have moved between two hosts.
+    pub remote_bytes: u64,
+    pub workers_per_host: u64,
     pub assignment_count: usize,
     term: u64,
     manifest: Arc<Manifest>,
@@ -58,10 +61,6 @@ pub struct Cluster {
     /// The damaged bytes of each live holder.
     holders: BTreeMap<PeerId, RangeSet>,
     next_id: u64,
-}
-
-fn get_address(peer: PeerId) -> SocketAddr {
-    SocketAddr::from(((peer.0 as u32).to_be_bytes(), 1))
 }
 
 fn get_segment_bytes(segment: u64) -> Range<u64> {
@@ -85,6 +84,8 @@ impl Cluster {
             blocked_pairs: BTreeSet::new(),
             receivers: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
+            remote_bytes: 0,
+            workers_per_host: 1,
             assignment_count: 0,
             term: 0,
             manifest: Arc::new(builder.finish()),
@@ -106,7 +107,8 @@ impl Cluster {
             (self.planner).set_version(version, self.manifest.clone(), self.placement.clone());
         }
         for peer in self.holders.keys().copied().collect::<Vec<_>>() {
-            (self.planner).add_holder(self.now, peer, NodeId(peer.0), get_address(peer));
+            let address = self.get_address(peer);
+            (self.planner).add_holder(self.now, peer, NodeId(peer.0), address);
             self.announce_holdings(peer);
         }
         for peer in self.receivers.keys().copied().collect::<Vec<_>>() {
@@ -176,6 +178,12 @@ impl Cluster {
             .collect()
     }
 
+    fn get_address(&self, peer: PeerId) -> SocketAddr {
+        let index = peer.0.saturating_sub(FIRST_RECEIVER_ID);
+        let host = peer.0 - index % self.workers_per_host;
+        SocketAddr::from(((host as u32).to_be_bytes(), peer.0 as u16))
+    }
+
     fn get_bytes(&self, cells: &RangeSet) -> RangeSet {
         let offsets = cells.iter().flatten();
         offsets
@@ -239,7 +247,7 @@ impl Cluster {
     fn register_receiver(&mut self, peer: PeerId) {
         let receiver = &self.receivers[&peer];
         let (version, selection) = (receiver.version, receiver.selection.clone());
-        let address = receiver.has_address.then(|| get_address(peer));
+        let address = receiver.has_address.then(|| self.get_address(peer));
         match receiver.stage {
             Some((holder, id)) => self
                 .planner
@@ -428,11 +436,13 @@ impl Cluster {
         bytes: &RangeSet,
         free_bytes: &mut u64,
     ) -> Option<()> {
+        let is_remote = self.get_address(peer).ip() != self.get_address(source).ip();
         let receiver = self.receivers.get_mut(&peer).unwrap();
         for range in bytes.iter() {
             let length = (range.end - range.start).min(*free_bytes);
             let moved = range.start..range.start + length;
             *free_bytes -= length;
+            self.remote_bytes += if is_remote { length } else { 0 };
             *self.sent_bytes.entry(source).or_default() += length;
             receiver.missing.remove(moved.clone());
             receiver.held.insert(moved.clone());

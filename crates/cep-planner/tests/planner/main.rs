@@ -81,6 +81,18 @@ fn workers_relay_most_of_a_hot_region() {
 }
 
 #[test]
+fn the_workers_of_one_host_fetch_a_common_range_about_once() {
+    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 4]);
+    cluster.workers_per_host = 128;
+    for _ in 0..256 {
+        add_worker(&mut cluster, 0..4 * SEGMENT_BYTES);
+    }
+    assert!(cluster.run_until_complete(TIMEOUT));
+    let copies_per_host = cluster.remote_bytes as f64 / (2 * 4 * SEGMENT_BYTES) as f64;
+    assert!(copies_per_host < 1.2, "{copies_per_host}");
+}
+
+#[test]
 fn a_sparse_relay_serves_the_overlap_and_the_holder_only_the_rest() {
     let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 4]);
     add_worker(&mut cluster, create_rows(0, 5000, 150));
