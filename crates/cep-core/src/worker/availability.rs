@@ -288,6 +288,16 @@ impl Availability {
         unsupported
     }
 
+    /// Returns the positions that a reachable holder has denied without confirmation.
+    fn find_unconfirmed(&self) -> RangeSet {
+        let reachable = self.holders.values().filter(|holder| !holder.is_failing);
+        let denials = reachable.flat_map(|holder| holder.denials.iter());
+        denials
+            .filter(|(_, denial)| !denial.is_confirmed)
+            .map(|(range, _)| range.clone())
+            .collect()
+    }
+
     /// Returns the probes and direct pulls that are due.
     pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
         let since = |time: Duration| now.saturating_sub(time);
@@ -297,6 +307,7 @@ impl Availability {
                 since(holder.vouched_at.min(holder.evidence_at)) >= PROBE_THRESHOLD
             })
             .union(&coverage.intersect_missing(&self.lost));
+        let unconfirmed = self.find_unconfirmed();
         let mut recovery = Recovery::default();
         for (&node, holder) in &mut self.holders {
             let Some(address) = holder.address else {
@@ -333,7 +344,10 @@ impl Availability {
             add_pull(needed.subtract(&denied), false);
             if !denied.is_empty() && now >= holder.next_retry_at {
                 holder.next_retry_at = now + DENIAL_RETRY_INTERVAL;
-                add_pull(denied, true);
+                // A leaf is in flight from one source at a time, so a holder with a confirmed
+                // denial yields to the replicas that have yet to confirm theirs.
+                let yielded = unconfirmed.intersect(&holder.get_denied(true));
+                add_pull(denied.subtract(&yielded), true);
             }
         }
         Recovery {
