@@ -23,6 +23,11 @@ of that time.
 | `NoFalseUnavailability` | None; seed 45,405 | A holder with restored files kept its old denials for the segments that a slow download had not reached | Serving one denied range clears all its denials |
 | `BoundedSilence` | None; seed 111,849 | A replica that the worker heard of late counted as evidence for 20 s, although it was dead by then | A new holder brings no evidence |
 
+It also caught a regression within minutes. A change made a holder's denial count only once the holder
+repeats it. Two replicas that had both lost a range were asked again at the same moment, the leaves
+went to the first, and the second never confirmed, so the request hung (`Liveness`, 13 of 30,000 seeds).
+The 300 seeds of the test suite miss a bug that rare: run 30,000 after any change to the worker.
+
 ## False alarms
 
 `Integrity` fired twice because of the model: a rolled-back disk kept the corruption marks of leaves

@@ -387,3 +387,21 @@ fn denial_that_the_holder_does_not_repeat_is_not_reported() {
     });
     assert_eq!(scenario.list_unavailable().0, RangeSet::new());
 }
+
+#[test]
+fn range_that_two_replicas_have_lost_is_reported() {
+    let mut scenario = Scenario::new();
+    let mut segments = scenario.layout.segments().to_vec();
+    for segment in &mut segments {
+        segment.holders = vec![NodeId(0), NodeId(1)];
+    }
+    scenario.worker.set_holders(scenario.now, &segments, []);
+    scenario.assign(1, ALL_CELLS, &[0, 1]);
+    scenario.run(Duration::from_secs(25), &|_, _| {
+        Some(BlockOutcome::absent(Absence::NotHeld))
+    });
+    assert_eq!(
+        scenario.worker.get_completion(),
+        Some(Completion::Unavailable)
+    );
+}
