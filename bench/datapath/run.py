@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures one unthrottled `cep get` beside curl and tar, and prints a Markdown table.
 
-The programs of a case run alternately, after one untimed run each. Every output is compared with
+The programs of a case run alternately, after their untimed runs. Every output is compared with
 its source.
 """
 
@@ -114,15 +114,17 @@ class Benchmark:
         return Case("files", byte_count, trials, partial(check_copy, self._small_files))
 
 
-def run_case(case: Case, output_root: Path, repeat_count: int) -> list[Series]:
+def run_case(case: Case, options: argparse.Namespace) -> list[Series]:
     results = [Series(case.name, program, case.byte_count) for program in case.trials]
-    for repeat in range(1 + repeat_count * case.repeat_factor):
+    for repeat in range(options.warmups + options.repeats * case.repeat_factor):
         for series in results:
-            with tempfile.TemporaryDirectory(prefix="cep-", dir=output_root) as directory:
+            with tempfile.TemporaryDirectory(
+                prefix="cep-", dir=options.output_directory
+            ) as directory:
                 output = Path(directory) / "output"
                 sample = case.trials[series.program](output)
                 case.check_output(output)
-            if repeat > 0:
+            if repeat >= options.warmups:
                 series.samples.append(sample)
     return results
 
@@ -136,6 +138,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--gibibytes", type=int, default=4, help="size of the large file")
     parser.add_argument("--file-count", type=int, default=100_000)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--warmups", type=int, choices=range(4), default=1, help="untimed runs")
     options = parser.parse_args()
     if unknown_cases := set(options.cases) - set(CASES):
         parser.error(f"unknown cases {sorted(unknown_cases)}; expected some of {CASES}")
@@ -153,7 +156,7 @@ def main() -> None:
         print(TABLE_HEADER)
         for name in dict.fromkeys(options.cases or CASES):
             case = benchmark.prepare_case(name)
-            for series in run_case(case, options.output_directory, options.repeats):
+            for series in run_case(case, options):
                 print(series.format_row(), flush=True)
 
 

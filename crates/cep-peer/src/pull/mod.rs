@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use cep_core::worker::{Action, PlannedPull, Worker};
-use cep_layout::{RequestLayout, VersionId};
+use cep_layout::{LEAF_BYTES, RequestLayout, VersionId};
 use cep_messages::dispatch::WorkerReport;
 use cep_store::worker::WorkerStore;
 use cep_transport::Endpoint;
@@ -26,6 +26,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
 pub(crate) use response::split_response;
+
+/// One TLS connection carries what one core can encrypt or decrypt, so bulk pulls alternate between
+/// this many. See `journal/data-path.md`.
+const CONNECTIONS_PER_SOURCE: usize = 2;
+/// The size from which a pull is bulk. The window allows it from about 100 MB/s.
+const MIN_BULK_PULL_BYTES: u64 = 1 << 20;
 
 /// What the owner of a [`Receiver`] must handle.
 pub(crate) enum ReceiverEvent {
@@ -46,7 +52,24 @@ enum SourceRequest {
     Probe,
 }
 
+impl SourceRequest {
+    fn is_bulk(&self) -> bool {
+        let Self::Pull(pull) = self else {
+            return false;
+        };
+        let leaf_count: u64 = pull.blocks.iter().map(|block| block.leaves.count()).sum();
+        leaf_count * LEAF_BYTES >= MIN_BULK_PULL_BYTES
+    }
+}
+
+/// The connections to one source. They fail together.
+#[derive(Default)]
 struct SourceHandle {
+    connections: [Option<ConnectionHandle>; CONNECTIONS_PER_SOURCE],
+    bulk_pull_count: usize,
+}
+
+struct ConnectionHandle {
     requests: mpsc::UnboundedSender<SourceRequest>,
     task: AbortOnDropHandle<()>,
 }
@@ -207,18 +230,25 @@ impl Receiver {
         if state.is_stopped {
             return;
         }
-        let source = state.sources.entry(address).or_insert_with(|| {
+        let has_spare_thread = state.sources.len() < self.runtime.metrics().num_workers();
+        let source = state.sources.entry(address).or_default();
+        let mut index = 0;
+        if has_spare_thread && request.is_bulk() {
+            source.bulk_pull_count += 1;
+            index = source.bulk_pull_count % CONNECTIONS_PER_SOURCE;
+        }
+        let connection = source.connections[index].get_or_insert_with(|| {
             let (requests, request_receiver) = mpsc::unbounded_channel();
             let task = self
                 .runtime
                 .spawn(self.clone().run_source(address, request_receiver));
-            SourceHandle {
+            ConnectionHandle {
                 requests,
                 task: AbortOnDropHandle::new(task),
             }
         });
         // If the task has just failed, its failure ends this request too.
-        let _ = source.requests.send(request);
+        let _ = connection.requests.send(request);
     }
 
     async fn run_source(
@@ -230,10 +260,12 @@ impl Receiver {
         tracing::debug!("the connection to source {address} has ended: {error}");
         self.update_state(|state, _| {
             // The state machine may have replaced this connection already.
-            if state
-                .sources
-                .get(&address)
-                .is_some_and(|source| source.task.abort_handle().id() == tokio::task::id())
+            let source = state.sources.get(&address);
+            let mut connections = source
+                .into_iter()
+                .flat_map(|source| source.connections.iter().flatten());
+            if connections
+                .any(|connection| connection.task.abort_handle().id() == tokio::task::id())
             {
                 state.sources.remove(&address);
                 state.worker.handle_source_failure(address);
