@@ -24,6 +24,8 @@ class Publication(NamedTuple):
     file_count: int
     byte_count: int
     is_replica: bool
+    unserved_byte_count: int
+    """The bytes of a replica that match the version, but that the node does not serve."""
 
 
 class Version(NamedTuple):

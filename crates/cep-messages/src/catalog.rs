@@ -11,7 +11,7 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::publication::{PublicationId, Task, TaskId, TaskResult};
+use crate::publication::{PublicationId, Task, TaskId, TaskResult, UnservedBytes};
 
 /// The limit of the paths in one [`CatalogCall::Resolve`].
 pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
@@ -42,7 +42,7 @@ pub enum CatalogCall {
         start: FileId,
     },
     /// Makes `node` adopt a publication from its data directory: [`CatalogReply::Done`], or
-    /// [`CatalogReply::Sealed`] if the version is sealed and the publication became a replica.
+    /// [`CatalogReply::Replicated`] if the version is sealed and the publication became a replica.
     Publish(PublishRequest),
     /// Seals an open version: [`CatalogReply::Sealed`], also if it was sealed already.
     Seal {
@@ -86,6 +86,7 @@ pub enum CatalogReply {
     /// The ID of the version that [`CatalogCommand::Open`] has found or created.
     Opened(VersionId),
     Sealed(VersionInfo),
+    Replicated(UnservedBytes),
     /// `generation` changes whenever a version is sealed, removed or given a replica.
     Tasks {
         tasks: Vec<(TaskId, Task)>,

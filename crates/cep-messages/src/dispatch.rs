@@ -174,7 +174,7 @@ pub struct UploadLoad {
 pub struct Holdings {
     pub version: VersionId,
     pub segments: RangeSet,
-    /// The cells of `segments` with retired bytes. The holder still serves their other bytes.
+    /// The cells of `segments` with retired or unpublished bytes. The holder serves the others.
     pub damaged_cells: RangeSet,
 }
 

@@ -71,10 +71,25 @@ pub enum Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TaskOutput {
     Done,
-    /// The segments that the publication replicates.
-    Replicated(RangeSet),
+    Replicated(Replica),
     Parts(PartPage),
     Roots(Vec<Hash>),
+}
+
+/// What a node serves of a publication to a sealed version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// The segments that it serves, wholly or in part.
+    pub segments: RangeSet,
+    pub unserved: UnservedBytes,
+}
+
+/// The bytes of a replica that equal the sealed content, but that its node does not serve.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnservedBytes {
+    pub byte_count: u64,
+    /// Names the ranges that contain those of the first segment.
+    pub first_ranges: String,
 }
 
 /// The result of a [`Task`].

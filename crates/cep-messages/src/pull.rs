@@ -61,6 +61,8 @@ impl BlockOutcome {
 pub enum Absence {
     /// The source does not have them.
     NotHeld,
+    /// The holder has published only other bytes of their segment.
+    NotPublished,
     /// The relay needs them itself and has not received them.
     Unready,
     /// The source's copy failed its check, or its file is changed, truncated or unreadable.

@@ -11,6 +11,7 @@ mod scheduler_client;
 mod server;
 mod source;
 mod stage;
+mod stall;
 mod transfer;
 
 pub use cep_layout::{NamedPattern, Pattern, VersionInfo, VersionName};

@@ -8,15 +8,20 @@ use std::time::Duration;
 
 use cep_layout::{NamedPattern, NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
-use cep_messages::publication::PublicationId;
-use cep_store::holder::{HolderError, NodeDirectory, PublicationSource, StagedPublication};
+use cep_messages::publication::{PublicationId, UnservedBytes};
+use cep_store::holder::{
+    HolderError, NodeDirectory, PublicationSource, StagedPublication, record_progress,
+};
 use tokio::time::{Instant, sleep};
 
+use crate::stall::wait_unless_stalled;
 use crate::{Error, ErrorKind, SchedulerClient};
 
 /// How long a publication waits for a node that is just starting.
 const NODE_START_TIMEOUT: Duration = Duration::from_secs(5);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A publisher warns when its own disk operations make no progress for this long.
+const STALL_WARNING_DELAY: Duration = Duration::from_secs(20);
 
 /// What to publish, and where.
 #[derive(Clone, Debug)]
@@ -34,12 +39,14 @@ pub struct PublishOptions {
 }
 
 /// What a publication has added.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PublishSummary {
     pub file_count: u64,
     pub byte_count: u64,
     /// Whether the version was sealed already, so that the bytes were compared with it.
     pub is_replica: bool,
+    /// Empty unless a replica has many ranges that end inside the 16 KiB groups of a segment.
+    pub unserved: UnservedBytes,
 }
 
 /// Publishes files in place, and returns when their bytes and hashes are durable.
@@ -65,23 +72,44 @@ pub async fn publish(
     };
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
-    let publication = PublicationId(rand::random());
-    let stage = move || StagedPublication::create(&directory, publication, &source);
-    let staged = tokio::task::spawn_blocking(stage)
-        .await
-        .map_err(Error::other)??;
+    let staged = stage_publication(directory, source).await?;
     let request = PublishRequest {
         name,
         node,
-        publication,
+        publication: staged.id,
         source: staged.description.clone(),
     };
-    let reply = client.call_catalog(CatalogCall::Publish(request)).await?;
+    let unserved = match client.call_catalog(CatalogCall::Publish(request)).await? {
+        CatalogReply::Replicated(unserved) => Some(unserved),
+        _ => None,
+    };
     Ok(PublishSummary {
         file_count: staged.file_count,
         byte_count: staged.byte_count,
-        is_replica: matches!(reply, CatalogReply::Sealed(_)),
+        is_replica: unserved.is_some(),
+        unserved: unserved.unwrap_or_default(),
     })
+}
+
+/// Hashes and syncs the files of `source`, and warns if a disk blocks.
+async fn stage_publication(
+    directory: NodeDirectory,
+    source: PublicationSource,
+) -> Result<StagedPublication, Error> {
+    let (id, path) = (PublicationId(rand::random()), source.path.clone());
+    record_progress();
+    let mut task =
+        tokio::task::spawn_blocking(move || StagedPublication::create(&directory, id, &source));
+    let result = match wait_unless_stalled(&mut task, STALL_WARNING_DELAY).await {
+        Some(result) => result,
+        None => {
+            tracing::warn!(
+                "reading or syncing {path:?} has been blocked for {STALL_WARNING_DELAY:?}; still waiting"
+            );
+            task.await
+        }
+    };
+    Ok(result.map_err(Error::other)??)
 }
 
 /// Returns the ID of the node that runs in `directory`.

@@ -68,7 +68,12 @@ impl Client {
         };
         Ok(Operation::new(async move {
             let summary = client.publish(options).await?;
-            Ok((summary.file_count, summary.byte_count, summary.is_replica))
+            Ok((
+                summary.file_count,
+                summary.byte_count,
+                summary.is_replica,
+                summary.unserved.byte_count,
+            ))
         }))
     }
 

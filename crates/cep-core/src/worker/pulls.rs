@@ -284,7 +284,7 @@ impl Worker {
                 leg.abandon(ShortfallCause::Unready);
                 return;
             }
-            // A holder has all of a segment or none of it.
+            // The holder has nothing of the segment.
             (Absence::NotHeld, Some(node), Some(segment)) => {
                 unserved = unserved.union(&leg.take_pending(segment.clone()));
                 self.availability.handle_denial(
@@ -292,6 +292,15 @@ impl Worker {
                     node,
                     &segment.into(),
                     UnavailableReason::Missing,
+                );
+            }
+            // The leaves are missing only as long as the segment's other holders do not answer.
+            (Absence::NotPublished, Some(node), _) => {
+                self.availability.handle_denial(
+                    now,
+                    node,
+                    &unserved,
+                    UnavailableReason::Unreachable,
                 );
             }
             (Absence::Damaged, Some(node), _) => {

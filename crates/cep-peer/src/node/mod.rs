@@ -1,5 +1,6 @@
 //! The holder process: a store, its range server, its session with the leader, and its tasks.
 
+mod fetcher;
 mod session;
 mod tasks;
 
@@ -33,6 +34,8 @@ pub struct NodeOptions {
     pub data_directory: PathBuf,
     /// The label in status output and errors. The default is the host name and the directory.
     pub name: Option<String>,
+    /// A publication or a seal fails when its disk operations make no progress for this long.
+    pub disk_timeout: Duration,
     pub peer: PeerOptions,
 }
 
@@ -57,11 +60,17 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     tracing::info!(%node, name, %address, "serving");
     let stages = Stages::new(
         config,
-        endpoint,
+        endpoint.clone(),
         server.clone(),
         options.peer.download_limit,
     );
-    let tasks = TaskRunner::new(client.clone(), node, store.clone());
+    let tasks = TaskRunner::new(
+        client.clone(),
+        endpoint,
+        node,
+        store.clone(),
+        options.disk_timeout,
+    );
     let holder = session::Holder {
         store,
         server,

@@ -8,16 +8,19 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionInfo};
+use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, RecordPage};
-use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
+use cep_messages::publication::{PublicationId, Replica, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
-use cep_store::holder::{HolderError, HolderStore, HolderWriter, SealedRecords};
+use cep_store::holder::{HolderError, HolderStore, HolderWriter, SealedRecords, record_progress};
+use cep_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
+use super::fetcher::BlockFetcher;
 use crate::catalog::{self, call_catalog};
+use crate::stall::wait_unless_stalled;
 use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The delay after a failed poll or reconciliation.
@@ -26,9 +29,12 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The state that the two loops share.
 pub(super) struct TaskRunner {
     client: SchedulerClient,
+    endpoint: Endpoint,
     node: NodeId,
     store: Arc<HolderStore>,
-    writer: Arc<Mutex<HolderWriter>>,
+    /// An operation that has timed out keeps the lock until its disk answers.
+    writer: Arc<tokio::sync::Mutex<HolderWriter>>,
+    disk_timeout: Duration,
     /// The tasks that are queued or running. The leader has one per waiting publication or seal.
     running: Mutex<BTreeSet<TaskId>>,
     catalog_changed: Notify,
@@ -37,11 +43,19 @@ pub(super) struct TaskRunner {
 }
 
 impl TaskRunner {
-    pub(super) fn new(client: SchedulerClient, node: NodeId, store: Arc<HolderStore>) -> Self {
+    pub(super) fn new(
+        client: SchedulerClient,
+        endpoint: Endpoint,
+        node: NodeId,
+        store: Arc<HolderStore>,
+        disk_timeout: Duration,
+    ) -> Self {
         Self {
             client,
+            endpoint,
             node,
-            writer: Arc::new(Mutex::new(HolderWriter::new(store.clone()))),
+            writer: Arc::new(HolderWriter::new(store.clone()).into()),
+            disk_timeout,
             store,
             running: Mutex::default(),
             catalog_changed: Notify::new(),
@@ -208,7 +222,7 @@ impl TaskRunner {
         &self,
         version: VersionInfo,
         publication: PublicationId,
-    ) -> Result<RangeSet, Error> {
+    ) -> Result<Replica, Error> {
         self.bind_parts(&version).await?;
         let names = self
             .write(move |writer| writer.list_staged_files(publication))
@@ -226,17 +240,32 @@ impl TaskRunner {
             }
             Err(_) => RecordPage::new(version),
         };
-        self.write(move |writer| writer.add_replica(publication, &borrow_records(&page)))
-            .await
+        let mut fetcher = BlockFetcher::new(self.endpoint.clone(), &page);
+        self.write(move |writer| {
+            writer.add_replica(publication, &borrow_records(&page), &mut |holder, block| {
+                fetcher.fetch_block(holder, block)
+            })
+        })
+        .await
     }
 
-    /// Runs a blocking operation of the writer.
+    /// Runs a blocking operation of the writer. Fails if it or an earlier one is blocked.
     async fn write<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&mut HolderWriter) -> Result<T, HolderError> + Send + 'static,
     ) -> Result<T, Error> {
-        let writer = self.writer.clone();
-        let result = tokio::task::spawn_blocking(move || operation(&mut writer.lock())).await;
+        let run = async {
+            let mut writer = self.writer.clone().lock_owned().await;
+            record_progress();
+            tokio::task::spawn_blocking(move || operation(&mut writer)).await
+        };
+        let Some(result) = wait_unless_stalled(run, self.disk_timeout).await else {
+            return Err(Error::other(format_args!(
+                "the node's data directory or a published file has been blocked for {:?} \
+                 (see `cep node --disk-timeout`)",
+                self.disk_timeout
+            )));
+        };
         Ok(result.map_err(Error::other)??)
     }
 }

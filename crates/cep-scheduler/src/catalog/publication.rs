@@ -106,20 +106,20 @@ impl CatalogService {
             version: version.clone(),
             publication,
         };
-        let segments = match self.run_task(node, task).await {
-            Ok(TaskOutput::Replicated(segments)) => Ok(segments),
+        let replica = match self.run_task(node, task).await {
+            Ok(TaskOutput::Replicated(replica)) => Ok(replica),
             Ok(_) => Err(TaskError::unexpected_output()),
             Err(error) => Err(error),
         };
-        let segments = segments.map_err(|error| self.convert_task_error(node, error))?;
+        let replica = replica.map_err(|error| self.convert_task_error(node, error))?;
         self.propose(CatalogCommand::AddReplica {
             version: version.id,
             node,
-            segments,
+            segments: replica.segments,
         })
         .await?;
         self.wait_until_bound(node, &version).await;
-        Ok(CatalogReply::Sealed(version))
+        Ok(CatalogReply::Replicated(replica.unserved))
     }
 
     fn convert_task_error(&self, node: NodeId, error: TaskError) -> CallError {

@@ -6,12 +6,15 @@
 use std::fs::File;
 use std::path::Path;
 
-use cep_layout::{CellId, Extent, FileRecord, Hash, SegmentId, SegmentRecord, VersionInfo};
+use cep_layout::{
+    CellId, Extent, FileRecord, Hash, RangeSet, SegmentId, SegmentRecord, VersionInfo,
+};
 use cep_proof::Row;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::error::{HolderError, IoContext};
+use super::fragment::Fragment;
 use super::groups::{hash_readable_groups, list_groups};
 use super::part_tree::PartTree;
 use super::parts::{PartEntry, PartTable, covers};
@@ -39,6 +42,8 @@ pub(super) struct BoundSegment {
     pub tree_offset: u64,
     /// Whether the part yielded `root`. If not, a check finds the intact groups.
     pub is_verified: bool,
+    /// Set if the part has only some bytes of the segment.
+    pub fragment: Option<Box<Fragment>>,
 }
 
 /// The content of an index file.
@@ -114,7 +119,7 @@ impl SealedRecords<'_> {
 }
 
 impl BoundSegment {
-    fn new(record: &SegmentRecord, entry: &PartEntry, tree_offset: u64) -> Self {
+    pub(super) fn new(record: &SegmentRecord, entry: &PartEntry, tree_offset: u64) -> Self {
         Self {
             id: record.id,
             extent: record.extent.clone(),
@@ -123,6 +128,26 @@ impl BoundSegment {
             source: entry.part.source.clone(),
             tree_offset,
             is_verified: false,
+            fragment: None,
+        }
+    }
+
+    /// Returns the groups that the segment has and this copy of it does not.
+    pub(super) fn get_absent_groups(&self) -> &RangeSet {
+        static EMPTY: RangeSet = RangeSet::new();
+        self.fragment
+            .as_ref()
+            .map_or(&EMPTY, |fragment| &fragment.absent_groups)
+    }
+
+    /// Returns the groups that are read from the published file.
+    pub(super) fn list_published_groups(&self) -> RangeSet {
+        let groups = list_groups(&self.extent);
+        match &self.fragment {
+            Some(fragment) => {
+                groups.subtract(&fragment.absent_groups.union(&fragment.copied_groups))
+            }
+            None => groups,
         }
     }
 

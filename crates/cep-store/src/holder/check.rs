@@ -33,12 +33,12 @@ impl HeldSegment {
         let bound = &self.bound;
         let (checked, fingerprint) = match scope {
             CheckScope::Groups(groups) => (
-                groups.intersect(&list_groups(&bound.extent)),
+                groups.intersect(&bound.list_published_groups()),
                 previous.fingerprint,
             ),
             CheckScope::ChangedFile => match bound.source.read_fingerprint() {
                 current if current == previous.fingerprint => return false,
-                current => (list_groups(&bound.extent), current),
+                current => (bound.list_published_groups(), current),
             },
         };
         // The check opens both files by path, so reads must stop using any that were replaced.
@@ -84,8 +84,7 @@ impl HeldSegment {
     fn rebuild_tree(&self, tree: &StoredTree, stored: &[Row]) -> RangeSet {
         let bound = &self.bound;
         let groups = list_groups(&bound.extent);
-        let actual_groups = hash_readable_groups(&bound.source, &bound.extent, groups.clone());
-        let (actual, _) = tree.fold_rows(actual_groups);
+        let (actual, _) = tree.fold_rows(self.hash_published_groups(&stored[0]));
         let (refolded, _) = tree.fold_rows(stored[0].clone());
         let top_index = groups.bounds().unwrap_or_default().start >> stored.len();
         let mut trusted = HashMap::from([(top_index, bound.root)]);
@@ -98,15 +97,29 @@ impl HeldSegment {
         }
         if let Err(error) = self.write_rows(tree, &rows) {
             tracing::warn!(path = ?self.trees_path, "cannot repair hashes: {error}");
-            return groups;
+            return groups.subtract(bound.get_absent_groups());
         }
         tracing::info!(path = ?bound.source.path, "rebuilt the hashes of {}", bound.extent.format_runs());
         let damaged = actual[0]
             .iter()
             .filter(|(node, hash)| trusted.get(&node.index) != Some(hash));
-        damaged
+        let damaged: RangeSet = damaged
             .map(|(node, _)| node.index..node.index + 1)
-            .collect()
+            .collect();
+        damaged.subtract(bound.get_absent_groups())
+    }
+
+    /// Returns the `stored` group hashes, in which those of the published file are computed anew.
+    fn hash_published_groups(&self, stored: &Row) -> Row {
+        let bound = &self.bound;
+        let actual =
+            hash_readable_groups(&bound.source, &bound.extent, bound.list_published_groups());
+        let mut actual = actual.iter().peekable();
+        let hashes = stored.iter().map(|(node, stored_hash)| {
+            let computed = actual.next_if(|(actual_node, _)| *actual_node == node);
+            computed.map_or(stored_hash, |(_, hash)| hash)
+        });
+        Row::new(GROUP_LEVEL, stored.indexes().clone(), hashes.collect())
     }
 
     fn write_rows(&self, tree: &StoredTree, rows: &[Row]) -> io::Result<()> {

@@ -28,6 +28,15 @@ pub enum HolderError {
     Changed { path: PathBuf, ranges: String },
     #[error("the stored hashes of {0:?} are damaged; publish it again")]
     DamagedHashes(PathBuf),
+    #[error(
+        "cannot compare {part} of {file_name:?} with the sealed content: no holder serves the rest \
+         of their segment, {segment}; start a holder, or publish the whole segment"
+    )]
+    Unverifiable {
+        file_name: String,
+        part: String,
+        segment: String,
+    },
     #[error("cannot start the hashing threads: {0}")]
     ThreadPool(rayon::ThreadPoolBuildError),
     /// The arguments of a publication or a task are wrong.

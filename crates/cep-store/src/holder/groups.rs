@@ -8,6 +8,7 @@ use cep_layout::{Extent, GROUP_BYTES, Hash, RangeSet, format_ranges};
 use cep_proof::{GROUP_LEVEL, Row, Tree};
 use rayon::prelude::*;
 
+use super::progress::record_progress;
 use super::source_file::{SourceFile, SourceReader};
 
 /// The groups that are read and hashed at a time. They stay in the processor's cache.
@@ -64,6 +65,7 @@ pub(super) fn read_groups(
     let offsets = extent.expand(get_group_bytes(groups));
     data.clear();
     reader.read_bytes(&offsets, data)?;
+    record_progress();
     let row = Row::from_bytes(&offsets, data).fold_to(GROUP_LEVEL);
     Ok((offsets, row))
 }

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::error::{HolderError, IoContext};
+use super::progress::record_progress;
 use crate::files::{append_record, parse_record, write_atomically};
 
 /// The version of every file in a node's data directory.
@@ -23,6 +24,7 @@ pub(super) fn write_index<T: Serialize>(path: &Path, value: &T) -> Result<(), Ho
             encoding.len()
         )));
     }
+    record_progress();
     let mut content = Vec::new();
     append_record(&mut content, &[&[FORMAT_VERSION], &encoding]);
     write_atomically(path, &content).context("write", path)
@@ -31,6 +33,7 @@ pub(super) fn write_index<T: Serialize>(path: &Path, value: &T) -> Result<(), Ho
 /// Reads the value that [`write_index`] stored at `path`.
 pub(super) fn read_index<T: DeserializeOwned>(path: &Path) -> Result<T, HolderError> {
     let content = fs::read(path).context("read", path)?;
+    record_progress();
     let describe_damage = || HolderError::DamagedIndex(path.to_owned());
     let body = parse_record(&content).and_then(<[u8]>::split_first);
     match body.ok_or_else(describe_damage)? {

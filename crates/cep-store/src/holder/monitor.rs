@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cep_layout::{SegmentId, VersionId};
+use cep_layout::VersionId;
 
 use super::check::CheckScope;
+use super::segment::CopyKey;
 use super::store::HolderStore;
 
 /// The fingerprints that one step compares. Each is a request to a shared file system's server.
@@ -20,9 +21,9 @@ const FIRST_RETRY_STEP_COUNT: u64 = 4;
 pub struct Monitor {
     store: Arc<HolderStore>,
     /// The next segment to visit.
-    cursor: (VersionId, SegmentId),
+    cursor: (VersionId, CopyKey),
     /// For each damaged segment, the number of steps since it was found.
-    damage_ages: BTreeMap<(VersionId, SegmentId), u64>,
+    damage_ages: BTreeMap<(VersionId, CopyKey), u64>,
 }
 
 impl Monitor {
@@ -57,11 +58,11 @@ impl Monitor {
             let start = if id == first_version {
                 first_segment
             } else {
-                0
+                CopyKey::default()
             };
-            for (&segment_id, segment) in version.segments.range(start..) {
+            for (&key, segment) in version.segments.range(start..) {
                 if visited_count == SEGMENTS_PER_STEP {
-                    self.cursor = (id, segment_id);
+                    self.cursor = (id, key);
                     return;
                 }
                 visited_count += 1;

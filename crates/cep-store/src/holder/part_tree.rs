@@ -14,6 +14,7 @@ use super::groups::{
     hash_readable_groups, list_groups, read_groups, split_into_reads,
 };
 use super::parts::{Part, PartEntry};
+use super::progress::record_progress;
 use super::source_file::{SourceReader, append_subset};
 
 /// The group hashes of a part as they were published.
@@ -34,6 +35,7 @@ pub(super) struct SegmentGroups {
 impl<'a> PartTree<'a> {
     /// Reads the part's hashes and checks them against its root.
     pub(super) fn load(entry: &'a PartEntry) -> Result<Self, HolderError> {
+        record_progress();
         let PartEntry { part, hashes_path } = entry;
         let groups = list_groups(&part.summary.extent);
         let indexes: Vec<_> = groups.iter().flatten().collect();
@@ -65,9 +67,13 @@ impl<'a> PartTree<'a> {
 
     /// Returns the root of `segment`, which the part covers.
     pub(super) fn compute_root(&self, segment: &Extent) -> Result<Hash, HolderError> {
+        Ok(fold_groups(segment, self.compute_groups(segment)?))
+    }
+
+    /// Like [`Self::derive_groups`], but fails if a cut group differs from the publication.
+    pub(super) fn compute_groups(&self, segment: &Extent) -> Result<Row, HolderError> {
         let SegmentGroups { groups, changed } = self.derive_groups(segment);
-        self.check_unchanged(&changed)?;
-        Ok(fold_groups(segment, groups))
+        self.check_unchanged(&changed).map(|()| groups)
     }
 
     /// Returns the group hashes of `segment`, which the part covers.

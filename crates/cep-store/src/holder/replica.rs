@@ -1,19 +1,24 @@
 //! The conditions under which a publication becomes a replica of a sealed version.
 
-use cep_layout::{Extent, FileId, LayoutError};
+use std::fs::File;
+use std::path::Path;
 
-use super::binding::{Binding, SealedRecords};
-use super::error::HolderError;
-use super::parts::PartTable;
+use cep_layout::{Extent, LayoutError, SegmentRecord};
+use cep_messages::publication::UnservedBytes;
 
-/// Checks that every part is in a file of the version and consists of whole segments.
-pub(super) fn check_layout(table: &PartTable, records: &SealedRecords) -> Result<(), HolderError> {
-    let mut covered_bytes = vec![0; table.entries.len()];
-    for (index, segment) in records.assign_segments(table) {
-        covered_bytes[index] += segment.extent.byte_count();
-    }
-    for (entry, covered_bytes) in table.entries.iter().zip(covered_bytes) {
-        let part = &entry.part.summary;
+use super::binding::{Binding, BoundSegment, SealedRecords};
+use super::error::{HolderError, IoContext};
+use super::fragment::{FetchBlock, Fragment, FragmentError, Overlap};
+use super::groups::{format_groups, get_group_bytes, list_groups};
+use super::part_tree::PartTree;
+use super::parts::{PartEntry, PartTable, covers};
+
+/// The limit of the edges that the fragments of one publication copy. A node keeps them in memory.
+const MAX_COPIED_BYTES: u64 = 16 << 20;
+
+/// Checks that every part has the name and the length of a file of the version.
+pub(super) fn check_files(table: &PartTable, records: &SealedRecords) -> Result<(), HolderError> {
+    for part in table.entries.iter().map(|entry| &entry.part.summary) {
         let refuse = |reason: &str| Err(describe_refusal(records, &part.name, reason));
         let Ok(file) = records
             .files
@@ -24,13 +29,6 @@ pub(super) fn check_layout(table: &PartTable, records: &SealedRecords) -> Result
         let (actual, expected) = (part.file_length, records.files[file].length);
         if actual != expected {
             return refuse(&format!("has {actual} bytes, expected {expected}"));
-        }
-        if covered_bytes < part.extent.byte_count() {
-            return refuse(&describe_fraction(
-                &part.extent,
-                records.files[file].id,
-                records,
-            )?);
         }
     }
     Ok(())
@@ -46,34 +44,103 @@ pub(super) fn check_content(binding: &Binding, records: &SealedRecords) -> Resul
         .iter()
         .find(|record| record.id == segment.id);
     let name = record.map_or("", |record| records.get_file_name(record));
-    let reason = format!(
-        "differs from the sealed content within {}",
-        segment.extent.format_runs()
-    );
-    Err(describe_refusal(records, name, &reason))
+    Err(describe_difference(records, name, &segment.extent))
 }
 
-/// Names the first segment of which `part` has only some bytes.
-fn describe_fraction(
-    part: &Extent,
-    file: FileId,
+/// Verifies the bytes that `table` has of the segments that it does not cover, and adds them to
+/// `binding`. Their trees are appended to the file at `trees_path`, and synced.
+pub(super) fn add_fragments(
+    table: &PartTable,
     records: &SealedRecords,
-) -> Result<String, LayoutError> {
-    for segment in records
-        .segments
-        .iter()
-        .filter(|segment| segment.file == file)
-    {
-        let overlap = part.intersect(&segment.extent)?;
-        if (1..segment.extent.byte_count()).contains(&overlap.byte_count()) {
-            return Ok(format!(
-                "has only {} of the segment at {}; a replica consists of whole segments",
-                overlap.format_runs(),
-                segment.extent.format_runs()
-            ));
+    fetch_block: &mut FetchBlock,
+    binding: &mut Binding,
+    trees_path: &Path,
+) -> Result<UnservedBytes, HolderError> {
+    let file = File::options()
+        .write(true)
+        .open(trees_path)
+        .context("open", trees_path)?;
+    let mut copy_budget_bytes = MAX_COPIED_BYTES;
+    let mut unserved = UnservedBytes::default();
+    for segment in records.segments {
+        let name = records.get_file_name(segment);
+        let Some((entry, extent)) = find_overlap(&table.entries[table.find_file(name)], segment)?
+        else {
+            continue;
+        };
+        let groups = PartTree::load(entry)?.compute_groups(&extent)?;
+        let overlap = Overlap {
+            segment,
+            extent: &extent,
+            groups,
+        };
+        let (fragment, groups) = match overlap.verify(fetch_block, &mut copy_budget_bytes) {
+            Ok(verified) => verified,
+            Err(FragmentError::Differs) => return Err(describe_difference(records, name, &extent)),
+            Err(FragmentError::Unverifiable) => {
+                return Err(HolderError::Unverifiable {
+                    file_name: name.to_owned(),
+                    part: extent.format_runs(),
+                    segment: segment.extent.format_runs(),
+                });
+            }
+        };
+        count_unserved(&mut unserved, name, &extent, &fragment);
+        if fragment.absent_groups == list_groups(&segment.extent) {
+            continue;
         }
+        let last_tree = binding.segments.last().map(BoundSegment::locate_tree);
+        let tree_offset = last_tree.map_or(0, |tree| tree.get_end_offset());
+        let bound = BoundSegment {
+            is_verified: true,
+            fragment: Some(Box::new(fragment)),
+            ..BoundSegment::new(segment, entry, tree_offset)
+        };
+        let tree = bound.locate_tree();
+        tree.write_rows(&file, &tree.fold_rows(groups).0)
+            .context("write", trees_path)?;
+        binding.segments.push(bound);
     }
-    Ok("has bytes outside its segments".to_owned())
+    file.sync_all().context("write", trees_path)?;
+    Ok(unserved)
+}
+
+/// Returns the part of one publication that has some but not all bytes of `segment`, and those
+/// bytes. Parts and segments end at the same aligned windows, so there is at most one.
+fn find_overlap<'a>(
+    entries: &'a [PartEntry],
+    segment: &SegmentRecord,
+) -> Result<Option<(&'a PartEntry, Extent)>, LayoutError> {
+    let bounds = segment.extent.bounds();
+    let entry = entries
+        .iter()
+        .find(|entry| entry.part.summary.extent.overlaps(&bounds));
+    let Some(entry) = entry.filter(|entry| !covers(&entry.part.summary.extent, &segment.extent))
+    else {
+        return Ok(None);
+    };
+    let overlap = entry.part.summary.extent.intersect(&segment.extent)?;
+    Ok((!overlap.is_empty()).then_some((entry, overlap)))
+}
+
+/// Adds the bytes of `extent`, a part of the file `name`, that `fragment` does not serve.
+fn count_unserved(unserved: &mut UnservedBytes, name: &str, extent: &Extent, fragment: &Fragment) {
+    let groups = fragment.absent_groups.intersect(&list_groups(extent));
+    if unserved.byte_count == 0 && !groups.is_empty() {
+        unserved.first_ranges = format!("{} of {name:?}", format_groups(extent, &groups));
+    }
+    let windows = groups.iter().map(get_group_bytes);
+    unserved.byte_count += windows
+        .map(|window| extent.count_bytes(window))
+        .sum::<u64>();
+}
+
+fn describe_difference(records: &SealedRecords, file_name: &str, extent: &Extent) -> HolderError {
+    let reason = format!(
+        "differs from the sealed content within {}",
+        extent.format_runs()
+    );
+    describe_refusal(records, file_name, &reason)
 }
 
 fn describe_refusal(records: &SealedRecords, file_name: &str, reason: &str) -> HolderError {

@@ -11,6 +11,7 @@ use cep_layout::{
 use walkdir::WalkDir;
 
 use super::error::{HolderError, IoContext};
+use super::progress::record_progress;
 use super::source_file::{Fingerprint, SourceFile};
 
 /// What to publish.
@@ -220,6 +221,7 @@ fn describe_whole_file(
     path: PathBuf,
     metadata: &Metadata,
 ) -> Result<ScannedFile, HolderError> {
+    record_progress();
     validate_file_name(&name)?;
     convert_to_text(&path)?;
     if !metadata.is_file() {

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use cep_layout::{Hash, RangeSet};
+use cep_layout::{Hash, RangeSet, SegmentId};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource};
 use parking_lot::Mutex;
@@ -13,8 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use super::binding::BoundSegment;
 use super::file_cache::FileCache;
+use super::fragment::Fragment;
 use super::source_file::{Fingerprint, SourceReader};
 use super::stored_tree::StoredTree;
+
+/// Identifies a node's copy of a segment by the segment and the number of its binding. A node has
+/// several copies only if it has fragments.
+pub(super) type CopyKey = (SegmentId, u64);
 
 /// What the latest checks of a segment have found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +55,18 @@ impl HeldSegment {
         }
     }
 
+    pub(super) fn get_key(&self) -> CopyKey {
+        (self.bound.id, self.binding_number)
+    }
+
+    /// Returns the groups of the segment that are damaged or absent.
+    pub(super) fn list_unserved_groups(&self) -> RangeSet {
+        self.health
+            .lock()
+            .damaged_groups
+            .union(self.bound.get_absent_groups())
+    }
+
     /// Returns the positions of the stored hashes, which are computed on first use.
     pub(super) fn get_tree(&self) -> &StoredTree {
         self.tree.get_or_init(|| self.bound.locate_tree())
@@ -60,7 +77,7 @@ impl HeldSegment {
         Some(self.health.lock().clone()).filter(|health| *health != get_initial_health(&self.bound))
     }
 
-    /// Appends the payload of the leaves of `request` that are not in a damaged group.
+    /// Appends the payload of the leaves of `request` that are in no damaged or absent group.
     pub(super) fn read_block(
         &self,
         files: &FileCache,
@@ -86,6 +103,7 @@ impl HeldSegment {
         block.encode(
             &mut SegmentSource {
                 reader,
+                fragment: self.bound.fragment.as_deref(),
                 tree,
                 trees_file,
             },
@@ -94,21 +112,24 @@ impl HeldSegment {
         Ok(outcome)
     }
 
-    fn select_intact_leaves(&self, leaves: &RangeSet) -> BlockOutcome {
+    /// Returns which of `leaves` this copy serves. Does no I/O.
+    pub(super) fn select_intact_leaves(&self, leaves: &RangeSet) -> BlockOutcome {
         let bounds = leaves.bounds().unwrap_or_default();
-        let groups = bounds.start >> GROUP_LEVEL..(bounds.end >> GROUP_LEVEL) + 1;
-        let health = self.health.lock();
-        let damaged = health.damaged_groups.iter_within(groups);
-        let damaged: RangeSet = damaged
-            .map(|run| run.start << GROUP_LEVEL..run.end << GROUP_LEVEL)
-            .collect();
-        if damaged.is_empty() || damaged.intersect(leaves).is_empty() {
-            return BlockOutcome::Complete;
-        }
-        BlockOutcome::Partial {
-            served: leaves.subtract(&damaged),
-            reason: Absence::Damaged,
-        }
+        let window = bounds.start >> GROUP_LEVEL..(bounds.end >> GROUP_LEVEL) + 1;
+        let find_leaves = |groups: &RangeSet| {
+            let runs = groups.iter_within(window.clone());
+            let runs = runs.map(|run| run.start << GROUP_LEVEL..run.end << GROUP_LEVEL);
+            runs.collect::<RangeSet>().intersect(leaves)
+        };
+        let damaged = find_leaves(&self.health.lock().damaged_groups);
+        let absent = find_leaves(self.bound.get_absent_groups());
+        let reason = match (damaged.is_empty(), absent.is_empty()) {
+            (true, true) => return BlockOutcome::Complete,
+            (true, false) => Absence::NotPublished,
+            (false, _) => Absence::Damaged,
+        };
+        let served = leaves.subtract(&damaged.union(&absent));
+        BlockOutcome::Partial { served, reason }
     }
 }
 
@@ -123,6 +144,7 @@ fn get_initial_health(bound: &BoundSegment) -> Health {
 /// The open files of a segment, as the proof encoder reads them.
 struct SegmentSource<'a> {
     reader: SourceReader<'a>,
+    fragment: Option<&'a Fragment>,
     tree: &'a StoredTree,
     trees_file: Option<Arc<File>>,
 }
@@ -139,6 +161,9 @@ impl TreeSource for SegmentSource<'_> {
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {
-        self.reader.read_bytes(offsets, output)
+        match self.fragment {
+            Some(fragment) => fragment.read_bytes(&mut self.reader, offsets, output),
+            None => self.reader.read_bytes(offsets, output),
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use cep_layout::{RangeSet, SegmentId, VersionId};
+use cep_layout::{RangeSet, VersionId};
 use cep_messages::dispatch::Holdings;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::GROUP_LEVEL;
@@ -13,9 +13,9 @@ use parking_lot::{Mutex, RwLock};
 
 use super::check::CheckScope;
 use super::directory::NodeDirectory;
-use super::error::HolderError;
+use super::error::{HolderError, IoContext};
 use super::file_cache::FileCache;
-use super::segment::HeldSegment;
+use super::segment::{CopyKey, HeldSegment};
 use super::version::HeldVersion;
 use crate::BlockSource;
 
@@ -28,7 +28,7 @@ pub struct HolderStore {
     unannounced: Mutex<BTreeSet<VersionId>>,
     pub(super) unsaved: Mutex<BTreeSet<VersionId>>,
     /// The segments that a check has left damaged since the monitor last took them.
-    pub(super) newly_damaged: Mutex<BTreeSet<(VersionId, SegmentId)>>,
+    pub(super) newly_damaged: Mutex<BTreeSet<(VersionId, CopyKey)>>,
     _lock: File,
 }
 
@@ -103,21 +103,33 @@ impl HolderStore {
         if !segment.health.lock().damaged_groups.is_empty() {
             self.newly_damaged
                 .lock()
-                .insert((version, segment.bound.id));
+                .insert((version, segment.get_key()));
         }
     }
 
-    pub(super) fn get_segment(
+    pub(super) fn get_segment(&self, version: VersionId, key: CopyKey) -> Option<Arc<HeldSegment>> {
+        self.get_version(version)?.segments.get(&key).cloned()
+    }
+
+    /// Reads `block` from the copy that has the most of it.
+    fn read_best_copy(
         &self,
-        version: VersionId,
-        segment: SegmentId,
-    ) -> Option<Arc<HeldSegment>> {
-        self.versions
-            .read()
-            .get(&version)?
-            .segments
-            .get(&segment)
-            .cloned()
+        version: &HeldVersion,
+        block: &BlockRequest,
+        payload: &mut Vec<u8>,
+    ) -> Result<BlockOutcome, HolderError> {
+        let count_served = |copy: &HeldSegment| {
+            copy.select_intact_leaves(&block.leaves)
+                .get_served(block)
+                .count()
+        };
+        let copies = version.iter_copies(block.segment);
+        let Some(copy) = copies.max_by(|left, right| count_served(left).cmp(&count_served(right)))
+        else {
+            return Ok(BlockOutcome::absent(Absence::NotHeld));
+        };
+        let result = copy.read_block(&self.files, block, payload);
+        result.context("read a block of", &copy.bound.source.path)
     }
 }
 
@@ -128,30 +140,30 @@ impl BlockSource for HolderStore {
         block: &BlockRequest,
         payload: &mut Vec<u8>,
     ) -> BlockOutcome {
-        let Some(segment) = self.get_segment(version, block.segment) else {
+        let Some(held) = self.get_version(version) else {
             return BlockOutcome::absent(Absence::NotHeld);
         };
-        let result = segment
-            .read_block(&self.files, block, payload)
-            .or_else(|_| {
-                // The check retires the unreadable groups, so that the others can be served.
-                self.check_block(version, block);
-                segment.read_block(&self.files, block, payload)
-            });
+        let result = self.read_best_copy(&held, block, payload).or_else(|_| {
+            // The check retires the unreadable groups, so that the others can be served.
+            self.check_block(version, block);
+            self.read_best_copy(&held, block, payload)
+        });
         result.unwrap_or_else(|error| {
-            tracing::warn!(path = ?segment.bound.source.path, "cannot read a block: {error}");
+            tracing::warn!("{error}");
             BlockOutcome::absent(Absence::Damaged)
         })
     }
 
     fn check_block(&self, version: VersionId, block: &BlockRequest) {
-        let Some(segment) = self.get_segment(version, block.segment) else {
+        let Some(held) = self.get_version(version) else {
             return;
         };
         let runs = block.leaves.iter();
         let groups: RangeSet = runs
             .map(|run| run.start >> GROUP_LEVEL..run.end.div_ceil(1 << GROUP_LEVEL))
             .collect();
-        self.check_segment(version, &segment, CheckScope::Groups(groups));
+        for copy in held.iter_copies(block.segment) {
+            self.check_segment(version, copy, CheckScope::Groups(groups.clone()));
+        }
     }
 }

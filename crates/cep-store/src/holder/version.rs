@@ -11,16 +11,16 @@ use super::binding::{Binding, SEGMENTS_EXTENSION, TREES_EXTENSION};
 use super::error::HolderError;
 use super::groups::get_group_bytes;
 use super::index_file::{list_numbered, read_optional_index, remove_index, write_index};
-use super::segment::{Health, HeldSegment};
+use super::segment::{CopyKey, Health, HeldSegment};
 
-/// The stored health of the segments whose files have changed, by binding number and segment.
-type HealthRecords = Vec<(u64, SegmentId, Health)>;
+/// The stored health of the segments whose files have changed, by copy.
+type HealthRecords = Vec<(CopyKey, Health)>;
 
 /// An immutable set of held segments. A new binding replaces the whole value.
 #[derive(Clone)]
 pub(super) struct HeldVersion {
     pub info: VersionInfo,
-    pub segments: BTreeMap<SegmentId, Arc<HeldSegment>>,
+    pub segments: BTreeMap<CopyKey, Arc<HeldSegment>>,
     directory: PathBuf,
 }
 
@@ -48,9 +48,8 @@ impl HeldVersion {
             return Ok(None);
         };
         let records = read_optional_index::<HealthRecords>(&version.get_health_path())?;
-        for (number, id, health) in records.into_iter().flatten() {
-            let segment = version.segments.get(&id);
-            if let Some(segment) = segment.filter(|segment| segment.binding_number == number) {
+        for (key, health) in records.into_iter().flatten() {
+            if let Some(segment) = version.segments.get(&key) {
                 *segment.health.lock() = health;
             }
         }
@@ -87,9 +86,10 @@ impl HeldVersion {
 
     /// Durably records the results of checks, so that a restart does not repeat them.
     pub(super) fn save_health(&self) -> Result<(), HolderError> {
-        let records = self.segments.iter().filter_map(|(&id, segment)| {
-            Some((segment.binding_number, id, segment.get_changed_health()?))
-        });
+        let records = self
+            .segments
+            .iter()
+            .filter_map(|(&key, segment)| Some((key, segment.get_changed_health()?)));
         write_index::<HealthRecords>(&self.get_health_path(), &records.collect())
     }
 
@@ -97,7 +97,13 @@ impl HeldVersion {
     pub(super) fn get_holdings(&self) -> Holdings {
         let mut segments = RangeSet::new();
         let mut damaged_cells = Vec::new();
-        for (&id, held) in &self.segments {
+        let mut copies = self.segments.values().peekable();
+        while let Some(held) = copies.next() {
+            let id = held.bound.id;
+            let mut unserved_groups = held.list_unserved_groups();
+            while let Some(other) = copies.next_if(|other| other.bound.id == id) {
+                unserved_groups = unserved_groups.intersect(&other.list_unserved_groups());
+            }
             segments.push(id.into()..u64::from(id) + 1);
             let (bound, cell_shift) = (&held.bound, self.info.cell_shift);
             let grid = CellGrid {
@@ -105,7 +111,7 @@ impl HeldVersion {
                 first_cell: bound.first_cell,
                 cell_shift,
             };
-            for groups in held.health.lock().damaged_groups.iter() {
+            for groups in unserved_groups {
                 damaged_cells.extend(grid.find_cells(&get_group_bytes(groups).into()));
             }
         }
@@ -117,13 +123,32 @@ impl HeldVersion {
         }
     }
 
-    /// A segment that failed its verification never displaces an earlier copy.
+    /// Iterates over the copies of `segment`, oldest first.
+    pub(super) fn iter_copies(
+        &self,
+        segment: SegmentId,
+    ) -> impl Iterator<Item = &Arc<HeldSegment>> {
+        let copies = self.segments.range((segment, 0)..=(segment, u64::MAX));
+        copies.map(|(_, copy)| copy)
+    }
+
+    /// A copy displaces the earlier ones that have no other groups, unless it failed its
+    /// verification.
     fn add_binding(&mut self, number: u64, binding: Binding) {
         let trees_path: Arc<Path> = self.get_binding_path(number, TREES_EXTENSION).into();
         for bound in binding.segments {
-            if bound.is_verified || !self.segments.contains_key(&bound.id) {
+            let is_displaced = |earlier: &&Arc<HeldSegment>| {
+                let absent_groups = earlier.bound.get_absent_groups();
+                bound.get_absent_groups().subtract(absent_groups).is_empty()
+            };
+            let displaced = self.iter_copies(bound.id).filter(is_displaced);
+            let displaced: Vec<_> = displaced.map(|copy| copy.get_key()).collect();
+            if bound.is_verified || displaced.is_empty() {
+                for key in displaced {
+                    self.segments.remove(&key);
+                }
                 let segment = HeldSegment::new(bound, number, trees_path.clone());
-                self.segments.insert(segment.bound.id, Arc::new(segment));
+                self.segments.insert(segment.get_key(), Arc::new(segment));
             }
         }
     }

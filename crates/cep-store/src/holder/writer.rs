@@ -2,20 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
-use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
-use cep_messages::publication::{PartIndex, PartPage, PublicationId};
+use cep_layout::{Extent, Hash, VersionId, VersionInfo};
+use cep_messages::publication::{PartIndex, PartPage, PublicationId, Replica};
 use rayon::prelude::*;
 
 use super::binding::{Binding, SealedRecords};
 use super::directory::create_directory;
 use super::error::{HolderError, IoContext};
+use super::fragment::FetchBlock;
 use super::part_tree::PartTree;
 use super::parts::{
     PartEntry, PartTable, adopt_publication, covers, discard_publications, has_publications,
     remove_publications,
 };
+use super::progress::record_progress;
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use super::{replica, run_on_all_cores};
@@ -158,7 +161,7 @@ impl HolderWriter {
         let version = records.version.id;
         self.get_table(version)?;
         let table = self.tables.remove(&version).unwrap_or_default();
-        self.add_binding(&table, records, |_| Ok(()))?;
+        self.add_binding(&table, records, |_, _| Ok(()))?;
         remove_publications(&self.store.directory.get_version_directory(version))
     }
 
@@ -173,17 +176,24 @@ impl HolderWriter {
         Ok(names)
     }
 
-    /// Keeps a staged publication as a replica if it equals the sealed content, and returns its
-    /// segments. `records` describes those of its files that the version has.
+    /// Keeps a staged publication as a replica if it equals the sealed content. `records` describes
+    /// those of its files that the version has. `fetch_block` is needed only for the segments of
+    /// which the publication has some but not all bytes.
     pub fn add_replica(
         &mut self,
         publication: PublicationId,
         records: &SealedRecords,
-    ) -> Result<RangeSet, HolderError> {
+        fetch_block: &mut FetchBlock,
+    ) -> Result<Replica, HolderError> {
         let table = self.load_staged(publication)?;
-        run_on_all_cores(|| replica::check_layout(&table, records))?;
-        self.add_binding(&table, records, |binding| {
-            replica::check_content(binding, records)
+        replica::check_files(&table, records)?;
+        self.add_binding(&table, records, |binding, trees_path| {
+            replica::check_content(binding, records)?;
+            let unserved =
+                replica::add_fragments(&table, records, fetch_block, binding, trees_path)?;
+            let ids = binding.segments.iter().map(|segment| u64::from(segment.id));
+            let segments = ids.map(|id| id..id + 1).collect();
+            Ok(Replica { segments, unserved })
         })
     }
 
@@ -208,13 +218,14 @@ impl HolderWriter {
         Ok(&self.tables[&version])
     }
 
-    /// Binds the segments that `table` covers, if `check` accepts them, and returns their IDs.
-    fn add_binding(
+    /// Binds the segments that `table` covers, if `complete` succeeds. That function gets the
+    /// binding and the path of its trees, and may add to both.
+    fn add_binding<T>(
         &self,
         table: &PartTable,
         records: &SealedRecords,
-        check: impl FnOnce(&Binding) -> Result<(), HolderError>,
-    ) -> Result<RangeSet, HolderError> {
+        complete: impl FnOnce(&mut Binding, &Path) -> Result<T, HolderError>,
+    ) -> Result<T, HolderError> {
         let id = records.version.id;
         let directory = self.store.directory.get_version_directory(id);
         create_directory(&directory)?;
@@ -223,19 +234,18 @@ impl HolderWriter {
             None => HeldVersion::new(records.version.clone(), directory),
         };
         let (number, trees_path) = version.allocate_binding()?;
-        let binding = run_on_all_cores(|| records.write_trees(table, &trees_path))
-            .and_then(|binding| check(&binding).map(|()| binding))
+        let (output, binding) = run_on_all_cores(|| records.write_trees(table, &trees_path))
+            .and_then(|mut binding| Ok((complete(&mut binding, &trees_path)?, binding)))
             .inspect_err(|_| drop(fs::remove_file(&trees_path)))?;
-        let ids = binding.segments.iter().map(|segment| u64::from(segment.id));
-        let segments = ids.map(|id| id..id + 1).collect();
         version.commit_binding(number, binding)?;
         self.store.set_version(id, Some(version));
-        Ok(segments)
+        Ok(output)
     }
 }
 
 /// Fails if the bytes of a part differ from its publication. Only a changed file is read.
 fn check_part(entry: &PartEntry) -> Result<(), HolderError> {
+    record_progress();
     let source = &entry.part.source;
     if source.read_fingerprint() == Some(source.fingerprint) {
         return Ok(());

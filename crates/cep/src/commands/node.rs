@@ -1,11 +1,12 @@
 //! `cep node`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use cep_peer::node::NodeOptions;
 
-use crate::arguments::{ConfigArguments, PeerArguments};
+use crate::arguments::{ConfigArguments, PeerArguments, parse_duration};
 
 /// Run a holder in the foreground: serve the files that are published on this host
 #[derive(clap::Args)]
@@ -16,6 +17,9 @@ pub struct Arguments {
     /// The node's name in `cep status` [default: the host name]
     #[arg(long)]
     name: Option<String>,
+    /// Fail a publication or a seal when its disk operations make no progress for this long
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
+    disk_timeout: Duration,
     #[command(flatten)]
     peer: PeerArguments,
 }
@@ -24,6 +28,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let options = NodeOptions {
         data_directory: arguments.data_directory,
         name: arguments.name,
+        disk_timeout: arguments.disk_timeout,
         peer: arguments.peer.to_options(),
     };
     Ok(cep_peer::node::run(&config.load()?, options).await?)

@@ -8,7 +8,7 @@ use cep_peer::PublishOptions;
 use cep_transport::Role;
 
 use crate::arguments::{ConfigArguments, read_selection_file};
-use crate::terminal::{format_count, print_line};
+use crate::terminal::{format_count, print_diagnostic, print_line};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -75,5 +75,12 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         format_count(summary.file_count, "file"),
         summary.byte_count
     ));
+    if summary.unserved.byte_count > 0 {
+        print_diagnostic(format_args!(
+            "warning: all bytes match, but the node does not serve {} of them, first those within \
+             {}: they share their 16 KiB groups with bytes that it lacks",
+            summary.unserved.byte_count, summary.unserved.first_ranges
+        ));
+    }
     Ok(())
 }

@@ -159,3 +159,33 @@ fn restarted_node_reads_no_published_byte_and_excludes_a_second_process() {
         "{counters}"
     );
 }
+
+#[test]
+fn seal_and_publication_fail_while_a_disk_blocks() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    cluster.kill("node-0");
+    let _node = cluster
+        .cep("node --data cluster/node-0 --config cluster/node.toml --disk-timeout 1s")
+        .spawn();
+    // Opening a FIFO blocks like a dead file server, until another process opens its other end.
+    let replace = format!("rm {PUBLISHED_PATH} && mkfifo {PUBLISHED_PATH}");
+    cluster.build_script(&replace).expect_success();
+    cluster.write_file("b", "content");
+
+    wait_until("a seal that reaches the blocked file", || {
+        let outcome = cluster.cep("seal ocean@v1").run().expect_status(2);
+        outcome.stderr.contains("blocked for 1s")
+    });
+    let publish = "publish ocean@v1 b --node cluster/node-0 --as a";
+    cluster.cep(publish).expect_failure(1, &["blocked for 1s"]);
+
+    let _writer = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(cluster.get_path(PUBLISHED_PATH))
+        .unwrap();
+    wait_until("a publication after the disk has recovered", || {
+        cluster.cep(publish).run().status == Some(0)
+    });
+}

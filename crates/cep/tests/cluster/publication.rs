@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes};
+use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes, get_unavailable_ranges};
 
 const FILE_BYTES: usize = 1_000_003;
 
@@ -73,7 +73,7 @@ fn sealed_version_accepts_identical_bytes_as_a_replica_and_nothing_else() {
     cluster.publish_part("ocean@v1", "a", 1, &content, 400_003..FILE_BYTES);
     let sealed = cluster.cep("seal ocean@v1").expect_success().stdout;
     let copy = cluster.write_file("copy", &content);
-    cluster.write_file("fraction.csv", "5,10");
+    cluster.write_file("fraction.csv", "499995,10");
     let publish = |options| {
         cluster.cep(&format!(
             "publish ocean@v1 copy --node cluster/node-2 {options}"
@@ -81,8 +81,8 @@ fn sealed_version_accepts_identical_bytes_as_a_replica_and_nothing_else() {
     };
 
     publish("--as b").expect_failure(2, &["sealed", "\"b\""]);
-    publish("--as a --selection fraction.csv").expect_failure(2, &["5..15", "0..400003"]);
     flip_byte(&copy, 500_000);
+    publish("--as a --selection fraction.csv").expect_failure(2, &["differs", "499995..500005"]);
     publish("--as a").expect_failure(2, &["differs", "400003..600001"]);
     flip_byte(&copy, 500_000);
     publish("--as a").expect_success();
@@ -91,6 +91,49 @@ fn sealed_version_accepts_identical_bytes_as_a_replica_and_nothing_else() {
     cluster.kill("node-0");
     cluster.kill("node-1");
     assert_version(&cluster, &content);
+}
+
+#[test]
+fn replicas_with_other_boundaries_serve_their_bytes_without_the_first_holder() {
+    const GROUP_BYTES: u64 = 16 << 10;
+    let content = generate_bytes(7, FILE_BYTES);
+    let cluster = Cluster::start(3);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.publish_part("ocean@v1", "a", 1, &content, 100_001..300_003);
+    cluster.publish_part("ocean@v1", "a", 1, &content, 300_003..500_005);
+    cluster.publish_part("ocean@v1", "a", 2, &content, 500_005..FILE_BYTES);
+    assert_version(&cluster, &content);
+
+    cluster.kill("node-0");
+
+    cluster
+        .cep("get ocean@v1 --range 100001:900002 --output tail")
+        .expect_success();
+    assert_content(&cluster.get_path("tail"), &content[100_001..]);
+    let outcome = cluster.cep("get ocean@v1 --output whole --json").run();
+    let summary = outcome.expect_status(3).parse_last_line();
+    assert_eq!(
+        get_unavailable_ranges(&summary),
+        vec![0..6 * GROUP_BYTES; 1]
+    );
+    assert_eq!(summary["unavailable"][0]["reason"], "unreachable");
+}
+
+#[test]
+fn strided_replica_names_the_bytes_that_it_does_not_serve() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(8, 20 << 20));
+    cluster.write_file("tile.csv", "0,1KiB,4KiB,5120");
+
+    let outcome = cluster
+        .cep("publish ocean@v1 parts/0/ocean@v1/a.0 --node cluster/node-0 --as a --selection tile.csv")
+        .expect_success();
+
+    assert!(
+        outcome.stderr.contains("not serve 1048576 of them"),
+        "{outcome}"
+    );
+    assert!(outcome.stderr.contains("bytes 16777216.."), "{outcome}");
 }
 
 #[test]

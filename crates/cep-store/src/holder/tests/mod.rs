@@ -2,6 +2,7 @@
 //! and checks every block as a receiver does, against roots computed directly from the content.
 
 mod damage;
+mod fragments;
 mod publication;
 
 use std::fs::{self, File};

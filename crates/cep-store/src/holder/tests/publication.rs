@@ -223,7 +223,9 @@ fn replica_must_equal_the_sealed_content() {
         let mut source = fixture.describe_source(&[]);
         edit(&mut source);
         let staged = fixture.stage(&source).unwrap();
-        fixture.writer.add_replica(staged.id, &sealed.get_records())
+        fixture
+            .writer
+            .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
     };
     assert_error(
         add_replica(&mut fixture, |source| source.file_name = Some("b".into())),
@@ -241,7 +243,10 @@ fn replica_must_equal_the_sealed_content() {
     assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..41));
 
     flip_byte(&fixture.path, 999);
-    assert_eq!(add_replica(&mut fixture, |_| {}).unwrap(), (0..2).into());
+    assert_eq!(
+        add_replica(&mut fixture, |_| {}).unwrap().segments,
+        (0..2).into()
+    );
     assert_eq!(fixture.find_missing_bytes(&sealed), []);
 }
 

@@ -1,0 +1,170 @@
+//! Replicas of only some bytes of a segment.
+
+use cep_layout::NodeId;
+use cep_messages::publication::Replica;
+use rand::Rng;
+
+use super::*;
+
+/// A node that serves all of a sealed version, and a node that gets replicas.
+struct Pair {
+    holder: Fixture,
+    replica: Fixture,
+    sealed: Sealed,
+}
+
+impl Pair {
+    /// Seals the file with the segments that `parts` yield.
+    fn new(parts: &[Extent]) -> Self {
+        let mut holder = Fixture::new();
+        holder.publish(&holder.describe_source(&[])).unwrap();
+        let mut sealed = Sealed::new(&holder.content, parts);
+        holder.writer.bind_parts(&sealed.get_records()).unwrap();
+        for segment in &mut sealed.segments {
+            segment.holders = vec![NodeId(0), NodeId(1)];
+        }
+        Self {
+            holder,
+            replica: Fixture::new(),
+            sealed,
+        }
+    }
+
+    fn with_one_segment() -> Self {
+        Self::new(&[(0..FILE_BYTES).into()])
+    }
+
+    /// Publishes the ranges `patterns` as a replica. Node 0 answers every pull with wrong bytes.
+    fn add_replica(&mut self, patterns: &[&str]) -> Result<Replica, HolderError> {
+        let staged = self
+            .replica
+            .stage(&self.replica.describe_source(patterns))?;
+        let mut fetch_block = |node, block: &BlockRequest| {
+            let mut payload = Vec::new();
+            self.holder.store.read_block(VERSION, block, &mut payload);
+            if node == NodeId(0) {
+                payload.fill(0);
+            }
+            Some(payload)
+        };
+        self.replica
+            .writer
+            .add_replica(staged.id, &self.sealed.get_records(), &mut fetch_block)
+    }
+
+    fn find_missing_bytes(&self) -> RangeSet {
+        self.replica
+            .find_missing_bytes(&self.sealed)
+            .into_iter()
+            .collect()
+    }
+}
+
+/// Returns the bytes of the file outside `groups`.
+fn get_other_groups(groups: Range<u64>) -> RangeSet {
+    RangeSet::from(0..FILE_BYTES).subtract(&get_groups(groups).into_iter().collect())
+}
+
+#[test]
+fn random_parts_of_contiguous_and_strided_segments_are_served_after_a_restart() {
+    let mut random = StdRng::seed_from_u64(2);
+    let tile = parse_extent("0:700:1000:600");
+    let whole = Extent::from(0..FILE_BYTES);
+    let layouts = [
+        vec![whole.clone()],
+        vec![whole.clone(), (100..5_000).into(), (70_001..300_003).into()],
+        vec![whole, tile],
+    ];
+    for parts in layouts.iter().cycle().take(18) {
+        let mut pair = Pair::new(parts);
+        let (offset, length) = (
+            random.random_range(0..100_000),
+            random.random_range(1..60_000),
+        );
+        let stride = length + random.random_range(0..50_000);
+        let pattern = format!("{offset}:{length}:{stride}:{}", random.random_range(1..5));
+
+        let replica = pair.add_replica(&[&pattern]).unwrap();
+        pair.replica = pair.replica.restart();
+
+        assert_eq!(replica.unserved.byte_count, 0, "{pattern}");
+        let published = parse_extent(&pattern).expand(0..FILE_BYTES);
+        assert!(
+            pair.find_missing_bytes().intersect(&published).is_empty(),
+            "{pattern}"
+        );
+    }
+}
+
+#[test]
+fn only_a_difference_within_the_part_refuses_it() {
+    let mut pair = Pair::with_one_segment();
+    for offset in [20_000, 50_000, 99_999] {
+        flip_byte(&pair.replica.path, offset);
+        assert_error(
+            pair.add_replica(&["20000:80000"]),
+            "differs from the sealed content",
+        );
+        assert_eq!(pair.find_missing_bytes(), (0..FILE_BYTES).into());
+        flip_byte(&pair.replica.path, offset);
+    }
+    flip_byte(&pair.replica.path, 19_999);
+    flip_byte(&pair.replica.path, 100_000);
+
+    pair.add_replica(&["20000:80000"]).unwrap();
+
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(1..7));
+}
+
+#[test]
+fn part_cannot_be_verified_without_a_holder() {
+    let mut pair = Pair::with_one_segment();
+    pair.holder.writer.remove_version(VERSION).unwrap();
+
+    assert_error(
+        pair.add_replica(&["20000:80000"]),
+        "no holder serves the rest",
+    );
+}
+
+#[test]
+fn fragments_of_one_segment_add_up_and_a_whole_copy_replaces_them() {
+    let mut pair = Pair::with_one_segment();
+    let count_damaged_cells = |pair: &Pair| {
+        pair.replica.store.take_announcements()[0]
+            .damaged_cells
+            .count()
+    };
+    pair.add_replica(&["0:300000"]).unwrap();
+    assert!(count_damaged_cells(&pair) > 0);
+
+    pair.add_replica(&[&format!("300000:{}", FILE_BYTES - 300_000)])
+        .unwrap();
+    assert_eq!(count_damaged_cells(&pair), 0);
+    for leaves in [0..1_000, 1_500..2_500] {
+        let offsets = pair
+            .replica
+            .pull_block(&pair.sealed.segments[0], leaves.into());
+        assert_eq!(offsets.unwrap().count(), 256_000);
+    }
+
+    pair.add_replica(&[]).unwrap();
+    assert!(pair.find_missing_bytes().is_empty());
+    assert!(!pair.replica.get_version_path("2.trees").exists());
+}
+
+#[test]
+fn fragment_loses_exactly_its_changed_groups_also_with_damaged_hashes() {
+    let mut pair = Pair::with_one_segment();
+    pair.add_replica(&["20000:80000"]).unwrap();
+    flip_byte(&pair.replica.path, 5 * GROUP_BYTES);
+    flip_byte(&pair.replica.get_version_path("1.trees"), 3 * 32);
+
+    Monitor::new(pair.replica.store.clone()).run_step();
+
+    let changed = get_groups(5..6).into_iter().collect();
+    assert_eq!(
+        pair.find_missing_bytes(),
+        get_other_groups(1..7).union(&changed)
+    );
+}
