@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
@@ -96,7 +97,11 @@ pub fn retain_frame_buffers() {
 
 /// Runs `client` on a runtime without worker threads, which is the cheapest to start.
 pub fn run_client<T>(client: impl Future<Output = Result<T>>) -> Result<T> {
-    run_to_completion(Builder::new_current_thread(), client)
+    // A worker syncs twice a second. Any second blocking thread then times out, which matters
+    // for the thread limit of a machine with thousands of workers.
+    let mut builder = Builder::new_current_thread();
+    builder.thread_keep_alive(Duration::from_millis(700));
+    run_to_completion(builder, client)
 }
 
 /// Runs `server` on a multi-threaded runtime until it fails or the process is asked to terminate.

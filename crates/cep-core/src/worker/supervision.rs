@@ -10,9 +10,9 @@ use super::assignment::ActiveAssignment;
 use super::sources::Silence;
 use super::{Action, UnavailableReason, Worker};
 
-/// The interval of the check while the request is incomplete, and afterwards.
+/// The interval of the check while there are assignments, and otherwise.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 /// A check that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 /// The interval at which the holder list is fetched again while ranges lack evidence.
@@ -80,7 +80,7 @@ impl Worker {
 
     pub(super) fn get_next_check(&self) -> Duration {
         self.checked_at
-            + if self.coverage.is_complete() {
+            + if self.assignments.is_empty() {
                 IDLE_CHECK_INTERVAL
             } else {
                 CHECK_INTERVAL

@@ -214,7 +214,8 @@ impl Driver {
             )));
         }
         self.requeue_lost_leaves();
-        if !std::mem::replace(&mut self.is_syncing, true) {
+        if !self.is_syncing && self.store.get_held_bytes() != self.summary.durable_bytes {
+            self.is_syncing = true;
             let store = self.store.clone();
             self.disk_tasks.spawn_blocking(move || {
                 Ok(DiskResult::Synced {
