@@ -15,7 +15,7 @@ from cep.client import Entry, Version
 def test_publishes_seals_and_lists(cluster: LocalCluster) -> None:
     client, version = cluster.client, cluster.create_version_name()
     source = cluster.write_files({"a": b"12345", "d/b": b"", "d/e/c": b"67"})
-    assert client.publish(version, source, cluster.get_node_directory(0)) == (3, 7, False)
+    assert client.publish(version, source, cluster.get_node_directory(0)) == (3, 7, False, 0)
     assert Version(version) in client.list_versions()
     with pytest.raises(cep.InvalidRequestError, match="4"):
         client.seal(version, expected_file_count=4)
@@ -37,6 +37,18 @@ def test_one_version_name_has_one_content(cluster: LocalCluster, content: bytes)
         cluster.client.publish(version, cluster.write_files({"a": changed}), node_directory)
     identical = cluster.write_files({"a": content})
     assert cluster.client.publish(version, identical, node_directory).is_replica
+
+
+def test_lists_a_version_that_was_removed_and_sealed_again(cluster: LocalCluster) -> None:
+    source = cluster.write_files({"a": b"12345"})
+    version, client = cluster.publish_path(source), cluster.client
+    expected = client.list_directory(version)
+
+    run_command("rm", version)
+    client.publish(version, source, cluster.get_node_directory(0))
+    client.seal(version)
+
+    assert client.list_directory(version) == expected
 
 
 def test_reads_interleaved_parts(cluster: LocalCluster, content: bytes) -> None:

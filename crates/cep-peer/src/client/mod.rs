@@ -118,9 +118,19 @@ impl Client {
         path: &str,
         is_recursive: bool,
     ) -> Result<Vec<PathEntry>, ClientError> {
-        let location = self.0.locations.find_one(version, path).await?;
-        let (scheduler, path) = (&self.0.scheduler, &location.entry.path);
-        Ok(catalog::list_directory(scheduler, location.version, path, is_recursive).await?)
+        let list = || async {
+            let location = self.0.locations.find_one(version, path).await?;
+            let (scheduler, path) = (&self.0.scheduler, &location.entry.path);
+            Ok(catalog::list_directory(scheduler, location.version, path, is_recursive).await?)
+        };
+        match list().await {
+            // A version that was removed and sealed again has another ID than the cached one.
+            Err(ClientError::Failed(error)) if error.kind() == crate::ErrorKind::NotFound => {
+                self.0.locations.evict(version, path);
+                list().await
+            }
+            result => result,
+        }
     }
 
     /// Returns the name and length of the file or directory `path`.

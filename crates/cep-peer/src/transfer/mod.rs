@@ -36,6 +36,7 @@ pub struct Transfer {
     stop: oneshot::Sender<()>,
     store: StoreCell,
     task: AbortOnDropHandle<Summary>,
+    has_finished: bool,
 }
 
 /// The store of a transfer, once it has been opened.
@@ -59,15 +60,23 @@ impl Transfer {
             stop,
             store,
             task: AbortOnDropHandle::new(task),
+            has_finished: false,
         }
     }
 
     /// Returns the next event. Cancel-safe. Never returns after [`TransferEvent::Finished`].
+    ///
+    /// # Panics
+    ///
+    /// If the transfer's task has panicked. The caller would otherwise wait forever.
     pub async fn next_event(&mut self) -> TransferEvent {
-        match self.events.recv().await {
-            Some(event) => event,
-            None => std::future::pending().await,
+        if self.has_finished {
+            return std::future::pending().await;
         }
+        let event = self.events.recv().await;
+        let event = event.expect("the task of a transfer sends its last event unless it panics");
+        self.has_finished = matches!(event, TransferEvent::Finished(_));
+        event
     }
 
     /// Stops the transfer, makes what it has received durable, and returns its final state.

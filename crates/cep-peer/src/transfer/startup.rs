@@ -20,7 +20,7 @@ use crate::{Error, ErrorKind, PeerOptions, SchedulerClient};
 const PARALLEL_REQUEST_BYTES: u64 = 128 << 20;
 /// The limit of the threads that verify and store blocks.
 const MAX_DATA_THREAD_COUNT: usize = 8;
-/// How long a rerun on an existing output waits for the cluster before it only verifies it.
+/// How long a rerun on a complete output waits for the cluster before it only verifies it.
 const RERUN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A transfer whose request is valid.
@@ -50,8 +50,8 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
             let lock = OutputLock::acquire(path, *overwrite)?;
             let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
             let previous = lock
-                .get_stored_request()
-                .filter(|stored| stored.key == key && path.exists())
+                .get_finished_request()
+                .filter(|stored| stored.key == key)
                 .cloned();
             let query = match (
                 resolve(&client, request, previous.is_some()).await,

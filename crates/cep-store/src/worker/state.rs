@@ -156,9 +156,10 @@ impl OutputLock {
         Ok(lock)
     }
 
-    /// Returns the request of an earlier run, if its file is intact.
-    pub fn get_stored_request(&self) -> Option<&StoredRequest> {
-        self.stored_request.as_ref()
+    /// Returns the request of an earlier run if that run has renamed its payload to the output.
+    pub fn get_finished_request(&self) -> Option<&StoredRequest> {
+        let is_renamed = self.paths.output.exists() && !self.paths.payload.exists();
+        self.stored_request.as_ref().filter(|_| is_renamed)
     }
 
     /// Lets other processes use the state directory, which this one only reads from now on.

@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
+use rustix::process::Signal;
+
 use crate::harness::{Cluster, Invocation, Worker, generate_bytes, wait_for, wait_until};
 
 const FILE_BYTES: usize = 20_000_000;
@@ -257,4 +259,33 @@ fn rerun_keeps_its_data_under_another_credential_and_after_a_new_seal() {
         .cep("get ocean@v2 --output output")
         .expect_failure(2, &["another request", "--overwrite"]);
     assert_eq!(get("ocean@v2 --overwrite")["state"], "complete");
+}
+
+#[test]
+fn rerun_with_an_incomplete_output_waits_for_a_slow_scheduler() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 1");
+    cluster.publish_part(
+        "ocean@v1",
+        "a",
+        0,
+        &generate_bytes(9, FILE_BYTES),
+        0..FILE_BYTES,
+    );
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.write_file("output", "to be replaced");
+    let (worker, _) = start_endless_worker(&cluster, "--output output --overwrite");
+    worker.send_signal(Signal::TERM);
+    worker.wait().expect_status(4);
+    cluster.send_signal("scheduler-0", Signal::STOP);
+
+    let mut worker = cluster
+        .cep("get ocean@v1 --output output --overwrite --json")
+        .spawn();
+    // Five progress lines outlast the time after which a complete output is verified offline.
+    for _ in 0..5 {
+        worker.wait_for_json(|line| line["event"] == "progress");
+    }
+    cluster.send_signal("scheduler-0", Signal::CONT);
+
+    worker.wait().expect_status(0);
 }

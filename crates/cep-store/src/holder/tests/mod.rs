@@ -4,6 +4,7 @@
 mod damage;
 mod fragments;
 mod publication;
+mod requests;
 
 use std::fs::{self, File};
 use std::num::NonZeroUsize;
