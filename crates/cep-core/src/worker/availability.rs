@@ -31,6 +31,9 @@ const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration
 /// A denial is confirmed when the holder repeats it after this long. The first one can come
 /// several seconds after the loss, so this is shorter than [`UNAVAILABLE_THRESHOLD`].
 const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
+/// How long the leader's claim that a relay has a cell postpones a report. It outlasts an election,
+/// and is short because the relay may have only other bytes of that cell.
+const RELAY_CLAIM_LIFETIME: Duration = Duration::from_secs(8);
 /// The interval between the probes of one holder.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval at which a holder is asked again for the ranges that it has denied.
@@ -370,7 +373,7 @@ impl Availability {
                 && (is_failing || holder.address.is_none())
         });
         let (relayed, relayed_at) = &self.relayed;
-        if now.saturating_sub(*relayed_at) < UNAVAILABLE_THRESHOLD {
+        if now.saturating_sub(*relayed_at) < RELAY_CLAIM_LIFETIME {
             unavailable = unavailable.subtract(relayed);
         }
         let mut groups = Vec::new();

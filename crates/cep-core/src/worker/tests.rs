@@ -396,7 +396,10 @@ fn range_that_two_replicas_have_lost_is_reported() {
         segment.holders = vec![NodeId(0), NodeId(1)];
     }
     scenario.worker.set_holders(scenario.now, &segments, []);
-    scenario.assign(1, ALL_CELLS, &[0, 1]);
+    // The lost range fits one pull, which the first holder's retry claims entirely.
+    scenario.assign(1, 1..65, &[0]);
+    scenario.run(TICK, &serve_all);
+    scenario.assign(2, 0..1, &[0, 1]);
     scenario.run(Duration::from_secs(25), &|_, _| {
         Some(BlockOutcome::absent(Absence::NotHeld))
     });

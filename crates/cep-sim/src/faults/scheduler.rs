@@ -13,7 +13,9 @@ use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
 use cep_messages::publication::TaskId;
 use cep_messages::session::{Call, CallError, FromScheduler, Registration, Reply, ToScheduler};
+use cep_planner::Settings;
 use rand::Rng;
+use rand::rngs::SmallRng;
 
 use super::dataset::Dataset;
 use super::network::{ConnectionId, Event, Message, ProcessId, Timer};
@@ -124,7 +126,11 @@ impl World {
         let process = self
             .network
             .spawn_process(self.hosts.len() + cluster.terms.len());
-        let leader = Leader::new(self.network.now, cluster.get_term() + 1);
+        let leader = Leader::with_settings(
+            self.network.now,
+            cluster.get_term() + 1,
+            generate_settings(&mut self.rng),
+        );
         cluster.terms.push(Term {
             process,
             leader,
@@ -382,6 +388,23 @@ impl World {
         }
         self.cluster.log_index += 1;
         self.cluster.state.apply(self.cluster.log_index, command)
+    }
+}
+
+/// Returns the default settings, or ones that use cut-through even for the simulation's small
+/// assignments and switch other mechanisms off at random.
+fn generate_settings(rng: &mut SmallRng) -> Settings {
+    if rng.random() {
+        return Settings::default();
+    }
+    Settings {
+        cut_through_blocks: 0.0,
+        cut_through_urgency: 0.0,
+        cut_through_cost: rng.random(),
+        staging: rng.random_bool(0.8),
+        first_copy_flow: rng.random_bool(0.8),
+        sharing: rng.random_bool(0.8),
+        ..Settings::default()
     }
 }
 
