@@ -1,6 +1,7 @@
 """Times reads through cep and through fsspec's HTTP filesystem on nginx. See README.md."""
 
 import argparse
+import logging
 import os
 import random
 import statistics
@@ -64,10 +65,12 @@ def time_xarray(url: str, expected: xr.Dataset, **open_options: object) -> Timin
 
 def time_read_dataset(url: str, expected: xr.Dataset) -> Timings:
     start = time.perf_counter()
-    basin = cep.read_dataset(url, VARIABLES, sel=BASIN)
-    duration = time.perf_counter() - start
+    with cep.DatasetReader(url) as reader:
+        opened = time.perf_counter()
+        basin = reader.read(VARIABLES, sel=BASIN)
+        end = time.perf_counter()
     xr.testing.assert_equal(basin, expected)
-    return {"total": duration}
+    return {"open": opened - start, "slice": end - opened, "total": end - start}
 
 
 def format_samples(seconds: list[float]) -> str:
@@ -93,7 +96,7 @@ def compare_format(name: str, roots: Mapping[str, str], path: Path, repeat_count
             samples[reader].append(time_reader())
     for reader, (_warm_up, *timings) in samples.items():
         cells = [
-            format_samples([timing[step] for timing in timings]) if step in timings[0] else ""
+            format_samples([timing[step] for timing in timings])
             for step in ("open", "slice", "total")
         ]
         print(f"| {name} | {reader} | {' | '.join(cells)} |", flush=True)
@@ -136,6 +139,8 @@ def main() -> None:
     if not data.exists():
         write_samples(data)
     warnings.simplefilter("ignore")
+    # aiohttp logs each session that fsspec leaves open.
+    logging.getLogger("asyncio").disabled = True
     with (
         tempfile.TemporaryDirectory() as directory,
         start_cluster(Path(directory, "cluster"), 1) as cluster,

@@ -22,13 +22,14 @@ from cep.errors import (
 if TYPE_CHECKING:
     from cep.array import read_array
     from cep.client import Client
-    from cep.dataset import read_dataset
+    from cep.dataset import DatasetReader, read_dataset
     from cep.filesystem import CepFileSystem
 
 __all__ = [
     "CepError",
     "CepFileSystem",
     "Client",
+    "DatasetReader",
     "InvalidRequestError",
     "PathIsDirectoryError",
     "PathNotFoundError",
@@ -45,6 +46,7 @@ __all__ = [
 _MODULE_NAMES = {
     "CepFileSystem": "cep.filesystem",
     "Client": "cep.client",
+    "DatasetReader": "cep.dataset",
     "read_array": "cep.array",
     "read_dataset": "cep.dataset",
 }

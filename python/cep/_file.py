@@ -1,11 +1,15 @@
 """The file object of the filesystem, and its default cache."""
 
-import functools
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from fsspec.caching import BaseCache, register_cache
 from fsspec.spec import AbstractBufferedFile
+
+from cep.errors import UnavailableError
+
+_MAX_READ_AHEAD_BLOCK_COUNT = 16
 
 
 class SmallReadCache(BaseCache):
@@ -13,6 +17,7 @@ class SmallReadCache(BaseCache):
 
     Readers of NetCDF and HDF5 alternate between scattered metadata and whole chunks. A read-ahead
     cache transfers megabytes for each, and a plain block cache cuts a chunk into many requests.
+    Only misses of consecutive blocks, as from the rows of a slice, make this one read ahead.
     """
 
     name = "cep"
@@ -23,9 +28,9 @@ class SmallReadCache(BaseCache):
         if blocksize <= 0:
             raise ValueError(f"block_size is {blocksize}; expected a positive number of bytes")
         super().__init__(blocksize, fetcher, size)
-        self._get_block = functools.lru_cache(maxblocks)(
-            lambda index: fetcher(index * blocksize, (index + 1) * blocksize)
-        )
+        self._max_block_count = max(maxblocks, 1)
+        self._blocks: OrderedDict[int, bytes] = OrderedDict()
+        self._last_fetched = range(0)
 
     def _fetch(self, start: int | None, stop: int | None) -> bytes:
         start = start or 0
@@ -37,10 +42,36 @@ class SmallReadCache(BaseCache):
             content: bytes = self.fetcher(start, stop)
             return content
         index, offset = divmod(start, self.blocksize)
-        content = self._get_block(index)[offset : offset + length]
-        if len(content) < length:
-            content += self._get_block(index + 1)[: length - len(content)]
+        try:
+            content = self._get_block(index)[offset : offset + length]
+            if len(content) < length:
+                content += self._get_block(index + 1)[: length - len(content)]
+        except UnavailableError as error:
+            # The unavailable bytes may be neighbors that the caller has not asked for.
+            if any(r.offset < stop and start < r.offset + r.length for r in error.ranges):
+                raise
+            content = self.fetcher(start, stop)
         return content
+
+    def _get_block(self, index: int) -> bytes:
+        if index not in self._blocks:
+            self._fetch_blocks(index)
+        self._blocks.move_to_end(index)
+        return self._blocks[index]
+
+    def _fetch_blocks(self, first_index: int) -> None:
+        is_sequential = first_index == self._last_fetched.stop
+        count = min(max(2 * len(self._last_fetched), 1), _MAX_READ_AHEAD_BLOCK_COUNT)
+        count = min(count, self._max_block_count) if is_sequential else 1
+        start = first_index * self.blocksize
+        content = self.fetcher(start, start + count * self.blocksize)
+        self._last_fetched = range(first_index, first_index + count)
+        for position, index in enumerate(self._last_fetched):
+            offset = position * self.blocksize
+            self._blocks[index] = content[offset : offset + self.blocksize]
+            self._blocks.move_to_end(index)
+        while len(self._blocks) > self._max_block_count:
+            self._blocks.popitem(last=False)
 
 
 register_cache(SmallReadCache, clobber=True)
@@ -64,13 +95,17 @@ class CepFile(AbstractBufferedFile):
 
     def read(self, length: int | None = -1) -> bytes:
         """Returns up to `length` bytes, or all bytes up to the end of the file."""
-        if self._provided_range is not None:
-            start, content = self._provided_range
-            if (start, len(content)) == (self.loc, length):
-                self.loc += len(content)
-                return content
-        fetched: bytes = super().read(length)
-        return fetched
+        # The inherited method formats a log message, which takes longer than a cached read.
+        if self.cache is None:
+            raise ValueError("I/O operation on closed file.")
+        start, provided = self.loc, self._provided_range
+        if provided is not None and provided[0] == start and len(provided[1]) == length:
+            content = provided[1]
+        else:
+            end = self.size if length is None or length < 0 else start + int(length)
+            content = self.cache._fetch(start, end) if start < end else b""
+        self.loc = start + len(content)
+        return content
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         content: bytes = self.fs.cat_file(self.path, start, end)

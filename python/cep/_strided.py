@@ -88,3 +88,10 @@ def read_stored_arrays(
         )
         for result, (array, axes) in zip(results, selections, strict=True)
     ]
+
+
+def convert_to_native_order(values: NDArray[Any]) -> NDArray[Any]:
+    """Converts `values` in place to this machine's byte order."""
+    if values.dtype.isnative:
+        return values
+    return values.byteswap(inplace=True).view(values.dtype.newbyteorder("="))

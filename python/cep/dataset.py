@@ -1,6 +1,7 @@
 """Reads variables and coordinate ranges of a NetCDF or Zarr dataset as one request."""
 
 from collections.abc import Hashable, Iterable, Mapping
+from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
@@ -37,15 +38,46 @@ def read_dataset(
         config: The cluster's configuration file. The default is `$CEP_CONFIG`.
         decode_options: The options of `xarray.decode_cf`, such as `decode_times=False`.
     """
-    with open_source(CepFileSystem(config), url) as source:
-        decoded = xr.decode_cf(source.dataset, **decode_options)
+    with DatasetReader(url, config=config, **decode_options) as reader:
+        return reader.read(variables, sel=sel, isel=isel)
+
+
+class DatasetReader(ExitStack):
+    """An open dataset, for many selections that share one read of the metadata and coordinates.
+
+    The arguments are those of `read_dataset`. Use it in a `with` statement or call `close`, and do
+    not share it between threads.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        *,
+        config: PathArgument | None = None,
+        **decode_options: Any,  # noqa: ANN401
+    ) -> None:
+        super().__init__()
+        self._decode_options = decode_options
+        with ExitStack() as stack:
+            self._source = stack.enter_context(open_source(CepFileSystem(config), url))
+            self._decoded = xr.decode_cf(self._source.dataset, **decode_options)
+            self.push(stack.pop_all())
+
+    def read(
+        self,
+        variables: str | Iterable[str] | None = None,
+        *,
+        sel: Mapping[str, Any] | None = None,
+        isel: Mapping[str, Any] | None = None,
+    ) -> xr.Dataset:
+        """Returns one selection in memory, like `read_dataset`."""
+        decoded = self._decoded
         indexes = find_indexes(decoded, sel or {}, isel or {})
         if variables is not None:
             decoded = decoded[[variables] if isinstance(variables, str) else list(variables)]
         names = [name for name in decoded.variables if name not in decoded.indexes]
-        subset = _read_subset(source, names, indexes)
-        result = xr.decode_cf(subset, **decode_options)[list(decoded.variables)]
-        return result.load()
+        subset = _read_subset(self._source, names, indexes)
+        return xr.decode_cf(subset, **self._decode_options)[list(decoded.variables)].load()
 
 
 def _read_subset(
@@ -53,7 +85,8 @@ def _read_subset(
 ) -> xr.Dataset:
     """Returns the encoded dataset at `indexes`, with the variables `names` in memory."""
     ascending = {dimension: np.unique(values) for dimension, values in indexes.items()}
-    subset = source.dataset.isel(ascending)
+    # The copy keeps the values out of the source's own variables.
+    subset = source.dataset.isel(ascending).copy(deep=False)
     selections = {
         str(name): [
             ascending.get(dimension, range(length))

@@ -67,6 +67,13 @@ def test_scalars_lists_and_steps(url: str, original: xr.Dataset) -> None:
     assert_same(cep.read_dataset(url, sel=sel, isel=isel), original.sel(sel).isel(isel))
 
 
+def test_reader_serves_several_selections(url: str, original: xr.Dataset) -> None:
+    with cep.DatasetReader(url) as reader:
+        reader.read().thetao.values[:] = 0
+        for time in range(2):
+            assert_same(reader.read(isel={"time": time}), original.isel(time=time))
+
+
 def test_empty_selection(url: str, original: xr.Dataset) -> None:
     sel = {"depth": slice(1, 2)}
     assert_same(cep.read_dataset(url, "thetao", sel=sel), original[["thetao"]].sel(sel))

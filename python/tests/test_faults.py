@@ -69,6 +69,14 @@ def test_paused_holder_fails_exactly_its_ranges(own_cluster: LocalCluster, conte
     assert filesystem.cat_file(url) == content
 
 
+def test_file_reads_up_to_an_unavailable_range(own_cluster: LocalCluster, content: bytes) -> None:
+    url = f"{own_cluster.publish_thirds('a', content)}/a"
+    own_cluster.send_signal("node-1", signal.SIGKILL)
+    with own_cluster.create_filesystem().open(url) as file:
+        file.seek(999_990)
+        assert file.read(10) == content[999_990:1_000_000]
+
+
 def test_only_copy_is_corrupt(own_cluster: LocalCluster, content: bytes) -> None:
     source = own_cluster.write_files({"a": content})
     url = f"{own_cluster.publish_path(source)}/a"

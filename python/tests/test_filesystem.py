@@ -108,6 +108,19 @@ def test_small_reads_share_small_blocks(filesystem: cep.CepFileSystem, url: str)
     assert statistics.direct_wire_bytes < 140_000
 
 
+@pytest.mark.parametrize("max_block_count", [1, 3, 64])
+def test_sequential_reads_read_ahead(
+    filesystem: cep.CepFileSystem, url: str, content: bytes, max_block_count: int
+) -> None:
+    with filesystem.open(url, cache_options={"maxblocks": max_block_count}) as file:
+        assert b"".join(iter(lambda: file.read(1001), b"")) == content
+    with pytest.raises(ValueError, match="closed"):
+        file.read(1)
+    block_count = len(content) // file.blocksize
+    if max_block_count > 1:
+        assert filesystem.client.get_statistics().direct_pull_count < block_count / 2
+
+
 def test_lists_and_globs(filesystem: cep.CepFileSystem, tree: str) -> None:
     assert tree in filesystem.ls("", detail=False)
     assert filesystem.ls(f"cep://{tree}/d/") == [

@@ -6,8 +6,8 @@ use cep_peer::{
 };
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use pyo3::types::{PyByteArray, PyBytes};
 
+use crate::buffer::copy_to_python;
 use crate::errors::{convert_error, reject_argument};
 
 /// Offset, length, and (stride, count) pairs.
@@ -66,10 +66,9 @@ pub fn convert_results(
     is_mutable: bool,
 ) -> PyResult<Py<PyAny>> {
     let convert = |result: Result<Bytes, ClientError>| match result {
-        Ok(bytes) if is_mutable => PyByteArray::new(py, &bytes).into_any().unbind(),
-        Ok(bytes) => PyBytes::new(py, &bytes).into_any().unbind(),
-        Err(error) => convert_error(&error).into_value(py).into_any(),
+        Ok(bytes) => copy_to_python(py, &bytes, is_mutable),
+        Err(error) => Ok(convert_error(&error).into_value(py).into_any()),
     };
-    let objects: Vec<_> = results.into_iter().map(convert).collect();
-    objects.into_py_any(py)
+    let objects: PyResult<Vec<_>> = results.into_iter().map(convert).collect();
+    objects?.into_py_any(py)
 }

@@ -5,6 +5,7 @@
 //! [`Operation`](operation::Operation) itself, or collects it from a
 //! [`CompletionQueue`](completion::CompletionQueue).
 
+mod buffer;
 mod client;
 mod completion;
 mod convert;

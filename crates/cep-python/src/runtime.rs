@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
 /// The limit of the worker threads. Many Python processes usually share one host.
-const MAX_THREAD_COUNT: usize = 4;
+pub const MAX_THREAD_COUNT: usize = 4;
 
 /// A value that is invisible, and is leaked, in every process but the one that created it.
 pub struct ProcessLocal<T>(Option<(u32, T)>);

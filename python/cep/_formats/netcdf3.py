@@ -14,7 +14,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from cep._formats import METADATA_BLOCK_BYTES, Selections
-from cep._strided import StoredArray, read_stored_arrays
+from cep._strided import StoredArray, convert_to_native_order, read_stored_arrays
 from cep.array import read_indexed
 from cep.client import Client
 from cep.errors import InvalidRequestError
@@ -96,10 +96,7 @@ class _NetCdf3Source:
     def read_variables(self, selections: Selections) -> dict[str, NDArray[Any]]:
         requests = [(self._arrays[name], axes) for name, axes in selections.items()]
         arrays = read_stored_arrays(self._client, self._url, requests)
-        return {
-            name: values.astype(values.dtype.newbyteorder("="), copy=False)
-            for name, values in zip(selections, arrays, strict=True)
-        }
+        return dict(zip(selections, map(convert_to_native_order, arrays), strict=True))
 
 
 @contextmanager

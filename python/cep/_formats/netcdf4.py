@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from cep._file import CepFile
 from cep._formats import METADATA_BLOCK_BYTES, Selections
 from cep._formats.chunks import ChunkSelection, split_by_chunk
-from cep._strided import Indexes, StoredArray, read_stored_arrays
+from cep._strided import Indexes, StoredArray, convert_to_native_order, read_stored_arrays
 from cep.errors import InvalidRequestError
 from cep.filesystem import CepFileSystem
 
@@ -28,8 +28,8 @@ _BYTE = np.dtype(np.uint8)
 class _ChunkRead(NamedTuple):
     """The transfer of one chunk's selected elements, or of all its bytes if it is filtered."""
 
+    name: str
     variable: h5py.Dataset
-    output: NDArray[Any]
     chunk: ChunkSelection
     is_filtered: bool
     array: StoredArray
@@ -48,13 +48,16 @@ class _NetCdf4Source:
             if variable is not None:
                 shape = [len(indexes) for indexes in axes]
                 outputs[name] = np.empty(shape, variable.dtype.newbyteorder("="))
-                reads += _plan_reads(variable, axes, outputs[name])
+                reads += _plan_reads(name, variable, axes, outputs[name])
         requests = [(read.array, read.axes) for read in reads]
         results = read_stored_arrays(self._file.fs.client, self._file.path, requests)
         for read, values in zip(reads, results, strict=True):
             if read.is_filtered:
                 values = self._decode_chunk(read, values.tobytes())
-            read.output[read.chunk.destination] = values
+            if values.shape == outputs[read.name].shape:
+                outputs[read.name] = convert_to_native_order(values)
+            else:
+                outputs[read.name][read.chunk.destination] = values
         return outputs
 
     def _find_variable(self, name: str) -> h5py.Dataset | None:
@@ -104,7 +107,7 @@ def open_netcdf4(filesystem: CepFileSystem, url: str) -> Iterator[_NetCdf4Source
 
 
 def _plan_reads(
-    variable: h5py.Dataset, axes: Sequence[Indexes], output: NDArray[Any]
+    name: str, variable: h5py.Dataset, axes: Sequence[Indexes], output: NDArray[Any]
 ) -> Iterator[_ChunkRead]:
     """Yields a read for each stored chunk, and writes the fill value for each other one."""
     chunk_shape = variable.chunks or variable.shape
@@ -119,10 +122,10 @@ def _plan_reads(
         offset, length = locations[origin]
         if is_filtered:
             array = StoredArray.from_shape(offset, _BYTE, [length])
-            yield _ChunkRead(variable, output, chunk, True, array, [range(length)])
+            yield _ChunkRead(name, variable, chunk, True, array, [range(length)])
         else:
             array = StoredArray.from_shape(offset, variable.dtype, chunk_shape)
-            yield _ChunkRead(variable, output, chunk, False, array, chunk.local_indexes)
+            yield _ChunkRead(name, variable, chunk, False, array, chunk.local_indexes)
 
 
 def _locate_chunks(

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cep_layout::{LEAF_BYTES, RangeSet};
+use cep_layout::{Extent, Hash, LEAF_BYTES, RangeSet};
 use cep_messages::pull::BlockRequest;
 use cep_proof::{Anchors, Block, ProofError, Tree, get_leaf_bytes};
 use futures_util::StreamExt;
@@ -21,6 +21,8 @@ use super::packed::FileSelection;
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
 /// The limit of the leaves of one block: 256 KiB of data.
 const BLOCK_LEAF_COUNT: u64 = 1 << 10;
+/// A smaller payload is verified before another thread could take it over.
+const MIN_OFFLOADED_BYTES: usize = 192 << 10;
 /// The leaves of a selection that are expanded at once.
 const WINDOW_LEAF_COUNT: u64 = 1 << 14;
 /// The limit of the replicas that are tried for one block. With their stall timeouts and
@@ -172,25 +174,44 @@ async fn fetch_block(
     let mut refusal = Refusal::Failed;
     for address in addresses.into_iter().take(MAX_ATTEMPT_COUNT) {
         let result = holders.pull_block(address, version, request.clone()).await;
-        match result.map(|payload| verify_block(block, payload)) {
-            Ok(Ok(data)) => return Ok(data),
-            Ok(Err(error)) => {
+        let Ok(payload) = result.inspect_err(|&other| refusal = refusal.min(other)) else {
+            continue;
+        };
+        match verify_block(block, payload).await {
+            Ok(data) => return Ok(data),
+            Err(error) => {
                 let segment = request.segment;
                 tracing::warn!("a block of segment {segment} from {address} is corrupt: {error}");
                 holders.report_corruption(address, version, request.clone());
             }
-            Err(Refusal::Busy) => refusal = Refusal::Busy,
-            Err(Refusal::Failed) => {}
         }
     }
     Err(refusal)
 }
 
-fn verify_block(block: &PlannedBlock<'_>, payload: Bytes) -> Result<BlockData, ProofError> {
-    let (record, request) = (&block.segment.record, &block.request);
-    let tree = Tree::new(&record.extent);
-    let shape = Block::new(tree, &request.leaves, &request.anchors, &request.leaves)?;
-    let verified = shape.verify(&record.root, &payload, |_| None)?;
+/// Verifies a large payload in its own task, so that the blocks of one batch use several threads.
+async fn verify_block(block: &PlannedBlock<'_>, payload: Bytes) -> Result<BlockData, ProofError> {
+    let (record, leaves) = (&block.segment.record, &block.request.leaves);
+    if payload.len() < MIN_OFFLOADED_BYTES {
+        return verify_payload(&record.extent, &record.root, leaves, payload);
+    }
+    let (extent, root, leaves) = (record.extent.clone(), record.root, leaves.clone());
+    match tokio::spawn(async move { verify_payload(&extent, &root, &leaves, payload) }).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this future.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+fn verify_payload(
+    extent: &Extent,
+    root: &Hash,
+    leaves: &RangeSet,
+    payload: Bytes,
+) -> Result<BlockData, ProofError> {
+    let shape = Block::new(Tree::new(extent), leaves, &Anchors::root(), leaves)?;
+    let verified = shape.verify(root, &payload, |_| None)?;
     Ok(BlockData {
         offsets: shape.offsets().clone(),
         bytes: payload.slice_ref(verified.data),

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use cep_messages::pull::{Absence, Pull};
 use cep_store::BlockSource;
 use parking_lot::Mutex;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::Semaphore;
 
 use super::connection::Response;
+use super::count_pull_bytes;
 
 /// The limit of concurrent reads, and so of the threads that a blocked disk can occupy.
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
@@ -17,6 +19,8 @@ const BLOCKED_THRESHOLD: Duration = Duration::from_secs(5);
 /// A read that takes this long is answered as damaged, so that one blocked file among readable
 /// ones cannot make a request hang.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// The limit of a pull that is read without a change of threads.
+const MAX_IN_PLACE_READ_BYTES: u64 = 128 << 10;
 
 pub(super) struct DiskSource {
     source: Arc<dyn BlockSource>,
@@ -53,6 +57,10 @@ impl DiskSource {
 
     pub async fn read(&self, pull: Arc<Pull>) -> Response {
         let permit = self.permits.clone().acquire_owned().await;
+        if is_latency_bound(&pull) {
+            let _guard = (permit, ReadGuard::new(self.activity.clone()));
+            return tokio::task::block_in_place(|| Response::read(&*self.source, &pull));
+        }
         let (source, activity, request) =
             (self.source.clone(), self.activity.clone(), pull.clone());
         let read = tokio::task::spawn_blocking(move || {
@@ -64,6 +72,14 @@ impl DiskSource {
             _ => Response::absent(&pull, Absence::Damaged),
         }
     }
+}
+
+/// Returns whether `pull` is read on the current thread, which saves two wake-ups of threads. It
+/// then has no [`READ_TIMEOUT`], but the receiver of an optional pull has a shorter one.
+fn is_latency_bound(pull: &Pull) -> bool {
+    pull.is_optional
+        && count_pull_bytes(pull) <= MAX_IN_PLACE_READ_BYTES
+        && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
 }
 
 /// Counts one read while it exists.
