@@ -6,11 +6,14 @@ use smallvec::SmallVec;
 
 use crate::cells::{self, CellMask};
 use crate::index::{EntryIndex, EntryRef};
-use crate::peer::PeerKey;
+use crate::peer::{Peer, PeerKey};
 use crate::planner::{Output, Planner};
 
 /// The bytes that a relay receives before it forwards them.
 pub const BLOCK_BYTES: f64 = 16_384.0;
+
+/// The delay from which an assignment may be stalled by its receiver.
+const STALLED_ROUNDS: f64 = 2.0;
 
 /// The incomplete cells of an assignment in one region.
 #[derive(Clone, Copy, Debug)]
@@ -281,14 +284,22 @@ impl Planner {
         }
     }
 
-    /// Stops counting as load of their sources the assignments that were due before `deadline`, of
-    /// receivers that have not reported since. A paused receiver thus leaves no source idle.
-    pub(crate) fn release_stalled_assignments(&mut self, deadline: f64) {
+    /// Stops counting as load of their sources the assignments that are late because of their
+    /// receiver: it has not reported since `silent_since`, or the source reports free capacity. A
+    /// paused or slow receiver thus leaves no source idle.
+    pub(crate) fn release_stalled_assignments(&mut self, silent_since: f64) {
+        let deadline = self.now - STALLED_ROUNDS * self.pace.round_s;
+        let has_capacity = |owner: &Peer| {
+            owner.uplink.report_expected_since > deadline && !owner.uplink.is_saturated()
+        };
         let mut released = Vec::new();
-        let requests = self.requests.values_mut();
-        for request in requests.filter(|request| request.progress_at < deadline) {
+        for request in self.requests.values_mut() {
+            let is_silent = request.downlink.reported_at < silent_since;
             for assignment in &mut request.assignments {
-                if assignment.due_at < deadline && !assignment.link_owner.is_null() {
+                if assignment.due_at < deadline
+                    && let Some(owner) = self.peers.get(assignment.link_owner)
+                    && (is_silent && assignment.due_at < silent_since || has_capacity(owner))
+                {
                     released.push(assignment.clone());
                     assignment.link_owner = PeerKey::null();
                 }

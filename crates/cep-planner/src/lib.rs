@@ -18,10 +18,12 @@ mod membership;
 mod pace;
 mod peer;
 mod planner;
+mod rates;
 mod reports;
 mod request;
 mod settings;
 mod status;
+mod tick;
 mod version;
 
 pub use planner::{Output, Planner};

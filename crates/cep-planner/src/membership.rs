@@ -38,7 +38,7 @@ impl Planner {
         for key in receivers.map(|(key, _)| key).collect::<Vec<_>>() {
             self.remove_key(key);
         }
-        self.pace.active_versions.retain(|&active| active != id);
+        self.active_versions.retain(|&active| active != id);
         self.versions.remove(&id);
     }
 

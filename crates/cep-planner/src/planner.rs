@@ -11,8 +11,10 @@ use slotmap::{SecondaryMap, SlotMap};
 
 use crate::pace::Pace;
 use crate::peer::{Holder, Peer, PeerKey};
+use crate::rates::TypicalRates;
 use crate::request::Request;
 use crate::settings::Settings;
+use crate::tick::Ticks;
 use crate::version::Versions;
 
 /// The number of holders or receivers that one step serves.
@@ -37,7 +39,11 @@ pub struct Planner {
     pub(crate) settings: Settings,
     pub(crate) now: f64,
     pub(crate) pace: Pace,
+    pub(crate) typical: TypicalRates,
+    pub(crate) ticks: Ticks,
     pub(crate) versions: Versions,
+    /// The versions with an incomplete request.
+    pub(crate) active_versions: Vec<VersionId>,
 
     pub(crate) peers: SlotMap<PeerKey, Peer>,
     pub(crate) holders: SecondaryMap<PeerKey, Holder>,
@@ -73,7 +79,10 @@ impl Planner {
             settings,
             now: 0.0,
             pace: Pace::default(),
+            typical: TypicalRates::default(),
+            ticks: Ticks::default(),
             versions: Versions::default(),
+            active_versions: Vec::new(),
             peers: SlotMap::default(),
             holders: SecondaryMap::default(),
             requests: SecondaryMap::default(),
@@ -94,7 +103,7 @@ impl Planner {
     /// Does a bounded amount of work, and returns whether more is pending.
     pub fn run_step(&mut self, now: Duration) -> bool {
         self.set_time(now);
-        if self.pace.next_tick_at.is_some_and(|at| at <= now) {
+        if self.ticks.next_at.is_some_and(|at| at <= now) {
             self.run_tick(now);
         }
         if let Some(key) = self.orphan_queue.pop_front() {
@@ -127,7 +136,7 @@ impl Planner {
 
     /// Returns the time at which [`run_step`](Self::run_step) has work without any new event.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.pace.next_tick_at
+        self.ticks.next_at
     }
 
     pub(crate) fn set_time(&mut self, now: Duration) {

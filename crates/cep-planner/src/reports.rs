@@ -10,7 +10,7 @@ use cep_messages::dispatch::{
 };
 use rustc_hash::FxBuildHasher;
 
-use crate::assignments::{ActiveAssignment, Pieces};
+use crate::assignments::Pieces;
 use crate::cells::{self, CellMask, RegionId};
 use crate::peer::{Backoff, PeerKey};
 use crate::planner::Planner;
@@ -27,14 +27,6 @@ const REASSIGNMENT_LIMIT_ROUNDS: f64 = 5.0;
 const OFFERED_REGION_COUNT: usize = 2;
 /// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
 const HOLDER_EXCLUSION_S: f64 = 5.0;
-/// The rounds over which an upload rate is averaged, and the least time.
-const UPLOAD_WINDOW_ROUNDS: f64 = 3.0;
-const MIN_UPLOAD_WINDOW_S: f64 = 0.5;
-/// The delay of an assignment that suggests a slower download link than estimated, and the factors
-/// by which each round of it lowers the estimate's upper and lower bound.
-const LATE_ROUNDS: f64 = 0.5;
-const LIMIT_DECAY: f64 = 0.85;
-const PEAK_DECAY: f64 = 0.95;
 
 impl Planner {
     /// Applies a report of a worker or a stage.
@@ -46,10 +38,10 @@ impl Planner {
         };
         match report {
             WorkerReport::Snapshot(snapshot) => {
-                let (was_complete, version) = (request.missing_cell_count == 0, request.version);
+                let was_complete = request.missing_cell_count == 0;
                 self.apply_snapshot(key, snapshot);
                 if was_complete && self.requests[key].missing_cell_count > 0 {
-                    self.record_demand(now, version);
+                    self.record_demand(now, key);
                 }
             }
             WorkerReport::Progress(_) if request.shape.is_none() => {}
@@ -63,11 +55,6 @@ impl Planner {
         if let Some(key) = self.find_holder(peer) {
             self.record_upload_load(key, load);
         }
-    }
-
-    fn record_upload_load(&mut self, key: PeerKey, load: UploadLoad) {
-        let window_s = MIN_UPLOAD_WINDOW_S.max(UPLOAD_WINDOW_ROUNDS * self.pace.round_s);
-        self.peers[key].uplink.record_load(self.now, load, window_s);
     }
 
     fn apply_snapshot(&mut self, key: PeerKey, snapshot: &Snapshot) {
@@ -137,7 +124,11 @@ impl Planner {
     }
 
     fn apply_progress(&mut self, key: PeerKey, progress: &Progress) {
-        self.record_rates(key, progress);
+        self.record_download(key, progress);
+        self.requests[key].held_bytes = progress.held_bytes;
+        if !self.requests[key].is_stage {
+            self.record_upload_load(key, progress.upload);
+        }
         let completed_masks = self.collect_masks(key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {
             let target = self.get_or_insert_entry(key, region);
@@ -173,41 +164,6 @@ impl Planner {
         self.queue_receiver(key);
         for &(region, _) in self.sample(&completed_masks, OFFERED_REGION_COUNT) {
             self.offer_source(key, region);
-        }
-    }
-
-    fn record_rates(&mut self, key: PeerKey, progress: &Progress) {
-        let request = &self.requests[key];
-        let elapsed_rounds = ((self.now - request.progress_at) / self.pace.round_s).min(1.0);
-        let is_late = |assignment: &ActiveAssignment| {
-            assignment.depth == 0
-                && (self.peers.get(assignment.link_owner))
-                    .is_some_and(|owner| !owner.uplink.is_saturated())
-                && self.now > assignment.due_at + LATE_ROUNDS * self.pace.round_s
-        };
-        let max_bytes_per_s = match !self.is_underfilled(request)
-            && request.assignments.iter().any(is_late)
-            && request.peak_bytes_per_s > 0.0
-        {
-            true => self.get_download_rate(request) * LIMIT_DECAY.powf(elapsed_rounds),
-            false => request.max_bytes_per_s,
-        };
-        let request = &mut self.requests[key];
-        if max_bytes_per_s < request.max_bytes_per_s {
-            request.peak_bytes_per_s *= PEAK_DECAY;
-        }
-        request.max_bytes_per_s = max_bytes_per_s;
-        request.peak_bytes_per_s = request
-            .peak_bytes_per_s
-            .max(progress.download_bytes_per_s as f64);
-        let new_bytes = progress.held_bytes.saturating_sub(request.held_bytes) as f64
-            * request.get_shape().overhead_factor;
-        let window_s = self.pace.round_s.max(self.now - request.progress_at);
-        let kept_share = 1.0 - (self.now - request.progress_at) / window_s;
-        request.recent_bytes_per_s = request.recent_bytes_per_s * kept_share + new_bytes / window_s;
-        (request.held_bytes, request.progress_at) = (progress.held_bytes, self.now);
-        if !request.is_stage {
-            self.record_upload_load(key, progress.upload);
         }
     }
 

@@ -12,6 +12,7 @@ use crate::assignments::ActiveAssignment;
 use crate::cells::{CellMask, RegionId};
 use crate::index::{Entry, EntryIndex, Shape};
 use crate::peer::{Backoff, PeerKey};
+use crate::rates::Downlink;
 
 /// The number of recent sources to which a receiver is assumed to have a connection.
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -44,13 +45,7 @@ pub struct Request {
     pub direct_bytes: u64,
     pub unsent_assignments: Vec<Assignment>,
     pub unsent_revocations: Vec<Revocation>,
-    /// The highest throughput so far, which is a lower bound of the link's capacity.
-    pub peak_bytes_per_s: f64,
-    /// An upper bound of the capacity, which falls while the receiver is late with a full queue.
-    pub max_bytes_per_s: f64,
-    /// The throughput up to `progress_at`, the time of the last report.
-    pub recent_bytes_per_s: f64,
-    pub progress_at: f64,
+    pub downlink: Downlink,
 
     /// The recent sources, latest last.
     pub connections: Vec<PeerKey>,
@@ -116,10 +111,7 @@ impl Request {
             direct_bytes: 0,
             unsent_assignments: Vec::new(),
             unsent_revocations: Vec::new(),
-            peak_bytes_per_s: 0.0,
-            max_bytes_per_s: f64::INFINITY,
-            recent_bytes_per_s: 0.0,
-            progress_at: 0.0,
+            downlink: Downlink::default(),
             connections: Vec::new(),
             failures: FxHashMap::default(),
             exclusions: FxHashMap::default(),

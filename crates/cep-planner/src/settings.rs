@@ -116,6 +116,15 @@ define_settings! {
     sharing: bool = true,
     /// Whether receivers with the same IP address fetch common cells from each other.
     host_affinity: bool = true,
+    /// Serves the shortest requests first, also at the expense of those without slack. Off because
+    /// it lengthens the makespan; turn it on if requests belong to independent jobs and only their
+    /// mean wait matters. `journal/dispatch-policy.md` has the figures.
+    minimize_mean_wait: bool = false,
+    /// Assigns the cells of every relay assignment from a second relay too, so that the receiver
+    /// takes each block from whichever is free. Off because it opens more connections and doubles
+    /// the assignments for no shorter makespan; try it if link rates change within a round.
+    /// `journal/dispatch-policy.md` has the figures.
+    peer_local_choice: bool = false,
 }
 
 /// Parses `NAME=VALUE` pairs that are separated by commas, and keeps the other defaults.

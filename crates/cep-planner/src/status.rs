@@ -59,16 +59,11 @@ impl Planner {
     /// Returns the progress of a receiver, and what limits it.
     pub fn get_request_status(&self, peer: PeerId) -> Option<RequestProgress> {
         let (_, request) = self.find_request(peer)?;
-        let is_recent = self.now - request.progress_at < 2.0 * self.pace.round_s;
         Some(RequestProgress {
             held_bytes: request.held_bytes,
             assigned_bytes: request.assigned_bytes,
             source_count: count_distinct(request.assignments.iter().map(|active| active.source)),
-            download_bytes_per_s: if is_recent {
-                request.recent_bytes_per_s as u64
-            } else {
-                0
-            },
+            download_bytes_per_s: self.get_throughput(request) as u64,
             bottleneck: self.find_bottleneck(request),
         })
     }

@@ -70,7 +70,7 @@ impl Planner {
         {
             return;
         }
-        let versions = self.sample(&self.pace.active_versions, 4).copied();
+        let versions = self.sample(&self.active_versions, 4).copied();
         let mut underfilled = None;
         for version in versions.collect::<SmallVec<[VersionId; 4]>>() {
             let findings = self.search_first_copies(holder, version);
@@ -227,10 +227,6 @@ impl Planner {
     /// Returns how much the job gains from a byte that `request` receives now rather than later.
     fn get_weight(&self, request: &Request) -> f64 {
         let settings = &self.settings;
-        let shortness = 1.0
-            - ((request.get_missing_bytes() - request.assigned_bytes as f64)
-                / self.pace.max_missing_bytes)
-                .min(1.0);
         let lowest_urgency = 2.0 * settings.critical_urgency - 1.0;
         let criticality = (self.get_urgency(request) - lowest_urgency) / (1.0 - lowest_urgency);
         let need = if self.is_underfilled(request) {
@@ -238,7 +234,7 @@ impl Planner {
         } else {
             0.5
         };
-        1.0 + settings.shortest_weight * shortness
+        1.0 + settings.shortest_weight * self.get_shortness(request)
             + settings.critical_weight * need * criticality.clamp(0.0, 1.5).powi(2)
     }
 
@@ -278,7 +274,7 @@ impl Planner {
     fn get_fitness(&self, waiter: &Recipient) -> (bool, bool, f64) {
         let key = waiter.entry.request;
         let request = &self.requests[key];
-        let speed = (self.get_upload_rate(key) / self.pace.typical_bytes_per_s).min(2.0);
+        let speed = (self.get_upload_rate(key) / self.typical.worker_bytes_per_s).min(2.0);
         let load_rounds =
             self.get_upload_rounds(key) + self.get_download_rounds(request, request.direct_bytes);
         let score = waiter.weight + 2.0 * speed - 0.5 * load_rounds;

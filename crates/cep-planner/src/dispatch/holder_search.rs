@@ -76,7 +76,7 @@ impl Planner {
 
     /// Returns whether the demand for `region` is so large that `holder` cannot shorten the job.
     pub(super) fn is_hot(&self, holder: PeerKey, region: &Region) -> bool {
-        let demand = region.count_requests() as f64 * self.pace.typical_bytes_per_s;
+        let demand = region.count_requests() as f64 * self.typical.worker_bytes_per_s;
         demand >= HOT_DEMAND_FACTOR * self.get_upload_rate(holder)
     }
 

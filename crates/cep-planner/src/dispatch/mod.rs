@@ -1,18 +1,20 @@
 //! Pairs sources and receivers that have free capacity.
 //!
-//! Holders choose first: each sends the first copies of the highest value. Receivers then take
-//! turns, one assignment each, which keeps forwarding trees shallow. Every search looks at a
-//! bounded sample, so its cost does not grow with the number of peers or cells.
+//! Holders choose first: each sends the first copies of the highest value. Receivers then fill
+//! their queues from relays, or else from holders. Every search looks at a bounded sample, so its
+//! cost does not grow with the number of peers or cells.
 
 mod drafting;
 mod first_copy;
 mod holder_search;
+mod offers;
 mod recovery;
 mod relay_search;
+mod sharing;
 mod staging;
 
-use crate::cells::{CellMask, RegionId};
-use crate::index::{EntryIndex, MIN_COVERAGE};
+use crate::cells::CellMask;
+use crate::index::EntryIndex;
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
@@ -23,7 +25,6 @@ const UNDERFILLED_SHARE: f64 = 0.6;
 const SMALL_OVERBOOKING: f64 = 3.0;
 /// The limit of the assignments of one receiver.
 const MAX_ASSIGNMENT_COUNT: usize = 96;
-const WAITER_SAMPLE_COUNT: usize = 8;
 /// The longest pause between two unsuccessful searches, in rounds, and in seconds unless
 /// that is less than half a round.
 const MAX_RETRY_ROUNDS: u32 = 3;
@@ -97,7 +98,7 @@ impl Planner {
     /// Queues every holder, and the receivers that wait for a source or for a late assignment.
     /// Events make most of these searches unnecessary; this one makes the planner live.
     pub(crate) fn queue_periodic_dispatch(&mut self) {
-        if self.pace.active_versions.is_empty() {
+        if self.active_versions.is_empty() {
             return;
         }
         let due = (self.holders.iter()).filter(|(_, holder)| self.now >= holder.retry_at);
@@ -107,7 +108,8 @@ impl Planner {
         let is_due = |request: &Request| {
             request.missing_cell_count > 0
                 && self.now >= request.dispatch.retry_at
-                && self.now - request.progress_at >= self.pace.round_s.min(self.get_max_retry_s())
+                && self.now - request.downlink.reported_at
+                    >= self.pace.round_s.min(self.get_max_retry_s())
         };
         let due = self.requests.iter().filter(|(_, request)| is_due(request));
         for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
@@ -165,7 +167,18 @@ impl Planner {
             ),
             false => (self.search_relays(key)).or_else(|| self.search_holders(key)),
         };
-        pick.map(|pick| self.assign_pick(key, pick)).is_some()
+        let Some(pick) = pick else {
+            return false;
+        };
+        self.assign_pick(key, pick);
+        if self.settings.peer_local_choice && pick.kind == PickKind::Relay {
+            self.share_assignment(
+                key,
+                self.requests[key].assignments.len() - 1,
+                self.settings.relay_rounds,
+            );
+        }
+        true
     }
 
     fn has_free_capacity(&self, request: &Request) -> bool {
@@ -213,45 +226,5 @@ impl Planner {
         }
         let parallel = (request.assignments.iter()).filter(|active| active.source == source);
         self.settings.parallel_cost * parallel.count() as f64
-    }
-
-    /// Queues one underfilled receiver that needs what `source` offers in `region`, if `source` is
-    /// a relay with free capacity.
-    pub(crate) fn offer_source(&mut self, source: PeerKey, region: RegionId) {
-        if let Some(key) = self.find_waiting_receiver(source, region) {
-            self.requests[key].dispatch.offer = Some((source, region));
-            self.queue_flush(key);
-        }
-    }
-
-    fn find_waiting_receiver(&self, source: PeerKey, region: RegionId) -> Option<PeerKey> {
-        self.get_admitted_rounds(source, self.settings.relay_rounds)?;
-        let relay = self.requests.get(source).filter(|relay| relay.is_relay)?;
-        let entry = relay.find_entry(region)?;
-        let offered = if self.allows_cut_through() {
-            entry.get_offered()
-        } else {
-            entry.held
-        };
-        let lists = self.versions[&relay.version].get_region(region);
-        let waiters = [&lists.stage_waiters, &lists.waiters].into_iter();
-        let sample = waiters.flat_map(|waiters| self.sample(waiters, WAITER_SAMPLE_COUNT));
-        let candidates = sample.filter(|waiter| {
-            if waiter.needed & offered == 0 {
-                return false;
-            }
-            let request = &self.requests[waiter.entry.request];
-            request.dispatch.is_underfilled
-                && !request.dispatch.is_queued
-                && self.get_coverage(
-                    request,
-                    source,
-                    region,
-                    self.get_entry(waiter.entry).missing & offered,
-                ) >= MIN_COVERAGE
-        });
-        let get_urgency = |key: &PeerKey| self.get_urgency(&self.requests[*key]);
-        (candidates.map(|waiter| waiter.entry.request).take(2))
-            .max_by(|left, right| get_urgency(left).total_cmp(&get_urgency(right)))
     }
 }

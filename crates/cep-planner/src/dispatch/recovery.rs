@@ -1,11 +1,11 @@
-//! Finds new sources for cells whose assignment has failed or is late, and guarantees progress.
+//! Finds new sources for cells whose assignment has failed, and guarantees progress.
 //!
 //! These searches ignore the limits of the sources, and use only sources that hold the cells.
 
 use cep_messages::dispatch::Revocation;
 
 use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind, select_cheapest};
-use crate::assignments::{ActiveAssignment, Piece, Pieces};
+use crate::assignments::ActiveAssignment;
 use crate::cells::{self, CellMask, RegionId};
 use crate::index::{EntryIndex, EntryRef, MIN_COVERAGE, Relay};
 use crate::peer::PeerKey;
@@ -15,7 +15,7 @@ use crate::request::Request;
 const RELAY_SAMPLE_COUNT: usize = 12;
 /// The penalties, in rounds, of a holder, of a holder of hot cells and of a suspended source.
 const HOLDER_COST: f64 = 1.0;
-const HOT_HOLDER_COST: f64 = 100.0;
+pub(super) const HOT_HOLDER_COST: f64 = 100.0;
 const SUSPENDED_COST: f64 = 1000.0;
 /// The number of exhausted relays of a cell after which no further sparse relay is tried.
 const MAX_EXHAUSTED_RELAY_COUNT: usize = 8;
@@ -26,8 +26,6 @@ const IDLE_S: f64 = 4.0;
 /// The backlog from which a source is too busy even for that. It exceeds every other limit.
 const MAX_RESCUE_BACKLOG_ROUNDS: f64 = 8.0;
 const IDLE_ENTRY_SAMPLE_COUNT: usize = 4096;
-/// The rounds by which a second source must be earlier than the first.
-const SHARING_MARGIN_ROUNDS: f64 = 0.5;
 
 impl Planner {
     /// Replaces the assignments of `key` whose source has been removed.
@@ -104,58 +102,6 @@ impl Planner {
         }
     }
 
-    /// Looks for a second source for one assignment of `key` that its first source delays. Returns
-    /// whether there was such an assignment.
-    pub(super) fn share_late_assignment(&mut self, key: PeerKey) -> bool {
-        let request = &self.requests[key];
-        if !self.settings.sharing
-            || !self.pace.is_measured
-            || request.assignments.len() >= MAX_ASSIGNMENT_COUNT
-        {
-            return false;
-        }
-        let candidate = (request.assignments.iter().enumerate())
-            .filter(|(_, assignment)| self.now >= assignment.share_at)
-            .find_map(|(index, assignment)| {
-                Some((index, self.get_sharing_limit(request, assignment)?))
-            });
-        let Some((index, max_rounds)) = candidate else {
-            return false;
-        };
-        let (source, pieces) = (
-            request.assignments[index].source,
-            collect_unshared_pieces(request, index),
-        );
-        let pick = pieces.last().and_then(|piece| {
-            let picks = self.iter_holding_sources(EntryRef::new(key, piece.entry), piece.cells);
-            select_cheapest(picks.filter(|pick| {
-                pick.source != source
-                    && pick.cost < HOT_HOLDER_COST
-                    && self.get_upload_rounds(pick.source) < max_rounds
-            }))
-        });
-        self.requests[key].assignments[index].share_at = self.now + self.pace.round_s;
-        if let Some(pick) = pick {
-            self.assign_shared_pieces(key, pick, &pieces);
-        }
-        true
-    }
-
-    /// Returns the backlog, in rounds, below which a second source would speed up `assignment`.
-    fn get_sharing_limit(&self, request: &Request, assignment: &ActiveAssignment) -> Option<f64> {
-        let late_rounds = (self.now - assignment.due_at) / self.pace.round_s;
-        if late_rounds > self.settings.overdue_rounds && !self.is_download_link_busy(request) {
-            return Some(self.settings.relay_rounds);
-        }
-        if !request.open_entries.is_empty() || !self.peers.contains_key(assignment.source) {
-            return None;
-        }
-        let max_rounds = self.get_upload_rounds(assignment.source) - SHARING_MARGIN_ROUNDS;
-        let own_rounds = self.get_download_rounds(request, request.assigned_bytes);
-        let is_recent = self.now - assignment.issued_at < SHARING_MARGIN_ROUNDS * self.pace.round_s;
-        (own_rounds < max_rounds && !is_recent).then_some(max_rounds - SHARING_MARGIN_ROUNDS)
-    }
-
     /// Returns the best source of some of `cells`, or else any source that may have some bytes.
     fn search_any_source(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
         select_cheapest(self.iter_holding_sources(target, cells))
@@ -170,7 +116,7 @@ impl Planner {
 
     /// Iterates over holders, and a sample of the relays, that hold all bytes of some of `cells`
     /// or most of them. After one exhausted relay, only a relay with all bytes qualifies.
-    fn iter_holding_sources(
+    pub(super) fn iter_holding_sources(
         &self,
         target: EntryRef,
         cells: CellMask,
@@ -317,18 +263,6 @@ impl Planner {
                 + if is_failing { SUSPENDED_COST } else { 0.0 },
         }
     }
-}
-
-/// Returns the cells of the assignment at `index` that no later assignment has.
-fn collect_unshared_pieces(request: &Request, index: usize) -> Pieces {
-    let later = &request.assignments[index + 1..];
-    let pieces = request.assignments[index].pieces.iter().map(|piece| {
-        let cells = (later.iter()).fold(piece.cells, |cells, other| {
-            cells & !other.get_cells(piece.entry)
-        });
-        Piece { cells, ..*piece }
-    });
-    pieces.filter(|piece| piece.cells != 0).collect()
 }
 
 /// Returns the number of relays that have been exhausted for every one of `cells`.

@@ -287,7 +287,7 @@ impl Planner {
     /// child to wait for it.
     pub(super) fn allows_cut_through(&self) -> bool {
         self.settings.cut_through
-            && self.get_assignment_bytes(self.pace.typical_bytes_per_s)
+            && self.get_assignment_bytes(self.typical.worker_bytes_per_s)
                 >= self.settings.cut_through_blocks * BLOCK_BYTES
             && self.settings.assignment_rounds * self.pace.round_s < MAX_WAIT_S
     }

@@ -1,0 +1,189 @@
+//! Estimates the rate of every link from the peers' reports. Nobody configures a rate.
+//!
+//! A link is assumed to be as fast as the typical one until it shows otherwise, because the
+//! throughput of a link without enough work says nothing about its capacity.
+
+use cep_messages::dispatch::{Progress, UploadLoad};
+
+use crate::assignments::ActiveAssignment;
+use crate::pace::get_quantile;
+use crate::peer::PeerKey;
+use crate::planner::Planner;
+use crate::request::Request;
+
+/// Until a rate has been observed, a request of mean size is assumed to take this long, within
+/// these rates. The first assignments are a fixed share of a request whatever these values are.
+const ASSUMED_DOWNLOAD_S: f64 = 10.0;
+const MIN_ASSUMED_BYTES_PER_S: f64 = 250_000.0;
+const MAX_ASSUMED_BYTES_PER_S: f64 = 2e9;
+/// The least assumed upload rate of a holder, over the typical download rate.
+const ASSUMED_HOLDER_FACTOR: f64 = 2.0;
+/// The quantile of the observed rates that is typical.
+const TYPICAL_QUANTILE: f64 = 0.85;
+/// The factor by which one tick can lower the typical rate. The first samples are too low.
+const MAX_TYPICAL_DECLINE: f64 = 0.9;
+
+/// The delay of an assignment that suggests a slower download link than estimated, and the factors
+/// by which each round of it lowers the estimate's upper and lower bound.
+const LATE_ROUNDS: f64 = 0.5;
+const LIMIT_DECAY: f64 = 0.85;
+const PEAK_DECAY: f64 = 0.95;
+/// The share of its rate from which a download link is the limit.
+const BUSY_DOWNLINK_SHARE: f64 = 0.8;
+
+/// The rounds over which an upload rate is averaged, and the least time.
+const UPLOAD_WINDOW_ROUNDS: f64 = 3.0;
+const MIN_UPLOAD_WINDOW_S: f64 = 0.5;
+
+/// The rates that are assumed for a link that has not shown another.
+#[derive(Debug)]
+pub struct TypicalRates {
+    /// Of either link of a worker.
+    pub worker_bytes_per_s: f64,
+    pub holder_bytes_per_s: f64,
+    /// Whether they have been observed, so that estimated times can be compared with a clock.
+    pub is_measured: bool,
+}
+
+impl Default for TypicalRates {
+    fn default() -> Self {
+        Self {
+            worker_bytes_per_s: MIN_ASSUMED_BYTES_PER_S,
+            holder_bytes_per_s: ASSUMED_HOLDER_FACTOR * MIN_ASSUMED_BYTES_PER_S,
+            is_measured: false,
+        }
+    }
+}
+
+/// The observations of a receiver's download link.
+#[derive(Debug)]
+pub struct Downlink {
+    /// The highest recent throughput, which is a lower bound of the capacity.
+    peak_bytes_per_s: f64,
+    /// An upper bound of the capacity, which falls while the receiver is late with a full queue.
+    max_bytes_per_s: f64,
+    /// The throughput up to `reported_at`, the time of the last progress report.
+    recent_bytes_per_s: f64,
+    pub reported_at: f64,
+}
+
+impl Default for Downlink {
+    fn default() -> Self {
+        Self {
+            peak_bytes_per_s: 0.0,
+            max_bytes_per_s: f64::INFINITY,
+            recent_bytes_per_s: 0.0,
+            reported_at: 0.0,
+        }
+    }
+}
+
+impl Planner {
+    pub(crate) fn get_download_rate(&self, request: &Request) -> f64 {
+        let downlink = &request.downlink;
+        (self
+            .typical
+            .worker_bytes_per_s
+            .min(downlink.max_bytes_per_s))
+        .max(downlink.peak_bytes_per_s)
+    }
+
+    pub(crate) fn get_upload_rate(&self, source: PeerKey) -> f64 {
+        let owner = &self.peers[self.peers[source].link_owner];
+        owner.uplink.get_rate(match owner.node {
+            Some(_) => self.typical.holder_bytes_per_s,
+            None => self.typical.worker_bytes_per_s,
+        })
+    }
+
+    /// Returns the rounds of work that are assigned to the link of `source`.
+    pub(crate) fn get_upload_rounds(&self, source: PeerKey) -> f64 {
+        let uplink = &self.peers[self.peers[source].link_owner].uplink;
+        uplink.backlog_bytes as f64 / (self.get_upload_rate(source) * self.pace.round_s)
+    }
+
+    /// Returns the rounds in which `request` downloads `bytes`.
+    pub(crate) fn get_download_rounds(&self, request: &Request, bytes: u64) -> f64 {
+        bytes as f64 / (self.get_download_rate(request) * self.pace.round_s)
+    }
+
+    /// Returns the current throughput of `request`.
+    pub(crate) fn get_throughput(&self, request: &Request) -> f64 {
+        match self.now - request.downlink.reported_at < 2.0 * self.pace.round_s {
+            true => request.downlink.recent_bytes_per_s,
+            false => 0.0,
+        }
+    }
+
+    pub(crate) fn is_download_link_busy(&self, request: &Request) -> bool {
+        self.get_throughput(request) >= BUSY_DOWNLINK_SHARE * self.get_download_rate(request)
+    }
+
+    pub(crate) fn record_upload_load(&mut self, key: PeerKey, load: UploadLoad) {
+        let window_s = MIN_UPLOAD_WINDOW_S.max(UPLOAD_WINDOW_ROUNDS * self.pace.round_s);
+        self.peers[key].uplink.record_load(self.now, load, window_s);
+    }
+
+    /// Updates the estimate of a download link. Call it before `progress` is otherwise applied.
+    pub(crate) fn record_download(&mut self, key: PeerKey, progress: &Progress) {
+        let request = &self.requests[key];
+        let (rate, is_limiting) = (
+            self.get_download_rate(request),
+            self.is_downlink_limiting(request),
+        );
+        let new_bytes = progress.held_bytes.saturating_sub(request.held_bytes) as f64
+            * request.get_shape().overhead_factor;
+        let downlink = &mut self.requests[key].downlink;
+        let elapsed_s = self.now - std::mem::replace(&mut downlink.reported_at, self.now);
+        let window_s = self.pace.round_s.max(elapsed_s);
+        let weight = elapsed_s / window_s;
+        if is_limiting && downlink.peak_bytes_per_s > 0.0 {
+            downlink.max_bytes_per_s = rate * LIMIT_DECAY.powf(weight);
+            downlink.peak_bytes_per_s *= PEAK_DECAY.powf(weight);
+        }
+        downlink.peak_bytes_per_s =
+            (downlink.peak_bytes_per_s).max(progress.download_bytes_per_s as f64);
+        downlink.recent_bytes_per_s =
+            downlink.recent_bytes_per_s * (1.0 - weight) + new_bytes / window_s;
+    }
+
+    /// Returns whether `request` has plenty of work, and is late with a source that has capacity.
+    fn is_downlink_limiting(&self, request: &Request) -> bool {
+        let is_late = |assignment: &ActiveAssignment| {
+            let source = self.peers.get(assignment.source);
+            let owner = source.and_then(|source| self.peers.get(source.link_owner));
+            assignment.depth == 0
+                && self.now > assignment.due_at + LATE_ROUNDS * self.pace.round_s
+                && owner.is_some_and(|owner| !owner.uplink.is_saturated())
+        };
+        !self.is_underfilled(request) && request.assignments.iter().any(is_late)
+    }
+
+    /// Returns the typical rates of the holders and of the incomplete `workers`.
+    pub(crate) fn estimate_typical_rates(&self, workers: &[&Request]) -> TypicalRates {
+        let peaks = workers
+            .iter()
+            .map(|request| request.downlink.peak_bytes_per_s);
+        let floor = self.typical.worker_bytes_per_s * MAX_TYPICAL_DECLINE;
+        let observed = get_quantile(peaks.filter(|&rate| rate > 0.0), TYPICAL_QUANTILE);
+        let worker_bytes_per_s = match observed {
+            Some(rate) => rate.max(floor),
+            None if self.typical.is_measured => self.typical.worker_bytes_per_s,
+            None => {
+                let sizes = workers
+                    .iter()
+                    .map(|request| request.get_shape().total_bytes);
+                (sizes.sum::<f64>() / workers.len() as f64 / ASSUMED_DOWNLOAD_S)
+                    .clamp(MIN_ASSUMED_BYTES_PER_S, MAX_ASSUMED_BYTES_PER_S)
+            }
+        };
+        let holder_rates =
+            (self.holders.keys()).filter_map(|key| self.peers[key].uplink.get_measured_rate());
+        let holder_rate = get_quantile(holder_rates, TYPICAL_QUANTILE).unwrap_or(0.0);
+        TypicalRates {
+            worker_bytes_per_s,
+            holder_bytes_per_s: holder_rate.max(ASSUMED_HOLDER_FACTOR * worker_bytes_per_s),
+            is_measured: self.typical.is_measured || observed.is_some_and(|rate| rate >= floor),
+        }
+    }
+}
