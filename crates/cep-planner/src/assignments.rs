@@ -67,7 +67,7 @@ impl ActiveAssignment {
 #[derive(Debug)]
 pub struct Draft {
     pub source: PeerKey,
-    pub fallback: Option<PeerKey>,
+    pub fallbacks: SmallVec<[PeerKey; 4]>,
     pub pieces: Pieces,
     pub priority: u8,
     /// A replacement has the lowest rank, so that the children of its receiver keep waiting.
@@ -100,7 +100,12 @@ impl Planner {
     pub(crate) fn issue_assignment(&mut self, key: PeerKey, draft: Draft) {
         let get_source = |source: PeerKey| self.peers[source].get_source();
         let source = get_source(draft.source).expect("only peers with an address are sources");
-        let fallbacks = draft.fallback.and_then(get_source).into_iter().collect();
+        let fallbacks = draft
+            .fallbacks
+            .iter()
+            .copied()
+            .filter_map(get_source)
+            .collect();
         let (term, sequence) = (self.term, self.next_sequence());
         let id = AssignmentId { term, sequence };
         let order = if draft.is_replacement { 0 } else { sequence };

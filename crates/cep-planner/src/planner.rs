@@ -139,6 +139,11 @@ impl Planner {
         self.ticks.next_at
     }
 
+    /// Returns whether a snapshot is waiting to be indexed.
+    pub fn is_indexing(&self) -> bool {
+        !self.index_queue.is_empty()
+    }
+
     pub(crate) fn set_time(&mut self, now: Duration) {
         self.now = now.as_secs_f64();
     }

@@ -10,7 +10,7 @@ use cep_messages::dispatch::{
 };
 use rustc_hash::FxBuildHasher;
 
-use crate::assignments::Pieces;
+use crate::assignments::{Piece, Pieces};
 use crate::cells::{self, CellMask, RegionId};
 use crate::peer::{Backoff, PeerKey};
 use crate::planner::Planner;
@@ -111,13 +111,18 @@ impl Planner {
         version.iter_masks(cells).collect()
     }
 
+    /// Returns the missing ones of `cells`. Their bytes are estimated, which keeps a rebuild short.
     fn create_missing_pieces(&mut self, key: PeerKey, cells: &RangeSet) -> Pieces {
         let mut pieces = Pieces::new();
         for (region, cells) in self.collect_masks(key, cells) {
             let target = self.get_or_insert_entry(key, region);
             let missing = cells & self.get_entry(target).missing;
             if missing != 0 {
-                pieces.push(self.create_piece(target, missing));
+                pieces.push(Piece {
+                    entry: target.index,
+                    cells: missing,
+                    cell_bytes: self.requests[key].get_shape().cell_bytes as u64 + 1,
+                });
             }
         }
         pieces
@@ -140,7 +145,8 @@ impl Planner {
             let request = &mut self.requests[key];
             request.snapshot_hash = None;
             request.missing_cell_count -= u64::from(completed.count_ones());
-            if request.entries[target.index as usize].missing == 0 {
+            if completed != 0 && request.entries[target.index as usize].missing == 0 {
+                request.complete_entries.push_back(target.index);
                 request.exclusions.remove(&region);
             }
         }
@@ -160,6 +166,9 @@ impl Planner {
             REASSIGNMENT_LIMIT_ROUNDS
         };
         self.reassign(key, &incomplete, limit_rounds);
+        if has_failure {
+            self.flush_commands(key);
+        }
         self.resume_indexing(key);
         self.queue_receiver(key);
         for &(region, _) in self.sample(&completed_masks, OFFERED_REGION_COUNT) {

@@ -1,6 +1,7 @@
 //! What the planner knows about a receiver: its cells, its assignments and its sources.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cep_layout::{RangeSet, Selection, VersionId};
@@ -32,6 +33,9 @@ pub struct Request {
     pub entry_indexes: FxHashMap<RegionId, EntryIndex>,
     /// The entries that have needed cells, in any order.
     pub open_entries: Vec<EntryIndex>,
+    /// The entries without missing cells, oldest first, and those that are not in use.
+    pub complete_entries: VecDeque<EntryIndex>,
+    pub free_entries: Vec<EntryIndex>,
     /// The part of the last snapshot that has no entries yet.
     pub unindexed: Option<UnindexedCells>,
     /// The hash of the cells of the last snapshot, while no cell has been completed since.
@@ -102,6 +106,8 @@ impl Request {
             entries: Vec::new(),
             entry_indexes: FxHashMap::default(),
             open_entries: Vec::new(),
+            complete_entries: VecDeque::new(),
+            free_entries: Vec::new(),
             unindexed: None,
             snapshot_hash: None,
             missing_cell_count: 0,

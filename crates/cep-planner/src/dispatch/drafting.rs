@@ -1,4 +1,4 @@
-//! Turns a pick into an assignment: its size, its exact cells, its priority and its fallback.
+//! Turns a pick into an assignment: its size, its exact cells, its priority and its fallbacks.
 
 use super::{Pick, PickKind};
 use crate::assignments::{ActiveAssignment, Draft, Parent, Piece, Pieces};
@@ -27,9 +27,9 @@ impl Planner {
             false => self.get_assignment_bytes(rate),
         };
         let cells = self.select_first_cells(request, &pick, target_bytes);
-        let mut pick = Pick { cells, ..pick };
-        pick = self.find_local_relay(key, &pick).unwrap_or(pick);
-        let mut draft = self.create_draft(key, &mut pick);
+        let pick = Pick { cells, ..pick };
+        let pick = self.find_local_relay(key, &pick).unwrap_or(pick);
+        let mut draft = self.create_draft(key, &pick);
         draft.is_replacement = false;
         self.extend_draft(key, &pick, &mut draft, target_bytes);
         self.commit_draft(key, pick.kind, draft);
@@ -40,30 +40,26 @@ impl Planner {
         self.settings.assignment_rounds * self.pace.round_s * rate
     }
 
-    /// Assigns exactly the cells of `pick`, and returns those that the assignment has.
-    pub(super) fn assign_cells(&mut self, key: PeerKey, mut pick: Pick) -> CellMask {
-        let draft = self.create_draft(key, &mut pick);
-        self.commit_draft(key, pick.kind, draft);
-        pick.cells
-    }
-
-    /// Assigns the cells of `pick` a second time, with those of the other `pieces` of their first
-    /// assignment that the same source holds.
-    pub(super) fn assign_shared_pieces(&mut self, key: PeerKey, mut pick: Pick, pieces: &[Piece]) {
-        let mut draft = self.create_draft(key, &mut pick);
+    /// Assigns the cells of `pick`, which an earlier assignment had, with those of its other `pieces`
+    /// that the same source holds.
+    pub(super) fn assign_pieces(&mut self, key: PeerKey, pick: Pick, pieces: &[Piece]) {
+        let mut draft = self.create_draft(key, &pick);
         let request = &self.requests[key];
         for piece in pieces.iter().filter(|piece| piece.entry != pick.entry) {
             let region = request.entries[piece.entry as usize].region;
             let cells = piece.cells & self.get_held_cells(request, pick.source, region);
-            if cells != 0 {
-                draft.pieces.push(Piece { cells, ..*piece });
-            }
+            self.add_piece(&mut draft, EntryRef::new(key, piece.entry), cells);
         }
         self.commit_draft(key, pick.kind, draft);
     }
 
     /// Returns the cells of `region` that `source` holds, and that `request` may ask it for.
-    fn get_held_cells(&self, request: &Request, source: PeerKey, region: RegionId) -> CellMask {
+    pub(super) fn get_held_cells(
+        &self,
+        request: &Request,
+        source: PeerKey,
+        region: RegionId,
+    ) -> CellMask {
         let held = match self.requests.get(source) {
             Some(relay) => relay.find_entry(region).map_or(0, |entry| entry.held),
             None => (self.versions[&request.version].shares.get(&source))
@@ -77,22 +73,14 @@ impl Planner {
     fn select_first_cells(&self, request: &Request, pick: &Pick, target_bytes: f64) -> CellMask {
         let entry = &request.entries[pick.entry as usize];
         let region = self.versions[&request.version].get_region(entry.region);
-        let (best, similar) = if pick.kind == PickKind::FirstCopy {
-            let (best, count) = region.waiting.select_largest(pick.cells);
-            (
-                best,
-                region
-                    .waiting
-                    .select_at_least(count.max(1).ilog2() as usize),
-            )
-        } else {
-            let (best, count) = region.copies.select_smallest(pick.cells);
-            (
-                best,
-                !region
-                    .copies
-                    .select_at_least(count.max(1).ilog2() as usize + 2),
-            )
+        let (best, count) = match pick.kind {
+            PickKind::FirstCopy => region.waiting.select_largest(pick.cells),
+            _ => region.copies.select_smallest(pick.cells),
+        };
+        let exponent = count.max(1).ilog2() as usize;
+        let similar = match pick.kind {
+            PickKind::FirstCopy => region.waiting.select_at_least(exponent),
+            _ => !region.copies.select_at_least(exponent + 2),
         };
         let cell_count = count_cells(request, target_bytes);
         let preferred = pick.cells & (best | similar);
@@ -103,18 +91,13 @@ impl Planner {
         cells::take_cells(cells, best.trailing_zeros(), cell_count)
     }
 
-    /// Returns a draft of the cells of `pick`, which it restricts to those of the fallback.
-    fn create_draft(&self, key: PeerKey, pick: &mut Pick) -> Draft {
+    /// Returns a draft of some or all of the cells of `pick`.
+    fn create_draft(&self, key: PeerKey, pick: &Pick) -> Draft {
         let request = &self.requests[key];
-        let fallback = self.select_fallback(request, pick);
-        if let Some((_, cells)) = fallback {
-            pick.cells = cells;
-        }
-        let piece = self.create_piece(EntryRef::new(key, pick.entry), pick.cells);
-        Draft {
+        let mut draft = Draft {
             source: pick.source,
-            fallback: fallback.map(|(holder, _)| holder),
-            pieces: Pieces::from_slice(&[piece]),
+            fallbacks: Default::default(),
+            pieces: Pieces::new(),
             priority: if self.is_small(request) {
                 SMALL_PRIORITY
             } else {
@@ -125,6 +108,20 @@ impl Planner {
                 due_at: parent.due_at,
                 depth: parent.depth,
             }),
+        };
+        self.add_piece(&mut draft, EntryRef::new(key, pick.entry), pick.cells);
+        draft
+    }
+
+    /// Adds `cells` to `draft`, except those that would need one fallback too many.
+    fn add_piece(&self, draft: &mut Draft, target: EntryRef, cells: CellMask) {
+        let cells = if cells == 0 {
+            0
+        } else {
+            self.add_fallbacks(draft, target, cells)
+        };
+        if cells != 0 {
+            draft.pieces.push(self.create_piece(target, cells));
         }
     }
 
@@ -135,60 +132,24 @@ impl Planner {
         }
     }
 
-    /// Returns the holder of the bytes that the relay of `pick` may lack, and its cells of `pick`.
-    fn select_fallback(&self, request: &Request, pick: &Pick) -> Option<(PeerKey, CellMask)> {
-        let relay = self.requests.get(pick.source)?;
-        let region = request.entries[pick.entry as usize].region;
-        let is_complete = |run: cep_layout::Cell<'_>| {
-            run.count_selected_bytes(&relay.selection) == run.count_bytes()
-        };
-        let mut runs = self.versions[&request.version].iter_runs(region, pick.cells);
-        if relay.get_shape().is_dense() && runs.all(is_complete) {
-            return None;
-        }
-        // The edges of thousands of slightly different ranges would saturate a holder.
-        let lists = self.versions[&request.version].get_region(region);
-        let get_cost = |&(holder, cells): &(PeerKey, CellMask)| {
-            let is_connected = request.connections.contains(&holder);
-            let cost = self.get_upload_rounds(holder)
-                + if is_connected { 0.0 } else { 4.0 }
-                + if self.is_tight(holder) { 8.0 } else { 0.0 };
-            cost / f64::from(cells.count_ones())
-        };
-        (self.iter_holders(request, region, pick.cells))
-            .filter(|&(holder, _)| !self.peers[holder].is_suspended(self.now))
-            .filter(|&(holder, _)| !relay.get_shape().is_dense() || !self.is_hot(holder, lists))
-            .min_by(|left, right| get_cost(left).total_cmp(&get_cost(right)))
-    }
-
     /// Adds cells of the entries after that of `pick` until `draft` has about `target_bytes`.
     fn extend_draft(&self, key: PeerKey, pick: &Pick, draft: &mut Draft, target_bytes: f64) {
         let request = &self.requests[key];
-        let mut free_bytes =
-            target_bytes - draft.pieces.iter().map(Piece::count_bytes).sum::<u64>() as f64;
         let indexes = pick.entry + 1..request.entries.len() as EntryIndex;
         for index in indexes.take(MAX_EXTENSION_COUNT) {
+            let free_bytes =
+                target_bytes - draft.pieces.iter().map(Piece::count_bytes).sum::<u64>() as f64;
             if free_bytes < (1.0 - FULL_SHARE) * target_bytes {
                 return;
             }
-            let available = self.select_similar_cells(request, index, pick, draft.fallback);
-            if available != 0 {
-                let cells = cells::take_cells(available, 0, count_cells(request, free_bytes));
-                let piece = self.create_piece(EntryRef::new(key, index), cells);
-                free_bytes -= piece.count_bytes() as f64;
-                draft.pieces.push(piece);
-            }
+            let available = self.select_similar_cells(request, index, pick);
+            let cells = cells::take_cells(available, 0, count_cells(request, free_bytes));
+            self.add_piece(draft, EntryRef::new(key, index), cells);
         }
     }
 
     /// Returns the needed cells of another entry that the source of `pick` can serve in the same way.
-    fn select_similar_cells(
-        &self,
-        request: &Request,
-        index: EntryIndex,
-        pick: &Pick,
-        fallback: Option<PeerKey>,
-    ) -> CellMask {
+    fn select_similar_cells(&self, request: &Request, index: EntryIndex, pick: &Pick) -> CellMask {
         let entry = &request.entries[index as usize];
         let version = &self.versions[&request.version];
         let needed = entry.get_needed();
@@ -197,7 +158,7 @@ impl Planner {
         }
         let held = needed & self.get_held_cells(request, pick.source, entry.region);
         let region = version.get_region(entry.region);
-        let cells = match pick.kind {
+        match pick.kind {
             PickKind::FirstCopy => {
                 let uncopied = held
                     & !self.select_copied(request, entry, region)
@@ -215,21 +176,19 @@ impl Planner {
                     & promised
                     & !request.get_excluded_cells(pick.source, entry.region, self.now)
             }
-        };
-        let get_fallback_cells = |holder| self.get_held_cells(request, holder, entry.region);
-        cells & fallback.map_or(CellMask::MAX, get_fallback_cells)
+        }
     }
 
     /// Issues `draft`, and queues the peers for which it changes something.
     fn commit_draft(&mut self, key: PeerKey, kind: PickKind, draft: Draft) {
-        let (source, fallback, pieces) = (draft.source, draft.fallback, draft.pieces.clone());
+        let (source, pieces) = (draft.source, draft.pieces.clone());
+        for &holder in &draft.fallbacks {
+            self.requests[key].record_connection(holder);
+        }
         if draft.parent.is_some() {
             self.flush_commands(source);
         }
         self.issue_assignment(key, draft);
-        if let Some(holder) = fallback {
-            self.requests[key].record_connection(holder);
-        }
         let is_direct = self.holders.contains_key(source);
         for piece in pieces.iter().filter(|_| is_direct) {
             let target = EntryRef::new(key, piece.entry);

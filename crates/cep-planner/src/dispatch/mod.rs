@@ -5,6 +5,7 @@
 //! cost does not grow with the number of peers or cells.
 
 mod drafting;
+mod fallbacks;
 mod first_copy;
 mod holder_search;
 mod offers;

@@ -5,7 +5,7 @@
 use cep_messages::dispatch::Revocation;
 
 use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind, select_cheapest};
-use crate::assignments::ActiveAssignment;
+use crate::assignments::{ActiveAssignment, Piece, Pieces};
 use crate::cells::{self, CellMask, RegionId};
 use crate::index::{EntryIndex, EntryRef, MIN_COVERAGE, Relay};
 use crate::peer::PeerKey;
@@ -57,20 +57,37 @@ impl Planner {
     /// Assigns the needed cells of assignments that have `ended` at once, since children may be
     /// waiting for them, unless the best source has `limit_rounds` of work.
     pub(crate) fn reassign(&mut self, key: PeerKey, ended: &[ActiveAssignment], limit_rounds: f64) {
-        for piece in ended.iter().flat_map(|assignment| &assignment.pieces) {
-            let target = EntryRef::new(key, piece.entry);
-            let mut cells = piece.cells & self.get_entry(target).get_needed();
-            while cells != 0
-                && self.requests[key].assignments.len() < 2 * MAX_ASSIGNMENT_COUNT
-                && let Some(pick) = self.search_any_source(target, cells)
-                && self.get_upload_rounds(pick.source) < limit_rounds
-            {
-                cells &= !self.assign_cells(key, pick);
-            }
-            if cells != 0 {
-                self.route_through_stage(target);
+        for assignment in ended {
+            let mut is_first = true;
+            for piece in &assignment.pieces {
+                let target = EntryRef::new(key, piece.entry);
+                while is_first || self.requests[key].assignments.len() < 2 * MAX_ASSIGNMENT_COUNT {
+                    let cells = piece.cells & self.get_entry(target).get_needed();
+                    let Some(pick) = (cells != 0).then(|| self.search_any_source(target, cells))
+                    else {
+                        break;
+                    };
+                    let Some(pick) =
+                        pick.filter(|pick| self.get_upload_rounds(pick.source) < limit_rounds)
+                    else {
+                        self.route_through_stage(target);
+                        break;
+                    };
+                    let needed = self.select_needed_pieces(key, &assignment.pieces);
+                    self.assign_pieces(key, pick, &needed);
+                    is_first = false;
+                }
             }
         }
+    }
+
+    fn select_needed_pieces(&self, key: PeerKey, pieces: &[Piece]) -> Pieces {
+        let entries = &self.requests[key].entries;
+        let needed = pieces.iter().map(|piece| Piece {
+            cells: piece.cells & entries[piece.entry as usize].get_needed(),
+            ..*piece
+        });
+        needed.filter(|piece| piece.cells != 0).collect()
     }
 
     /// Gives a receiver that has been idle for long, or whose cells no holder can serve, work from

@@ -51,7 +51,7 @@ impl Planner {
         });
         self.requests[key].assignments[index].share_at = self.now + self.pace.round_s;
         if let Some(pick) = pick {
-            self.assign_shared_pieces(key, pick, &pieces);
+            self.assign_pieces(key, pick, &pieces);
         }
     }
 

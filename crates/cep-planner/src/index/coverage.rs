@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cep_layout::{Extent, Selection};
+use cep_layout::{Cell, Extent, Selection};
 
 use super::{Entry, EntryRef, Region};
 use crate::cells::{self, CellMask, RegionId};
@@ -19,6 +19,7 @@ pub const MIN_COVERAGE: f32 = 0.5;
 
 const SAMPLE_COUNT: u32 = 6;
 const SAMPLE_RUN_COUNT: usize = 2;
+const MAX_MEASURED_RUN_COUNT: usize = 4;
 /// The number of common cells from which an estimate applies to all cells of two requests. A
 /// shorter overlap is typically the common edge of two different ranges.
 const MIN_CACHED_CELL_COUNT: u32 = 3;
@@ -134,6 +135,14 @@ fn sample_coverage(
     region: RegionId,
     cells: CellMask,
 ) -> f32 {
+    if cells.is_power_of_two() {
+        let cell = version
+            .manifest
+            .get_cell(cells::get_first_cell(region, cells));
+        if let Some(coverage) = measure_few_runs(&cell, [receiver, relay]) {
+            return coverage;
+        }
+    }
     let (mut sampled_bytes, mut covered_bytes) = (0, 0);
     for sample in 0..SAMPLE_COUNT {
         if sample == SAMPLE_COUNT / 2 && covered_bytes == 0 {
@@ -153,6 +162,20 @@ fn sample_coverage(
         }
     }
     covered_bytes as f32 / sampled_bytes.max(1) as f32
+}
+
+/// Returns the exact coverage in `cell` if the receiver has only a few runs there.
+fn measure_few_runs(cell: &Cell<'_>, [receiver, relay]: [&Selection; 2]) -> Option<f32> {
+    let relay_extent = relay.get_extent(cell.file)?;
+    let mut runs = receiver
+        .get_extent(cell.file)?
+        .iter_runs(cell.offsets.clone());
+    let (mut selected_bytes, mut covered_bytes) = (0, 0);
+    for run in runs.by_ref().take(MAX_MEASURED_RUN_COUNT) {
+        selected_bytes += run.end - run.start;
+        covered_bytes += relay_extent.count_bytes(run);
+    }
+    (runs.next().is_none()).then(|| covered_bytes as f32 / selected_bytes.max(1) as f32)
 }
 
 /// Returns the offset of the byte of `extent` in `window` at which `sample` starts.

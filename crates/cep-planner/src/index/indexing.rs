@@ -8,10 +8,16 @@ use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::UnindexedCells;
 
-/// The number of entries that one step creates.
-const STEP_ENTRY_COUNT: usize = 1024;
-/// The number of entries with needed cells above which indexing waits for the request's progress.
-const MAX_OPEN_ENTRY_COUNT: usize = 4096;
+/// The number of entries that one step creates at most, and at least.
+const MAX_STEP_ENTRY_COUNT: usize = 1024;
+const MIN_STEP_ENTRY_COUNT: usize = 32;
+/// The number of entries with needed cells that all requests share, and the bounds of one request's
+/// share. Its further regions are indexed as it progresses.
+const TOTAL_OPEN_ENTRY_COUNT: usize = 1_500_000;
+const OPEN_ENTRY_COUNTS: (usize, usize) = (192, 4096);
+/// The multiple of that share from which a request's oldest complete entries are reused. It is then
+/// no longer a relay of their cells.
+const MAX_ENTRY_FACTOR: usize = 4;
 
 impl UnindexedCells {
     fn find_next_region(&self) -> Option<RegionId> {
@@ -29,6 +35,7 @@ impl Planner {
     /// Replaces the cells of a request, which must have no assignments.
     pub(crate) fn start_indexing(&mut self, key: PeerKey, snapshot: &Snapshot) {
         self.remove_entries(key);
+        let open_limit = self.get_open_entry_limit();
         let request = &mut self.requests[key];
         let version = &self.versions[&request.version];
         let missing = snapshot.missing_cells.clip(version.get_cells());
@@ -37,6 +44,10 @@ impl Planner {
             Shape::estimate(&version.manifest, &request.selection, &missing.union(&held))
         });
         request.missing_cell_count = missing.count();
+        let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
+        request.entries.reserve(entry_count);
+        request.entry_indexes.reserve(entry_count);
+        request.open_entries.reserve(entry_count);
         request.unindexed = Some(UnindexedCells {
             missing,
             held,
@@ -47,20 +58,25 @@ impl Planner {
 
     /// Creates the next entries of a request, and queues it again if it should have more.
     pub(crate) fn run_index_step(&mut self, key: PeerKey) {
-        for _ in 0..STEP_ENTRY_COUNT {
+        let open_limit = self.get_open_entry_limit();
+        for count in 0..MAX_STEP_ENTRY_COUNT {
             let request = &mut self.requests[key];
+            if count >= MIN_STEP_ENTRY_COUNT && request.open_entries.len() >= open_limit {
+                break;
+            }
             let Some(unindexed) = &mut request.unindexed else {
                 break;
             };
-            match unindexed.find_next_region() {
-                Some(region) => {
-                    unindexed.next_region = region + 1;
-                    self.get_or_insert_entry(key, region);
-                }
-                None => {
-                    request.unindexed = None;
-                    request.entries.shrink_to_fit();
-                }
+            let Some(region) = unindexed.find_next_region() else {
+                request.unindexed = None;
+                break;
+            };
+            if request.entries.len() >= MAX_ENTRY_FACTOR * open_limit {
+                self.free_oldest_entry(key, region);
+            }
+            self.get_or_insert_entry(key, region);
+            if let Some(unindexed) = &mut self.requests[key].unindexed {
+                unindexed.next_region = region + 1;
             }
         }
         self.resume_indexing(key);
@@ -70,27 +86,59 @@ impl Planner {
     /// Queues the unindexed cells of a request unless it has enough open entries.
     pub(crate) fn resume_indexing(&mut self, key: PeerKey) {
         let request = &self.requests[key];
-        if request.unindexed.is_some() && request.open_entries.len() < MAX_OPEN_ENTRY_COUNT {
+        if request.unindexed.is_some()
+            && request.open_entries.len() + MIN_STEP_ENTRY_COUNT <= self.get_open_entry_limit()
+        {
             self.index_queue.push_back(key);
+        }
+    }
+
+    fn get_open_entry_limit(&self) -> usize {
+        (TOTAL_OPEN_ENTRY_COUNT / self.requests.len().max(1))
+            .clamp(OPEN_ENTRY_COUNTS.0, OPEN_ENTRY_COUNTS.1)
+    }
+
+    /// Frees the entry of a request that was completed first, unless indexing has yet to pass it.
+    fn free_oldest_entry(&mut self, key: PeerKey, next_region: RegionId) {
+        let request = &mut self.requests[key];
+        let Some(index) = request.complete_entries.pop_front() else {
+            return;
+        };
+        let region = request.entries[index as usize].region;
+        if region < next_region {
+            request.entry_indexes.remove(&region);
+            request.free_entries.push(index);
+            self.update_entry(EntryRef::new(key, index), |entry| entry.held = 0);
         }
     }
 
     /// Returns the entry of a request in `region`. A new one has the cells of the last snapshot.
     pub(crate) fn get_or_insert_entry(&mut self, key: PeerKey, region: RegionId) -> EntryRef {
         let request = &mut self.requests[key];
-        let new_index = request.entries.len() as EntryIndex;
-        let target = EntryRef::new(
-            key,
-            *request.entry_indexes.entry(region).or_insert(new_index),
-        );
-        if target.index != new_index {
-            return target;
+        if let Some(&index) = request.entry_indexes.get(&region) {
+            return EntryRef::new(key, index);
         }
-        let (missing, held) = request.unindexed.as_ref().map_or((0, 0), |unindexed| {
+        let unindexed = request
+            .unindexed
+            .as_ref()
+            .filter(|unindexed| region >= unindexed.next_region);
+        let (missing, held) = unindexed.map_or((0, 0), |unindexed| {
             let get_mask = |set| cells::get_mask(set, region);
             (get_mask(&unindexed.missing), get_mask(&unindexed.held))
         });
-        request.entries.push(Entry::new(region));
+        let index = request
+            .free_entries
+            .pop()
+            .unwrap_or(request.entries.len() as EntryIndex);
+        match request.entries.get_mut(index as usize) {
+            Some(entry) => *entry = Entry::new(region),
+            None => request.entries.push(Entry::new(region)),
+        }
+        request.entry_indexes.insert(region, index);
+        if missing == 0 {
+            request.complete_entries.push_back(index);
+        }
+        let target = EntryRef::new(key, index);
         self.update_entry(target, |entry| {
             (entry.missing, entry.held) = (missing, held & !missing);
         });
@@ -106,5 +154,7 @@ impl Planner {
         let request = &mut self.requests[key];
         request.entries.clear();
         request.entry_indexes.clear();
+        request.complete_entries.clear();
+        request.free_entries.clear();
     }
 }

@@ -3,11 +3,15 @@
 mod cluster;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{Extent, Pattern, PeerId, RangeSet};
+use cep_layout::{
+    Extent, ManifestBuilder, NodeId, Pattern, PeerId, Placement, RangeSet, Selection, SelectionItem,
+};
 use cep_messages::admin::Bottleneck;
-use cep_messages::dispatch::{Progress, Snapshot, WorkerReport};
+use cep_messages::dispatch::{Holdings, Progress, Snapshot, WorkerCommand, WorkerReport};
+use cep_planner::{Output, Planner};
 use cluster::{Cluster, SEGMENT_BYTES, VERSIONS};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -223,6 +227,67 @@ fn reports_of_cells_that_do_not_exist_are_clipped() {
         cluster.planner.handle_report(cluster.now, worker, &report);
     }
     assert!(cluster.run_until_complete(TIMEOUT));
+}
+
+#[test]
+fn a_request_beyond_its_window_of_entries_is_assigned_every_cell_once() {
+    const FILE_COUNT: u32 = 64 * 20_000;
+    let mut builder = ManifestBuilder::new();
+    for file in 0..FILE_COUNT {
+        builder
+            .add_file(&format!("{file:07}"), 1, [((0..1).into(), [0; 32])])
+            .unwrap();
+    }
+    let (holder, worker, address) = (PeerId(1), PeerId(2), "127.0.0.1:1".parse().unwrap());
+    let all = RangeSet::from(0..u64::from(FILE_COUNT));
+    let placement: Placement = (0..FILE_COUNT).map(|_| [NodeId(1)]).collect();
+    let selection = Selection::new([SelectionItem::new(0..FILE_COUNT, None)]).unwrap();
+    let (mut planner, now, version) = (Planner::new(1), Duration::ZERO, VERSIONS[0]);
+    planner.set_version(version, Arc::new(builder.finish()), Arc::new(placement));
+    planner.add_holder(now, holder, NodeId(1), address);
+    let (segments, damaged_cells) = (all.clone(), RangeSet::new());
+    planner.handle_holdings(
+        now,
+        holder,
+        &Holdings {
+            version,
+            segments,
+            damaged_cells,
+        },
+    );
+    planner.add_worker(now, worker, Some(address), version, Arc::new(selection));
+
+    let mut report = WorkerReport::Snapshot(Snapshot {
+        missing_cells: all.clone(),
+        ..Snapshot::default()
+    });
+    let (mut missing, mut assigned_count) = (all, 0);
+    for tick in 1.. {
+        let now = Duration::from_millis(50 * tick);
+        planner.handle_report(now, worker, &report);
+        while planner.run_step(now) {}
+        let mut completed_cells = RangeSet::new();
+        while let Some((_, Output::Worker(WorkerCommand::Assign { assignments, .. }))) =
+            planner.poll_output()
+        {
+            for assignment in assignments {
+                assigned_count += assignment.cells.count();
+                completed_cells = completed_cells.union(&assignment.cells);
+            }
+        }
+        if completed_cells.is_empty() {
+            break;
+        }
+        missing = missing.subtract(&completed_cells);
+        report = WorkerReport::Progress(Progress {
+            completed_cells,
+            ..Progress::default()
+        });
+    }
+    assert_eq!(
+        (missing, assigned_count),
+        (RangeSet::new(), u64::from(FILE_COUNT))
+    );
 }
 
 #[test]

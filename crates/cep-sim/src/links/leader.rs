@@ -128,7 +128,7 @@ impl Simulation<'_> {
         }
         if let Some((start, _)) = leader
             .rebuild
-            .take_if(|(_, unread_count)| *unread_count == 0 && !has_work)
+            .take_if(|(_, unread_count)| *unread_count == 0 && !leader.planner.is_indexing())
         {
             self.statistics.record_rebuild(leader.busy_until - start);
         }

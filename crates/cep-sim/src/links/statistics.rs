@@ -44,7 +44,7 @@ pub struct Summary {
     /// The longest time from the leader's knowledge of a death until an orphaned assignment has a
     /// new source for some of its cells. Assignments without a live holder are left out.
     pub reassign_ms: Option<f64>,
-    /// The longest time from an election until the planner has read every peer's state and is idle.
+    /// The longest time from an election until the planner has read and indexed every peer's state.
     pub rebuild_ms: Option<f64>,
     pub planner_calls: BTreeMap<&'static str, CallTimes>,
     /// The ID, requested bytes and completion time in seconds of the last workers.

@@ -13,8 +13,10 @@ use super::{ActiveAssignment, Receiver, list_ranges, widen};
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(500);
 /// The shortest interval between urgent reports.
 const URGENT_INTERVAL: Duration = Duration::from_millis(10);
-/// The interval of snapshots while cells are missing and nothing is assigned.
+/// The first interval of snapshots while cells are missing and nothing is assigned, and how often
+/// it doubles.
 const IDLE_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_SNAPSHOT_DOUBLING_COUNT: u32 = 2;
 /// The shortest interval of one sample of the download rate.
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 /// The weight of the previous peak against each new, lower sample of the rate.
@@ -29,6 +31,8 @@ pub(super) struct Reporter {
     reported_at: Duration,
     /// The time of the last snapshot or assignment result.
     synchronized_at: Duration,
+    /// The number of snapshots since the last assignment result.
+    snapshot_count: u32,
     reported_sent_bytes: u64,
     /// The start and the bytes of the current sample of the download rate.
     rate_sample: Option<(Duration, u64)>,
@@ -94,7 +98,9 @@ impl Receiver {
         let has_news = !reporter.completed_cells.is_empty()
             || upload.sent_bytes != reporter.reported_sent_bytes;
         let is_starved = self.assignments.is_empty() && !self.is_complete();
-        let snapshot_at = reporter.synchronized_at + IDLE_SNAPSHOT_INTERVAL;
+        let doubling_count =
+            MAX_SNAPSHOT_DOUBLING_COUNT.min(reporter.snapshot_count.saturating_sub(1));
+        let snapshot_at = reporter.synchronized_at + IDLE_SNAPSHOT_INTERVAL * (1 << doubling_count);
         if reporter.is_urgent {
             Some((
                 reporter.reported_at + URGENT_INTERVAL.min(reporter.interval),
@@ -118,6 +124,7 @@ impl Receiver {
             reporter.synchronized_at,
             reporter.is_urgent,
         ) = (now, now, false);
+        reporter.snapshot_count += 1;
         reporter.ended_assignments.clear();
         reporter.completed_cells = RangeSet::new();
         let missing_cells = list_ranges(&self.coverage.missing);
@@ -137,7 +144,7 @@ impl Receiver {
     pub fn take_progress(&mut self, now: Duration, upload: UploadLoad) -> WorkerReport {
         let reporter = &mut self.reporter;
         if !reporter.ended_assignments.is_empty() {
-            reporter.synchronized_at = now;
+            (reporter.synchronized_at, reporter.snapshot_count) = (now, 0);
         }
         (reporter.reported_at, reporter.is_urgent) = (now, false);
         reporter.reported_sent_bytes = upload.sent_bytes;
