@@ -160,7 +160,7 @@ impl Config {
     }
 
     /// Returns the content of the configuration file, including the private key.
-    pub fn to_toml(&self) -> String {
+    fn to_toml(&self) -> String {
         toml::to_string_pretty(self).expect("every field has a TOML representation")
     }
 

@@ -133,6 +133,8 @@ impl Endpoint {
     }
 
     /// Connects to `address`. The caller bounds the duration of the TCP connect.
+    ///
+    /// In TLS 1.3, the server's rejection of this end's certificate is an error of the first read.
     pub async fn connect(
         &self,
         address: impl ToSocketAddrs,
@@ -140,18 +142,7 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
         let socket = TcpStream::connect(address).await?;
-        self.connect_stream(socket, service, max_frame_bytes).await
-    }
 
-    /// Performs the client handshake on a socket that the caller has configured and connected.
-    ///
-    /// In TLS 1.3, the server's rejection of this end's certificate is an error of the first read.
-    pub async fn connect_stream(
-        &self,
-        socket: TcpStream,
-        service: Service,
-        max_frame_bytes: usize,
-    ) -> Result<Connection, Error> {
         service.check_client_role(self.identity.role)?;
         socket.set_nodelay(true)?;
         // An IP address is not sent as SNI, and the verifier ignores it.

@@ -36,11 +36,6 @@ impl<S: AsyncRead + Unpin> FrameReader<S> {
         }
     }
 
-    /// Returns the underlying stream.
-    pub fn get_ref(&self) -> &S {
-        &self.stream
-    }
-
     /// Changes the frame limit.
     pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
         self.max_frame_bytes = max_frame_bytes;

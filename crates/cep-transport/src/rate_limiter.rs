@@ -32,22 +32,6 @@ impl RateLimiter {
         }))
     }
 
-    /// Returns the limit, if there is one.
-    pub fn bytes_per_second(&self) -> Option<u64> {
-        self.0.as_ref().map(|bucket| bucket.bytes_per_second)
-    }
-
-    /// Waits until `byte_count` bytes may pass. The count may exceed the bucket's capacity.
-    ///
-    /// A cancelled call does not return its tokens.
-    pub async fn acquire(&self, byte_count: u64) {
-        let now = Instant::now();
-        let delay = self.reserve(now, byte_count);
-        if !delay.is_zero() {
-            tokio::time::sleep_until(now + delay).await;
-        }
-    }
-
     /// Takes `byte_count` tokens and returns how long after `now` those bytes may pass.
     pub fn reserve(&self, now: Instant, byte_count: u64) -> Duration {
         let Some(bucket) = &self.0 else {

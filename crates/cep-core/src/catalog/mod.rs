@@ -155,11 +155,6 @@ impl Catalog {
         self.sealed.values()
     }
 
-    /// Returns the number of sealed versions.
-    pub fn count_sealed(&self) -> usize {
-        self.sealed.len()
-    }
-
     /// Returns what a node should do with its files of `version`.
     pub fn get_node_version(&self, version: VersionId) -> NodeVersion {
         if let Some(sealed) = self.sealed.get(&version) {

@@ -171,7 +171,7 @@ fn removed_name_is_sealed_again_only_with_the_same_content() {
 
     log.remove(1).unwrap();
     assert_eq!(
-        log.catalog.count_sealed(),
+        log.catalog.iter_sealed().count(),
         1,
         "a repeated removal has no effect"
     );

@@ -53,14 +53,6 @@ impl Cell<'_> {
         }
     }
 
-    /// Returns the bytes that `selection` selects in this cell. The result is exact under the
-    /// conditions of [`Extent::intersect_approximately`].
-    pub fn get_selected_extent(&self, selection: &Selection) -> Extent {
-        selection
-            .get_extent(self.file)
-            .map_or(Extent::EMPTY, |extent| self.restrict(extent))
-    }
-
     fn restrict(&self, extent: &Extent) -> Extent {
         let clipped = extent.clip(self.offsets.clone());
         match self.sparse_extent {

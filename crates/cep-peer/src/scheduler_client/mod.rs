@@ -78,12 +78,6 @@ impl SchedulerClient {
         }
     }
 
-    /// Like [`Self::call`], but fails with [`ErrorKind::Retry`] after `limit`.
-    pub async fn call_with_timeout(&self, call: Call, limit: Duration) -> Result<Reply, Error> {
-        let result = timeout(limit, self.call(call)).await;
-        result.unwrap_or_else(|_| Err(self.describe_timeout(limit)))
-    }
-
     /// Executes a catalog call like [`Self::call`].
     pub async fn call_catalog(&self, call: CatalogCall) -> Result<CatalogReply, Error> {
         match self.call(Call::Catalog(call)).await? {

@@ -178,7 +178,9 @@ async fn wait_for_end(session: &mut Session) -> SessionEnd {
 }
 
 async fn assert_denied(client: &SchedulerClient, role: Role, call: Call) {
-    let result = client.call_with_timeout(call.clone(), TIMEOUT).await;
+    let result = tokio::time::timeout(TIMEOUT, client.call(call.clone()))
+        .await
+        .unwrap();
     let is_denied = result
         .as_ref()
         .is_err_and(|error| error.to_string().starts_with("permission denied"));
