@@ -2,6 +2,7 @@
 //!
 //! It has no authentication and shows names, sizes and addresses, but never payload.
 
+mod connections;
 mod metrics;
 mod page;
 #[cfg(test)]
@@ -17,8 +18,11 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
+use axum::serve::ListenerExt;
 use cep_messages::admin::{ReplicaState, SchedulerStatus};
 use tokio::net::TcpListener;
+
+use self::connections::RecentConnections;
 
 /// The page needs no script and no other resource, so the browser is told to load none.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
@@ -43,6 +47,12 @@ where
         .route("/metrics", route(respond_with_metrics))
         .route("/ready", route(respond_with_readiness))
         .layer(middleware::from_fn_with_state(address.ip(), check_host));
+    let mut connections = RecentConnections::default();
+    let listener = listener.tap_io(move |socket| {
+        if let Err(error) = connections.add(socket) {
+            tracing::warn!(%error, "cannot track an HTTP connection");
+        }
+    });
     axum::serve(listener, router).await
 }
 

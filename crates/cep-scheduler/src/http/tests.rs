@@ -124,3 +124,26 @@ async fn other_methods_and_foreign_host_names_are_refused() {
             .contains(" 421 ")
     );
 }
+
+#[tokio::test]
+async fn oldest_idle_connection_is_closed_at_the_limit() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve(listener, || async {
+        build_status(ReplicaState::Leader)
+    }));
+    let mut streams = Vec::new();
+
+    for _ in 0..=connections::MAX_CONNECTION_COUNT {
+        streams.push(TcpStream::connect(address).await.unwrap());
+    }
+
+    assert_eq!(streams[0].read(&mut [0]).await.unwrap(), 0);
+    streams[1]
+        .write_all(b"GET /ready HTTP/1.0\r\n\r\n")
+        .await
+        .unwrap();
+    let mut response = String::new();
+    streams[1].read_to_string(&mut response).await.unwrap();
+    assert!(response.ends_with("ready\n"), "{response}");
+}
