@@ -68,9 +68,8 @@ trusted parent. Damage then spreads beyond a group only if that group's own hash
 
 ## Replicas of a fraction of a segment
 
-They are refused. Without the rest of the segment the node can neither compare the bytes with the
-root nor prove them. It would have to download hashes from other holders, and placement would need
-holders of partial segments.
+They were refused at first: without the rest of the segment, the node can neither compare the bytes
+with the root nor prove them. [audit.md](audit.md) describes how they work now.
 
 ## Serving
 

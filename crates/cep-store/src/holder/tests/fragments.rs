@@ -168,3 +168,14 @@ fn fragment_loses_exactly_its_changed_groups_also_with_damaged_hashes() {
         get_other_groups(1..7).union(&changed)
     );
 }
+
+#[test]
+fn copy_of_a_group_is_accepted_although_the_only_holder_has_lost_that_group() {
+    let mut pair = Pair::with_one_segment();
+    flip_byte(&pair.holder.path, 5 * GROUP_BYTES);
+
+    pair.add_replica(&[&format!("{}:{GROUP_BYTES}", 5 * GROUP_BYTES)])
+        .unwrap();
+
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(5..6));
+}

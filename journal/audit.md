@@ -1,0 +1,71 @@
+# Audit of the code against its dependencies and its promises
+
+A model that wrote none of the code read all product crates except the planner and the simulators,
+and the Python package. It looked for wrong results, lost data, silent hangs, panics on foreign bytes
+and unbounded growth under default settings.
+
+## Faults, all fixed
+
+*Reproduced* means with real processes and the executable from before the fix.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| **A sealed version contained files of another version.** A version ID is a log index. After the schedulers lost their log, a new version got the ID of an open one whose parts a running node still had | Reproduced: one file published, two sealed | A seal first has each node discard the publications that the catalog does not list. That also keeps a failed `publish` out of the version |
+| **A rerun deleted the user's files without `--overwrite`.** The marker of a partial tree described only its root directory, so a file added in a subdirectory went unnoticed | Reproduced | The marker covers every entry |
+| **`get` failed until `OUTPUT.cep/` was deleted**, even with `--overwrite`: it reused its request ID under another credential, for another version with the same digest, or after `rm` and a new seal | The first two reproduced, with status 1 and 2 | The stored request has its owner. The ID is kept only for the same owner and version ID, and another version name is another request |
+| A rerun trusted blocks whose fsync had failed. Linux marks such pages clean and keeps them, so they verify, and the next fsync succeeds without writing them | From the semantics of fsync; the test makes a sync fail by other means | A failed fsync truncates the journal to its last synced record |
+| A rerun beside an unfinished output waited only 3 s for the schedulers. With a manifest that takes longer to list, it could never resume | Reproduced with a paused scheduler | Only a finished output has the short timeout |
+| A replica with other boundaries than the sealed segments exited with 2 | Known | See below |
+| `seal` and `publish` waited forever on a node with a blocked disk | Reproduced with a FIFO: no output in 40 s | See below |
+| A follower decoded a manifest, and every selection, under the write lock of its state | Known | It decodes before it takes the lock |
+| Idle HTTP connections had no limit, and could use up the descriptors of the Raft log | From axum's `serve` | The oldest of 32 is closed |
+| A client could not list a version that had been removed and sealed again. fsspec showed an absent directory | Read | The cached version ID is evicted |
+| Hashing a large existing output used up the 22 s for the acknowledgement | Read; no test | The registration gets at least 5 s |
+| A panic in a transfer made an embedding process wait forever | Read; no test | It reaches the caller |
+| `publish` synced only the direct parent of a published file | Read; no test | It syncs all directories above it |
+
+## Replicas of a part of a segment
+
+| Option | Assessment |
+|---|---|
+| Compare the bytes by downloading them, and serve only whole segments | Not built. `publish` would succeed and add no copy, which is worse than refusing |
+| Download the rest of the segment into the data directory | Not built. It needs no change elsewhere, but 10 published bytes could copy 1 GiB |
+| A new message for a segment's group hashes | Not built. It needs 2 MiB for each GiB, but is one more message for every source |
+| **Pull one leaf of each absent group, and the whole of each edge group** | The ordinary proofs yield every group hash. With the part's own hashes they must fold to the root |
+
+The node then has the segment's whole tree, and announces the absent groups as it does damaged ones,
+so the planner needed no change. Groups that the part covers are never pulled, which lets a copy
+of exactly a corrupt range repair the only holder's damage.
+
+In one run of a test build on a loaded 32-core virtual machine, 150 MB of a 629 MB segment became a
+replica in 0.7 s, with 22 MB pulled and 2.4 MB stored. With the first holder paused, that range
+was delivered in 0.2 s, and the rest was reported as unreachable after 22 s.
+
+## Blocked disks
+
+A fixed timeout would fail a seal that has to hash a changed terabyte. The node instead records the
+time of each step (a read of 256 KiB, a fingerprint, an index file), and fails a task after 60 s
+without one. A single fsync can take longer on a slow disk, so the timeout is an option. The blocked
+operation keeps the writer's lock, and later tasks fail within seconds without using a thread.
+
+## Checked without a finding
+
+| Subject | What was compared |
+|---|---|
+| openraft | A purge waits for its snapshot (`Command::condition`). Truncation and purge are not awaited, but pass through the queue of the appends. Files are rewritten and synced at every start. A failed write stops the log. Votes and pre-votes pass the recovery rule in both directions |
+| rustls | The custom verifier checks the chain, the expiry and the handshake signature. Roles are checked at both ends for the negotiated service. Resumption is off |
+| tokio | Frame reads and flushes keep their state outside the future. The one write that is not cancel-safe ends its connection. A `Notified` is created before its condition is checked |
+| blake3 | The flags and block counts of `hash_many` are those of a keyed root hash of one chunk |
+| fsspec, zarr | The inherited methods that turn any `OSError` into absence are overridden. Only errors about a path become fill values |
+| Peers' bytes | Decoders validate before they construct. 3,000 random block requests, with leaves up to the largest index and invalid anchors, caused no panic in a holder or a relay; that is now a test |
+| Paths | Names are validated at publication, in the manifest and by the worker. A file that is also a directory fails the seal |
+| Order of fsync and rename | Worker outputs, node indexes, the Raft log and snapshots, configuration files |
+
+## Left as they are
+
+- A worker writes blocks on its runtime threads. If its own output disk blocks, it prints nothing and
+  handles no SIGTERM until the write returns. The other workers route around it.
+- The list of unavailable ranges is built in memory, with one entry per run of a strided selection.
+- Any node credential can act for any node ID. Nodes are trusted with publication anyway.
+- A single scheduler cannot distinguish a damaged last log record from a torn one.
+- `get --dry-run` counts a replica of a part of a segment as a holder of all of it.
