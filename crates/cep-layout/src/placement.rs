@@ -1,6 +1,6 @@
 //! Which holders store each segment. Unlike the manifest, this can change after seal.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,11 @@ impl Placement {
     /// Returns the sorted holders of each class.
     pub fn classes(&self) -> &[Vec<NodeId>] {
         &self.classes
+    }
+
+    /// Returns every node that holds a segment.
+    pub fn list_holders(&self) -> BTreeSet<NodeId> {
+        self.classes.iter().flatten().copied().collect()
     }
 
     /// Returns the class of each segment.

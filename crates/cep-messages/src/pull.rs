@@ -69,6 +69,7 @@ pub enum Absence {
     Damaged,
 }
 
+/// A request for some blocks of one version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pull {
     /// Chosen by the receiver, and repeated in the responses.
@@ -111,7 +112,7 @@ pub enum FromSource {
         /// How long the pull waited in the source, for its data and for the link.
         wait_us: u64,
     },
-    /// The pull is waiting for data that the relay has yet to receive.
+    /// The pull is waiting for the link, or for data that the relay has yet to receive.
     Deferred { id: u64 },
     /// Ends an optional pull without data.
     Busy { id: u64 },
@@ -119,6 +120,7 @@ pub enum FromSource {
     ProbeReply { is_readable: bool },
 }
 
+/// What a response has of one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockHeader {
     pub outcome: BlockOutcome,

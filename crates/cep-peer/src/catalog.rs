@@ -15,15 +15,11 @@ macro_rules! call_catalog {
     ($client:expr, $call:expr => $variant:ident) => {
         match $client.call_catalog($call).await? {
             CatalogReply::$variant(content) => content,
-            _ => return Err($crate::catalog::describe_unexpected_reply()),
+            _ => return Err($crate::scheduler_client::describe_wrong_reply("catalog")),
         }
     };
 }
 pub(crate) use call_catalog;
-
-pub(crate) fn describe_unexpected_reply() -> Error {
-    Error::other("the scheduler's reply does not match the catalog call")
-}
 
 /// Looks up `paths` in the sealed version `name`. The empty path is the root directory.
 pub async fn resolve(

@@ -3,13 +3,12 @@
 use std::{
     convert::Infallible,
     io,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use cep_transport::{Connection, Endpoint, Error, HANDSHAKE_TIMEOUT, Service};
-use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -41,10 +40,7 @@ pub(crate) async fn bind_address(address: &str) -> io::Result<TcpListener> {
         .next()
         .ok_or(io::ErrorKind::AddrNotAvailable)?;
     if address.parse::<SocketAddr>().is_err() && !address.starts_with("localhost:") {
-        resolved.set_ip(match resolved {
-            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        });
+        resolved = cep_transport::get_wildcard_address(resolved);
     }
     cep_transport::bind_listener(resolved)
 }
@@ -93,8 +89,7 @@ pub(crate) async fn accept_connections<F: Future<Output = ()> + Send>(
 }
 
 fn get_connection_limit() -> usize {
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS);
+    let available = cep_transport::get_descriptor_limit().saturating_sub(RESERVED_DESCRIPTORS);
     available.min(MAX_CONNECTIONS) as usize
 }
 

@@ -33,15 +33,24 @@ pub fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Replaces the file at `path` durably. A crash leaves the old or the new content, and possibly
-/// `PATH.tmp`.
+/// Replaces the file at `path` durably with `content`. See [`replace_file`].
 pub fn write_atomically(path: &Path, content: &[u8]) -> io::Result<()> {
+    replace_file(path, |file| file.write_all(content)).map(drop)
+}
+
+/// Replaces the file at `path` durably with what `write_content` writes, and returns the new file.
+/// A crash leaves the old or the new content, and possibly `PATH.tmp`.
+pub fn replace_file(
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<File> {
     let temporary_path = append_suffix(path, ".tmp");
     let mut file = File::create(&temporary_path)?;
-    file.write_all(content)?;
+    write_content(&mut file)?;
     file.sync_all()?;
     fs::rename(&temporary_path, path)?;
-    sync_directory(get_parent_directory(path))
+    sync_directory(get_parent_directory(path))?;
+    Ok(file)
 }
 
 /// Appends a record whose body is the concatenation of `parts`, which must be shorter than 4 GiB.
@@ -93,7 +102,12 @@ pub fn scan_records(
                 offset += (RECORD_HEADER_BYTES + body.len()) as u64;
                 intact_end = offset;
             }
-            None => offset += 1 + bytes[1..].iter().take_while(|&&b| b != MARKER[0]).count() as u64,
+            None => {
+                offset += 1 + bytes[1..]
+                    .iter()
+                    .take_while(|&&byte| byte != MARKER[0])
+                    .count() as u64
+            }
         }
     }
     Ok(intact_end)

@@ -4,7 +4,7 @@ use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use cep_messages::PROTOCOL_VERSION;
 use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs};
+use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::read_ahead::ReadAhead;
@@ -12,8 +12,7 @@ use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStrea
 
 /// The maximum duration of a TLS handshake. Callers may apply a shorter timeout.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
-/// The requested length of a listener's accept queue. Linux caps it at `net.core.somaxconn`.
-const LISTEN_BACKLOG: u32 = 32_768;
+
 /// The bytes that a server encrypts per system call, and holds at most while its socket is full.
 const SERVER_WRITE_BYTES: usize = 256 << 10;
 
@@ -180,15 +179,4 @@ async fn finish_handshake<S: Into<TlsStream<ReadAhead>>>(
     let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
     let stream = result.map_err(|_| Error::HandshakeTimeout)??;
     Connection::new(stream.into(), max_frame_bytes)
-}
-
-/// Listens on `address` with `SO_REUSEADDR` and the longest accept queue that the kernel allows.
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }

@@ -4,6 +4,7 @@
 //! accepts authenticated [`Connection`]s, whose halves read and write frames.
 
 mod config;
+mod config_error;
 pub mod credentials;
 mod endpoint;
 mod entropy;
@@ -11,16 +12,19 @@ mod error;
 mod frame;
 mod heartbeat;
 mod identity;
+mod listener;
 mod rate_limiter;
 mod read_ahead;
 mod stream;
 mod tls;
 
-pub use config::{Config, ConfigError, MAX_SCHEDULERS, SchedulerAddress};
-pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service, bind_listener};
+pub use config::{Config, MAX_SCHEDULERS, SchedulerAddress};
+pub use config_error::ConfigError;
+pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service};
 pub use error::Error;
 pub use frame::{FrameReader, FrameWriter};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
 pub use identity::{Identity, Role};
+pub use listener::{bind_listener, get_descriptor_limit, get_wildcard_address};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;

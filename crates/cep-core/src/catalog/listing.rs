@@ -1,6 +1,5 @@
 //! Answers to the calls that only read the catalog. Every reply has a bounded size.
 
-use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use cep_layout::{FileId, NodeId, RecordCursor, SegmentId, Selection, SelectionItem, VersionName};
@@ -32,7 +31,9 @@ impl Catalog {
             VersionSummary {
                 name: name.clone(),
                 sealed: sealed.map(|sealed| sealed.info.clone()),
-                node_count: sealed.map_or(open_node_count, SealedVersion::count_holders),
+                node_count: sealed.map_or(open_node_count, |sealed| {
+                    sealed.placement.list_holders().len()
+                }),
             }
         });
         summaries.collect()
@@ -117,15 +118,6 @@ impl SealedVersion {
         Ok(collect_page(
             children.map(|(path, entry)| self.describe_entry(path, entry)),
         ))
-    }
-
-    fn count_holders(&self) -> usize {
-        self.placement
-            .classes()
-            .iter()
-            .flatten()
-            .collect::<BTreeSet<_>>()
-            .len()
     }
 
     fn find_entry(&self, path: &str) -> Option<PathEntry> {

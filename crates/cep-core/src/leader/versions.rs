@@ -37,7 +37,7 @@ impl Leader {
             }
             self.planner
                 .set_version(id, sealed.manifest.clone(), placement.clone());
-            let holders = placement.classes().iter().flatten().copied().collect();
+            let holders = placement.list_holders();
             self.versions.insert(
                 id,
                 VersionEntry {

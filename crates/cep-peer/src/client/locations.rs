@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::ClientError;
+use crate::scheduler_client::describe_wrong_reply;
 use crate::{Error, SchedulerClient, catalog};
 
 /// The limit of the cached paths, including those that do not exist.
@@ -101,7 +102,7 @@ impl Locations {
         let paths: Vec<String> = paths.iter().map(|&path| path.to_owned()).collect();
         let mut resolution = catalog::resolve(&self.scheduler, version, &paths).await?;
         if resolution.entries.len() != paths.len() {
-            return Err(catalog::describe_unexpected_reply());
+            return Err(describe_wrong_reply("catalog"));
         }
         let records = match resolution.records.take() {
             Some(records) => records,

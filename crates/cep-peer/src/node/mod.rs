@@ -14,7 +14,6 @@ use cep_layout::NodeId;
 use cep_messages::session::HolderRegistration;
 use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
-use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 
 use crate::server::{RangeServer, bind_listener};
@@ -89,8 +88,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
 }
 
 async fn open_store(directory: NodeDirectory) -> Result<Arc<HolderStore>, Error> {
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let file_limit = (descriptor_limit / 4).min(MAX_OPEN_FILE_COUNT) as usize;
+    let file_limit = (cep_transport::get_descriptor_limit() / 4).min(MAX_OPEN_FILE_COUNT) as usize;
     let file_limit = NonZeroUsize::new(file_limit).unwrap_or(NonZeroUsize::MIN);
     let store = tokio::task::spawn_blocking(move || HolderStore::open(directory, file_limit));
     Ok(Arc::new(store.await.map_err(Error::other)??))

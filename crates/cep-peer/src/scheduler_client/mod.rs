@@ -169,7 +169,7 @@ fn check_call_size(call: &Call) -> Result<(), Error> {
     }
 }
 
-fn describe_wrong_reply(call_name: &str) -> Error {
+pub(crate) fn describe_wrong_reply(call_name: &str) -> Error {
     Error::other(format_args!(
         "the scheduler answered a {call_name} call with a reply of another type"
     ))

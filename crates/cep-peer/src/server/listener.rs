@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -64,6 +63,5 @@ fn get_connection_limit(state: &ServerState) -> usize {
     if state.holder.get().is_none() {
         return MAX_WORKER_CONNECTION_COUNT;
     }
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (descriptor_limit / 2).min(MAX_HOLDER_CONNECTION_COUNT as u64) as usize
+    (cep_transport::get_descriptor_limit() / 2).min(MAX_HOLDER_CONNECTION_COUNT as u64) as usize
 }

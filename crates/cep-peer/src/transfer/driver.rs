@@ -336,16 +336,13 @@ impl Driver {
                 }
             );
         let (joined, store) = (self.join_disk_tasks().await, self.store.clone());
-        match joined.and(
-            run_blocking(move || {
-                if is_partial {
-                    store.finish_partial()
-                } else {
-                    store.sync()
-                }
-            })
-            .await,
-        ) {
+        let save = if is_partial {
+            WorkerStore::finish_partial
+        } else {
+            WorkerStore::sync
+        };
+        let saved = run_blocking(move || save(&store)).await;
+        match joined.and(saved) {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
             Err(error) if is_partial => self.summary.error = Some(error.into()),
             Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),

@@ -13,7 +13,7 @@ use cep_messages::catalog::{PathEntry, RecordPage};
 use cep_store::worker::OutputForm;
 use serde::Serialize;
 
-use crate::{Error, ErrorKind, SchedulerClient, catalog};
+use crate::{Error, SchedulerClient, catalog};
 
 /// Bytes of one version.
 #[derive(Clone, Debug, Serialize)]
@@ -70,41 +70,24 @@ impl ResolvedQuery {
 }
 
 impl Query {
-    /// Looks up the query's files and segments. Fails with [`ErrorKind::NotFound`] if the version
-    /// is unknown or not sealed.
+    /// Looks up the query's files and segments. Fails with [`crate::ErrorKind::NotFound`] if the
+    /// version is unknown or not sealed.
     pub async fn resolve(&self, client: &SchedulerClient) -> Result<ResolvedQuery, Error> {
-        let mut patterns: BTreeMap<Option<&str>, Vec<Pattern>> = BTreeMap::new();
-        for named in &self.patterns {
-            patterns
-                .entry(named.file.as_deref())
-                .or_default()
-                .push(named.pattern.clone());
-        }
+        let mut patterns = self.group_patterns();
         let shared_patterns = patterns.remove(&None);
-        let uses_paths = shared_patterns.is_some() || patterns.is_empty();
-        let mut paths = match (uses_paths, self.paths.is_empty()) {
-            (true, true) => vec![String::new()],
-            (false, false) => {
-                return Err(Error::invalid(format_args!(
-                    "file {:?} has no range: every range names its own file",
-                    self.paths[0]
-                )));
-            }
-            _ => self.paths.clone(),
-        };
+        let mut paths = self.list_paths(shared_patterns.is_some() || patterns.is_empty())?;
         let path_count = paths.len();
         paths.extend(patterns.keys().flatten().map(|&file| file.to_owned()));
         let resolution = catalog::resolve(client, &self.version, &paths).await?;
         let entries = paths.iter().zip(resolution.entries).map(|(path, entry)| {
             entry.ok_or_else(|| {
-                Error::new(
-                    ErrorKind::Invalid,
-                    format_args!("version {} has no file or directory {path:?}", self.version),
-                )
+                Error::invalid(format_args!(
+                    "version {} has no file or directory {path:?}",
+                    self.version
+                ))
             })
         });
         let entries = entries.collect::<Result<Vec<PathEntry>, Error>>()?;
-        let (path_entries, named_entries) = entries.split_at(path_count);
 
         let file_count = resolution.version.file_count;
         if shared_patterns.is_some() && self.paths.is_empty() && file_count != 1 {
@@ -114,16 +97,12 @@ impl Query {
             )));
         }
         let shared_extent = shared_patterns.map(build_extent).transpose()?;
-        let mut items: Vec<_> = path_entries
-            .iter()
-            .map(|entry| SelectionItem::new(entry.files.clone(), shared_extent.clone()))
-            .collect();
-        for (entry, patterns) in named_entries.iter().zip(patterns.into_values()) {
-            items.push(SelectionItem::new(
-                entry.files.clone(),
-                Some(build_extent(patterns)?),
-            ));
+        let mut extents = vec![shared_extent; path_count];
+        for patterns in patterns.into_values() {
+            extents.push(Some(build_extent(patterns)?));
         }
+        let items = (entries.iter().zip(extents))
+            .map(|(entry, extent)| SelectionItem::new(entry.files.clone(), extent));
         let selection = Selection::new(items).map_err(Error::invalid)?;
         let records = match resolution.records {
             Some(records) => records,
@@ -135,8 +114,31 @@ impl Query {
         ResolvedQuery::new(
             selection,
             records,
-            self.get_output_form(path_entries, file_count),
+            self.get_output_form(&entries[..path_count], file_count),
         )
+    }
+
+    /// Returns the patterns by their file name.
+    fn group_patterns(&self) -> BTreeMap<Option<&str>, Vec<Pattern>> {
+        let mut patterns: BTreeMap<Option<&str>, Vec<Pattern>> = BTreeMap::new();
+        for named in &self.patterns {
+            patterns
+                .entry(named.file.as_deref())
+                .or_default()
+                .push(named.pattern.clone());
+        }
+        patterns
+    }
+
+    /// Returns the paths whose files are selected whole, or by the patterns without a file name.
+    fn list_paths(&self, uses_paths: bool) -> Result<Vec<String>, Error> {
+        match (uses_paths, self.paths.first()) {
+            (true, None) => Ok(vec![String::new()]),
+            (false, Some(path)) => Err(Error::invalid(format_args!(
+                "file {path:?} has no range: every range names its own file"
+            ))),
+            _ => Ok(self.paths.clone()),
+        }
     }
 
     fn get_output_form(&self, entries: &[PathEntry], file_count: FileId) -> OutputForm {

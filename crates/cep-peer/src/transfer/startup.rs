@@ -1,10 +1,11 @@
 //! Opens the store, the range server and the session of a transfer.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cep_layout::{RangeSet, RequestId, RequestLayout};
+use cep_core::worker::Worker;
+use cep_layout::{LEAF_BYTES, RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
 use cep_transport::{Config, Endpoint};
@@ -32,56 +33,20 @@ pub(super) struct Started {
     pub attachment: Option<Attachment>,
 }
 
+/// The store of a request, or the end of a rerun that needs no cluster.
+enum Opened {
+    Store(ResolvedQuery, Arc<WorkerStore>),
+    VerifiedOffline(Started),
+}
+
 pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Started, Error> {
     let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let client = SchedulerClient::with_endpoint(config, endpoint.clone());
-    let (query, store) = match &request.destination {
-        Destination::Memory => {
-            let query = request.query.resolve(&client).await?;
-            let store = WorkerStore::in_memory(query.layout.clone());
-            (query, store)
-        }
-        Destination::Path {
-            path,
-            overwrite,
-            has_index,
-            ..
-        } => {
-            let lock = OutputLock::acquire(path, *overwrite)?;
-            let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
-            let previous = lock
-                .get_finished_request()
-                .filter(|stored| stored.key == key)
-                .cloned();
-            let query = match (
-                resolve(&client, request, previous.is_some()).await,
-                previous,
-            ) {
-                (Ok(query), _) => query,
-                (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
-                    return verify_offline(lock, previous, error).await;
-                }
-                (Err(error), _) => return Err(error),
-            };
-            if *has_index && query.form != OutputForm::Packed {
-                return Err(Error::invalid(
-                    "only a packed output has an index, and this request yields a directory",
-                ));
-            }
-            let stored = StoredRequest {
-                id: RequestId(rand::random()),
-                owner: endpoint.identity().name.clone(),
-                key,
-                form: query.form.clone(),
-                layout: query.layout.clone(),
-            };
-            (
-                query,
-                run_blocking(move || WorkerStore::open(lock, stored)).await?,
-            )
-        }
+    let (query, store) = match open_store(&client, &endpoint.identity().name, request).await? {
+        Opened::Store(query, store) => (query, store),
+        Opened::VerifiedOffline(started) => return Ok(started),
     };
-    let (layout, store) = (query.layout.clone(), Arc::new(store));
+    let layout = query.layout.clone();
     let request_id = match request.destination {
         Destination::Memory => RequestId(rand::random()),
         Destination::Path { .. } => store.get_request_id(),
@@ -94,25 +59,7 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
         runtime.clone(),
         request.peer.download_limit,
     );
-    receiver.update(|worker, _| {
-        if store.is_finished() {
-            for segment in layout.segments() {
-                let bytes = segment.extent.bounds();
-                let leaves = RangeSet::from(
-                    bytes.start / cep_layout::LEAF_BYTES
-                        ..bytes.end.div_ceil(cep_layout::LEAF_BYTES),
-                );
-                worker.handle_verified(
-                    segment.id,
-                    &leaves,
-                    layout.count_selected_bytes(segment.id, bytes),
-                );
-            }
-        }
-        for (segment, leaves) in store.get_unverified_leaves() {
-            worker.add_unverified(segment, &leaves);
-        }
-    });
+    receiver.update(|worker, _| declare_resumed_leaves(worker, &store, &layout));
     let (mut server, mut address) = (None, None);
     if request.is_relay {
         let local_ip = client.get_local_ip().await?;
@@ -136,7 +83,69 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
     })
 }
 
-async fn resolve(
+/// Resolves the request and opens its store, for the credential named `owner`.
+async fn open_store(
+    client: &SchedulerClient,
+    owner: &str,
+    request: &GetRequest,
+) -> Result<Opened, Error> {
+    let Destination::Path {
+        path,
+        overwrite,
+        has_index,
+        ..
+    } = &request.destination
+    else {
+        let query = request.query.resolve(client).await?;
+        let store = WorkerStore::in_memory(query.layout.clone());
+        return Ok(Opened::Store(query, Arc::new(store)));
+    };
+    let lock = OutputLock::acquire(path, *overwrite)?;
+    let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
+    let previous = lock
+        .get_finished_request()
+        .filter(|stored| stored.key == key)
+        .cloned();
+    let result = resolve_query(client, request, previous.is_some()).await;
+    let query = match (result, previous) {
+        (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
+            let started = verify_offline(lock, previous, error).await?;
+            return Ok(Opened::VerifiedOffline(started));
+        }
+        (result, _) => result?,
+    };
+    if *has_index && query.form != OutputForm::Packed {
+        return Err(Error::invalid(
+            "only a packed output has an index, and this request yields a directory",
+        ));
+    }
+    let stored = StoredRequest {
+        id: RequestId(rand::random()),
+        owner: owner.to_owned(),
+        key,
+        form: query.form.clone(),
+        layout: query.layout.clone(),
+    };
+    let store = run_blocking(move || WorkerStore::open(lock, stored)).await?;
+    Ok(Opened::Store(query, Arc::new(store)))
+}
+
+/// Tells `worker` which leaves `store` has from earlier runs.
+fn declare_resumed_leaves(worker: &mut Worker, store: &WorkerStore, layout: &RequestLayout) {
+    if store.is_finished() {
+        for segment in layout.segments() {
+            let bytes = segment.extent.bounds();
+            let leaves = RangeSet::from(bytes.start / LEAF_BYTES..bytes.end.div_ceil(LEAF_BYTES));
+            let selected_bytes = layout.count_selected_bytes(segment.id, bytes);
+            worker.handle_verified(segment.id, &leaves, selected_bytes);
+        }
+    }
+    for (segment, leaves) in store.get_unverified_leaves() {
+        worker.add_unverified(segment, &leaves);
+    }
+}
+
+async fn resolve_query(
     client: &SchedulerClient,
     request: &GetRequest,
     is_rerun: bool,
@@ -174,18 +183,10 @@ fn start_server(
     options: &PeerOptions,
     local_ip: IpAddr,
 ) -> Result<RangeServer, Error> {
-    let default_address =
-        options.advertise.map_or(
-            SocketAddr::new(local_ip, 0),
-            |advertised| match advertised {
-                SocketAddr::V4(address) => {
-                    SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), address.port())
-                }
-                SocketAddr::V6(address) => {
-                    SocketAddr::new(std::net::Ipv6Addr::UNSPECIFIED.into(), address.port())
-                }
-            },
-        );
+    let default_address = options.advertise.map_or(
+        SocketAddr::new(local_ip, 0),
+        cep_transport::get_wildcard_address,
+    );
     let _guard = runtime.enter();
     RangeServer::start(
         endpoint,

@@ -19,13 +19,13 @@ use parking_lot::Mutex;
 use tokio::sync::RwLock;
 
 use crate::raft::RaftHandle;
-use tasks::{NODE_TIMEOUT, TaskBoard};
+use tasks::{NODE_TIMEOUT, TaskQueues};
 
 /// The catalog service of one replica.
 #[derive(Clone)]
 pub struct CatalogService {
     raft: RaftHandle,
-    tasks: Arc<TaskBoard>,
+    tasks: Arc<TaskQueues>,
     /// Publications share a version's lock. A seal holds it exclusively.
     version_locks: Arc<Mutex<BTreeMap<VersionName, Weak<RwLock<()>>>>>,
     next_sequence: Arc<AtomicU64>,
@@ -85,9 +85,12 @@ impl CatalogService {
                     .map(CatalogReply::Directory)
             }
             CatalogCall::GetNodeVersions { versions } => self.get_node_versions(&versions).await,
-            CatalogCall::Publish(request) => self.run_as_leader(self.publish(request)).await,
+            CatalogCall::Publish(request) => {
+                self.raft.run_while_serving(self.publish(request)).await
+            }
             CatalogCall::Seal { name, options } => self
-                .run_as_leader(self.seal(&name, options))
+                .raft
+                .run_while_serving(self.seal(&name, options))
                 .await
                 .map(CatalogReply::Sealed),
             CatalogCall::Remove { name, nonce } => {
@@ -98,30 +101,14 @@ impl CatalogService {
                 running,
                 generation,
             } => {
-                self.run_as_leader(self.poll_tasks(node, &running, generation))
+                self.raft
+                    .run_while_serving(self.poll_tasks(node, &running, generation))
                     .await
             }
             CatalogCall::CompleteTask { node, task, result } => {
                 self.tasks.complete_task(node, task, result);
                 Ok(CatalogReply::Done)
             }
-        }
-    }
-
-    /// Runs `operation` only while this replica leads in its current term.
-    async fn run_as_leader<T>(
-        &self,
-        operation: impl Future<Output = Result<T, CallError>>,
-    ) -> Result<T, CallError> {
-        let mut leadership = self.raft.watch_leadership();
-        let term = leadership.borrow().term;
-        let end_of_term = leadership.wait_for(|state| !state.is_serving || state.term != term);
-        tokio::select! {
-            biased;
-            () = async { drop(end_of_term.await) } => {
-                Err(CallError::Retry("this scheduler is not the leader".to_owned()))
-            }
-            result = operation => result,
         }
     }
 

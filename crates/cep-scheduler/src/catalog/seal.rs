@@ -48,13 +48,7 @@ impl CatalogService {
         };
         let content = self.assemble_content(version, &open, options).await;
         let content = content.map_err(|error| describe_failure(name, error))?;
-        let holders: BTreeSet<_> = content
-            .placement
-            .classes()
-            .iter()
-            .flatten()
-            .copied()
-            .collect();
+        let holders = content.placement.list_holders();
         let info = self.commit_content(version, &open, content).await?;
         tracing::info!(version = %name, info.file_count, info.byte_count, "sealed");
         join_all(

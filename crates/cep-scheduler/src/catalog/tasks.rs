@@ -22,7 +22,7 @@ pub(super) struct Unreachable;
 
 /// The pending tasks of all nodes.
 #[derive(Default)]
-pub(super) struct TaskBoard {
+pub(super) struct TaskQueues {
     queues: Mutex<BTreeMap<NodeId, Arc<TaskQueue>>>,
 }
 
@@ -38,7 +38,7 @@ struct QueueState {
     last_poll: Option<Instant>,
 }
 
-impl TaskBoard {
+impl TaskQueues {
     /// Gives `task` to `node` and waits for its result. Dropping the future withdraws the task.
     pub(super) async fn run_task(
         &self,
@@ -126,29 +126,29 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn task_of_a_silent_node_fails_and_is_withdrawn() {
-        let board = TaskBoard::default();
+        let queues = TaskQueues::default();
         assert_eq!(
-            board.run_task(NODE, ID, TASK).await.unwrap_err(),
+            queues.run_task(NODE, ID, TASK).await.unwrap_err(),
             Unreachable
         );
-        assert!(board.get_queue(NODE).record_poll(&[]).is_empty());
+        assert!(queues.get_queue(NODE).record_poll(&[]).is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn slow_task_is_redelivered_and_outlasts_the_timeout_while_its_node_polls() {
-        let board = TaskBoard::default();
+        let queues = TaskQueues::default();
         let node = async {
             for _ in 0..2 {
-                assert_eq!(board.wait_for_tasks(NODE, &[]).await[0].0, ID);
+                assert_eq!(queues.wait_for_tasks(NODE, &[]).await[0].0, ID);
             }
             for _ in 0..6 {
                 let poll =
-                    tokio::time::timeout(NODE_TIMEOUT / 2, board.wait_for_tasks(NODE, &[ID]));
+                    tokio::time::timeout(NODE_TIMEOUT / 2, queues.wait_for_tasks(NODE, &[ID]));
                 assert!(poll.await.is_err());
             }
-            board.complete_task(NODE, ID, Ok(TaskOutput::Done));
+            queues.complete_task(NODE, ID, Ok(TaskOutput::Done));
         };
-        let (result, ()) = tokio::join!(board.run_task(NODE, ID, TASK), node);
+        let (result, ()) = tokio::join!(queues.run_task(NODE, ID, TASK), node);
         assert!(matches!(result, Ok(Ok(TaskOutput::Done))));
     }
 }

@@ -75,7 +75,7 @@ impl ReplicaContext {
     pub fn find_successor(&self) -> Option<String> {
         self.storage
             .identity
-            .get_roster()
+            .get_metadata()
             .find_successor(&self.own_address)
     }
 

@@ -51,14 +51,16 @@ impl RaftHandle {
                     .client_write(LogCommand::Application(encoded.clone()))
                     .await
                 {
-                    Ok(response) => return response.data,
+                    Ok(response) => {
+                        return response.data.ok_or_else(|| self.create_not_leader_error());
+                    }
                     // A leader whose lease has lapsed refuses the write without appending it.
                     Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))
                         if raft.is_leader() =>
                     {
                         tokio::time::sleep(RETRY_INTERVAL).await;
                     }
-                    Err(_) => return None,
+                    Err(_) => return Err(self.create_not_leader_error()),
                 }
             }
         })
@@ -78,7 +80,7 @@ impl RaftHandle {
             {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            Some(())
+            Ok(())
         })
         .await
     }
@@ -153,18 +155,19 @@ impl RaftHandle {
     }
 
     /// Runs `operation` until it ends or this replica's current term as serving leader does.
-    async fn run_while_serving<T>(
+    pub async fn run_while_serving<T>(
         &self,
-        operation: impl Future<Output = Option<T>>,
+        operation: impl Future<Output = Result<T, CallError>>,
     ) -> Result<T, CallError> {
         let mut leadership = self.watch_leadership();
         let term = leadership.borrow().term;
-        let result = tokio::select! {
+        tokio::select! {
             biased;
-            _ = leadership.wait_for(|current| !current.is_serving || current.term != term) => None,
+            _ = leadership.wait_for(|current| !current.is_serving || current.term != term) => {
+                Err(self.create_not_leader_error())
+            }
             result = operation => result,
-        };
-        result.ok_or_else(|| self.create_not_leader_error())
+        }
     }
 
     fn create_not_leader_error(&self) -> CallError {

@@ -5,12 +5,12 @@
 
 mod context;
 mod handle;
+mod metadata;
 mod monitor;
 mod network;
 mod operator;
 mod probing;
 mod replica;
-mod roster;
 mod snapshot_install;
 mod storage;
 mod types;

@@ -7,8 +7,8 @@ use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver};
 
 use super::{
     context::ReplicaContext,
+    metadata::MetadataChange,
     replica::Replica,
-    roster::RosterChange,
     types::{LogCommand, Raft, TypeConfig, encode_term},
 };
 use crate::Error;
@@ -67,7 +67,7 @@ fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Le
     let is_serving = is_leader
         && has_contact
         && has_applied_current_term(metrics)
-        && context.storage.identity.get_roster().cluster_id.is_some();
+        && context.storage.identity.get_metadata().cluster_id.is_some();
     let leader = (metrics.current_leader).filter(|&leader| {
         if leader == context.id {
             is_serving
@@ -91,7 +91,7 @@ pub(super) async fn commit_cluster_id(replica: &Replica, raft: &Raft) -> Infalli
         let is_current = has_applied_current_term(&raft.metrics().borrow_watched());
         if is_current {
             let state_machine = storage.state_machine.clone();
-            let has_id = move || state_machine.read(|state| state.roster.cluster_id.is_some());
+            let has_id = move || state_machine.read(|state| state.metadata.cluster_id.is_some());
             if let Ok(true) = tokio::task::spawn_blocking(has_id).await {
                 return std::future::pending().await;
             }
@@ -99,12 +99,14 @@ pub(super) async fn commit_cluster_id(replica: &Replica, raft: &Raft) -> Infalli
         if is_current && raft.is_leader() {
             let id = storage
                 .identity
-                .get_roster()
+                .get_metadata()
                 .cluster_id
                 .unwrap_or_else(rand::random);
             // A failed proposal is repeated by the next iteration or the next leader.
             let _ = raft
-                .client_write(LogCommand::Roster(RosterChange::SetClusterId(id)))
+                .client_write(LogCommand::ClusterMetadata(MetadataChange::SetClusterId(
+                    id,
+                )))
                 .await;
         }
         let _ = tokio::time::timeout(POLL_INTERVAL, applied_index.changed()).await;

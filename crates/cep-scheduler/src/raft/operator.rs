@@ -5,8 +5,8 @@ use std::time::Duration;
 use cep_transport::{Config, Endpoint, Role, SchedulerAddress};
 
 use super::{
+    metadata::ClusterMetadata,
     network::{Hello, Refusal, Request, RpcConnection, RpcError},
-    roster::Roster,
 };
 use crate::Error;
 
@@ -62,7 +62,7 @@ async fn call_replica(
         sender: None,
         target_name: replica.name.clone(),
         replica_names: replicas.into_iter().map(|replica| replica.name).collect(),
-        roster: Roster::default(),
+        metadata: ClusterMetadata::default(),
     };
     let (mut connection, _) = RpcConnection::open(endpoint, &replica.address, hello).await?;
     connection.call(request, COMMAND_TIMEOUT).await.map(drop)

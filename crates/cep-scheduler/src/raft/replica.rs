@@ -13,10 +13,10 @@ use tokio::sync::{SetOnce, watch};
 
 use super::{
     context::ReplicaContext,
+    metadata::MetadataChange,
     monitor,
     network::{NetworkFactory, PeerClient, Refusal},
     probing::probe_until_caught_up,
-    roster::RosterChange,
     types::{LogCommand, Raft, decode_term, get_log_position},
 };
 use crate::Error;
@@ -171,12 +171,12 @@ impl Replica {
         if client.connect().await.is_ok() {
             return Err(create_running_error());
         }
-        let change = RosterChange::MoveReplica {
+        let change = MetadataChange::MoveReplica {
             name,
             old_address,
             new_address,
         };
-        let result = raft.client_write(LogCommand::Roster(change)).await;
+        let result = raft.client_write(LogCommand::ClusterMetadata(change)).await;
         result.map(drop).map_err(|_| Refusal::NotLeader)
     }
 }

@@ -14,7 +14,7 @@ use cep_transport::MAX_SCHEDULERS;
 use openraft::{EmptyNode, type_config::alias};
 use serde::{Deserialize, Serialize};
 
-use super::{roster::RosterChange, storage::StateMachine};
+use super::{metadata::MetadataChange, storage::StateMachine};
 
 /// The number of terms per election term: one for each replica ID.
 const TERMS_PER_ELECTION: u64 = MAX_SCHEDULERS as u64;
@@ -38,14 +38,14 @@ pub(super) type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
 pub(super) enum LogCommand {
     /// An encoded [`cep_messages::log::Command`]. Replication and storage never decode it.
     Application(Bytes),
-    Roster(RosterChange),
+    ClusterMetadata(MetadataChange),
 }
 
 impl fmt::Display for LogCommand {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Application(bytes) => write!(formatter, "command of {} bytes", bytes.len()),
-            Self::Roster(change) => write!(formatter, "{change:?}"),
+            Self::ClusterMetadata(change) => write!(formatter, "{change:?}"),
         }
     }
 }

@@ -74,7 +74,7 @@ impl PublicationSource {
         let mut file = describe_whole_file(name.to_owned(), path, metadata)?;
         let (offset, length) = (self.offset.unwrap_or(0), metadata.len());
         if self.offset.is_some() && self.file_size.is_none() {
-            return Err(invalid(
+            return Err(create_input_error(
                 "--offset requires --file-size, the size of the whole file",
             ));
         }
@@ -84,7 +84,7 @@ impl PublicationSource {
             return Err(LayoutError::LimitExceeded { quantity, limit }.into());
         }
         if offset.saturating_add(length) > file.file_length {
-            return Err(invalid(format!(
+            return Err(create_input_error(format!(
                 "offset {offset} plus length {length} of {:?} exceeds file size {}",
                 self.path, file.file_length
             )));
@@ -94,7 +94,7 @@ impl PublicationSource {
         if let Some(selection) = &self.selection {
             let mut named_files = selection.iter().filter_map(|item| item.file.as_deref());
             if let Some(other) = named_files.find(|other| ![name, own_name].contains(other)) {
-                return Err(invalid(format!(
+                return Err(create_input_error(format!(
                     "the selection names {other:?}, not {name:?}"
                 )));
             }
@@ -109,7 +109,7 @@ impl PublicationSource {
         excluded: &Path,
     ) -> Result<Vec<ScannedFile>, HolderError> {
         if self.offset.is_some() || self.file_size.is_some() {
-            return Err(invalid(format!(
+            return Err(create_input_error(format!(
                 "--offset and --file-size apply to a file, but {root:?} is a directory"
             )));
         }
@@ -119,11 +119,16 @@ impl PublicationSource {
         let entries = WalkDir::new(root).follow_links(true).into_iter();
         let mut files = Vec::new();
         for entry in entries.filter_entry(|entry| entry.path() != excluded) {
-            let entry = entry.map_err(invalid)?;
+            let entry = entry.map_err(create_input_error)?;
             if entry.file_type().is_dir() {
                 continue;
             }
-            let relative = convert_to_text(entry.path().strip_prefix(root).map_err(invalid)?)?;
+            let relative = convert_to_text(
+                entry
+                    .path()
+                    .strip_prefix(root)
+                    .map_err(create_input_error)?,
+            )?;
             let patterns = match selected.as_mut().map(|selected| selected.remove(relative)) {
                 Some(None) => continue,
                 patterns => patterns.flatten(),
@@ -131,7 +136,7 @@ impl PublicationSource {
             let name = format!("{prefix}/{relative}")
                 .trim_start_matches('/')
                 .to_owned();
-            let metadata = entry.metadata().map_err(invalid)?;
+            let metadata = entry.metadata().map_err(create_input_error)?;
             let mut file = describe_whole_file(name, entry.into_path(), &metadata)?;
             if let Some(patterns) = patterns {
                 file.select(patterns)?;
@@ -143,12 +148,12 @@ impl PublicationSource {
             }
         }
         if let Some(name) = selected.iter().flat_map(BTreeMap::keys).next() {
-            return Err(invalid(format!(
+            return Err(create_input_error(format!(
                 "the selection names {name:?}, which is not in {root:?}"
             )));
         }
         if files.is_empty() {
-            return Err(invalid(format!(
+            return Err(create_input_error(format!(
                 "directory {root:?} contains no file to publish"
             )));
         }
@@ -225,7 +230,7 @@ fn describe_whole_file(
     validate_file_name(&name)?;
     convert_to_text(&path)?;
     if !metadata.is_file() {
-        return Err(invalid(format!(
+        return Err(create_input_error(format!(
             "{path:?} is neither a regular file nor a directory"
         )));
     }
@@ -247,7 +252,7 @@ fn group_by_file(selection: &[NamedPattern]) -> Result<BTreeMap<&str, Vec<&Patte
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for NamedPattern { file, pattern } in selection {
         let file = file.as_deref().ok_or_else(|| {
-            invalid(format!(
+            create_input_error(format!(
                 "range {pattern} must name its file when a directory is published"
             ))
         })?;
@@ -258,9 +263,9 @@ fn group_by_file(selection: &[NamedPattern]) -> Result<BTreeMap<&str, Vec<&Patte
 
 fn convert_to_text(path: &Path) -> Result<&str, HolderError> {
     path.to_str()
-        .ok_or_else(|| invalid(format!("path {path:?} is not valid UTF-8")))
+        .ok_or_else(|| create_input_error(format!("path {path:?} is not valid UTF-8")))
 }
 
-fn invalid(message: impl ToString) -> HolderError {
+fn create_input_error(message: impl ToString) -> HolderError {
     HolderError::Invalid(message.to_string())
 }

@@ -14,7 +14,7 @@ pub struct Arguments {
     /// Directory for the node's identity and the hashes of its files
     #[arg(long = "data", value_name = "DIR")]
     data_directory: PathBuf,
-    /// The node's name in `cep status` [default: the host name]
+    /// The node's name in `cep status` [default: HOST:DIRECTORY]
     #[arg(long)]
     name: Option<String>,
     /// Fail a publication or a seal when its disk operations make no progress for this long

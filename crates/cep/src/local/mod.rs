@@ -157,12 +157,12 @@ impl LocalCluster {
         let deadline = Instant::now() + READY_TIMEOUT;
         loop {
             self.start_missing(options)?;
-            let Some(obstacle) = readiness::find_obstacle(&self.topology, &config).await else {
+            let Some(reason) = readiness::find_unready_reason(&self.topology, &config).await else {
                 return Ok(());
             };
             if Instant::now() >= deadline {
                 return Err(cep_peer::Error::retry(format_args!(
-                    "the cluster is not ready after {:?}: {obstacle}; see the logs in {}",
+                    "the cluster is not ready after {:?}: {reason}; see the logs in {}",
                     READY_TIMEOUT,
                     self.directory.join("logs").display()
                 ))

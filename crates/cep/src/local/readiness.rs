@@ -13,7 +13,7 @@ pub const READY_TIMEOUT: Duration = Duration::from_secs(60);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Returns the reason why the cluster is not ready, or `None` if it is.
-pub async fn find_obstacle(topology: &Topology, config: &Config) -> Option<String> {
+pub async fn find_unready_reason(topology: &Topology, config: &Config) -> Option<String> {
     let status = match cep_peer::get_cluster_status(config).await {
         Ok(status) => status,
         Err(error) => return Some(error.to_string()),

@@ -6,7 +6,7 @@ use cep_transport::{Connection, Endpoint, SchedulerAddress, Service};
 use parking_lot::Mutex;
 
 use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
-use crate::raft::{roster::Roster, storage::IdentityFile};
+use crate::raft::{metadata::ClusterMetadata, storage::IdentityFile};
 
 /// The timeout of the TCP connect, the TLS handshake and [`Hello`] together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,12 +45,12 @@ pub(in crate::raft) struct RpcConnection {
 }
 
 impl RpcConnection {
-    /// Connects to `address` and returns the connection and that replica's roster.
+    /// Connects to `address` and returns the connection and that replica's metadata.
     pub async fn open(
         endpoint: &Endpoint,
         address: &str,
         hello: Hello,
-    ) -> Result<(Self, Roster), RpcError> {
+    ) -> Result<(Self, ClusterMetadata), RpcError> {
         apply_timeout(CONNECT_TIMEOUT, async {
             let mut connection = Self {
                 connection: endpoint
@@ -62,7 +62,7 @@ impl RpcConnection {
                 .call(&Request::Hello(hello), CONNECT_TIMEOUT)
                 .await?
             {
-                Response::Hello(roster) => Ok((connection, roster)),
+                Response::Hello(metadata) => Ok((connection, metadata)),
                 _ => Err(RpcError::UnexpectedResponse),
             }
         })
@@ -126,8 +126,8 @@ impl PeerClient {
 
     /// Returns the peer's current address, which differs from the configured one after a move.
     pub fn get_address(&self) -> String {
-        let roster = self.identity.get_roster();
-        roster
+        let metadata = self.identity.get_metadata();
+        metadata
             .resolve_address(&self.target.name, &self.target.address)
             .to_owned()
     }
@@ -138,12 +138,12 @@ impl PeerClient {
             sender: Some(self.sender.clone()),
             target_name: self.target.name.clone(),
             replica_names: self.identity.owner().replica_names.clone(),
-            roster: self.identity.get_roster(),
+            metadata: self.identity.get_metadata(),
         };
         let result = RpcConnection::open(&self.endpoint, &self.get_address(), hello).await;
         self.log_change(result.as_ref().err().map(RpcError::to_string));
-        let (connection, roster) = result?;
-        self.identity.learn_addresses(roster).await;
+        let (connection, metadata) = result?;
+        self.identity.learn_addresses(metadata).await;
         Ok(connection)
     }
 

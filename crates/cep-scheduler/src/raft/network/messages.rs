@@ -9,7 +9,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::raft::{
-    roster::Roster,
+    metadata::ClusterMetadata,
     types::{LogId, TypeConfig, Vote},
 };
 
@@ -26,7 +26,7 @@ pub(in crate::raft) struct Hello {
     pub target_name: String,
     /// The sorted names of all replicas.
     pub replica_names: Vec<String>,
-    pub roster: Roster,
+    pub metadata: ClusterMetadata,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub(in crate::raft) enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::raft) enum Response {
     Done,
-    Hello(Roster),
+    Hello(ClusterMetadata),
     Probe(ProbeReply),
     Append(AppendResponse),
     Vote(VoteResponse<TypeConfig>),

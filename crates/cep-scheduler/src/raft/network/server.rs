@@ -52,8 +52,12 @@ impl RequestHandler<'_> {
             .map_err(Refusal::Invalid)?;
         Ok(match request {
             Request::Hello(hello) => {
-                context.storage.identity.learn_addresses(hello.roster).await;
-                Response::Hello(context.storage.identity.get_roster())
+                context
+                    .storage
+                    .identity
+                    .learn_addresses(hello.metadata)
+                    .await;
+                Response::Hello(context.storage.identity.get_metadata())
             }
             Request::Ping => Response::Done,
             Request::Probe(probe) => Response::Probe(replica.answer_probe(probe).await),
@@ -99,14 +103,14 @@ impl RequestHandler<'_> {
             .as_ref()
             .ok_or("the first request must be Hello")?;
         let identity = &self.replica.context.storage.identity;
-        let (owner, roster) = (identity.owner(), identity.get_roster());
+        let (owner, metadata) = (identity.owner(), identity.get_metadata());
         if hello.target_name != owner.name || hello.replica_names != owner.replica_names {
             return Err(format!(
                 "the address of {:?} of {:?} reaches {:?} of {:?}; the configurations differ",
                 hello.target_name, hello.replica_names, owner.name, owner.replica_names
             ));
         }
-        if let (Some(own_id), Some(sender_id)) = (roster.cluster_id, hello.roster.cluster_id)
+        if let (Some(own_id), Some(sender_id)) = (metadata.cluster_id, hello.metadata.cluster_id)
             && own_id != sender_id
         {
             return Err(format!(
@@ -117,7 +121,7 @@ impl RequestHandler<'_> {
         }
         // A replaced replica may still say Hello, whose response tells it to stop.
         if let Some(sender) = hello.sender.as_ref().filter(|_| !is_hello)
-            && let Some(address) = roster.find_successor(sender)
+            && let Some(address) = metadata.find_successor(sender)
         {
             return Err(format!(
                 "replica {sender} has been replaced by the one at {address}"

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::record::{self, FormatError};
-use crate::raft::roster::Roster;
+use crate::raft::metadata::ClusterMetadata;
 
 /// The part of the identity that comes from the configuration and never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,28 +40,28 @@ impl Owner {
     }
 }
 
-pub(super) fn parse_identity(content: &[u8]) -> Result<(Owner, Roster), FormatError> {
+pub(super) fn parse_identity(content: &[u8]) -> Result<(Owner, ClusterMetadata), FormatError> {
     record::take_record(&mut record::skip_version(content)?)
 }
 
-/// The owner and the latest known [`Roster`], kept on disk.
+/// The owner and the latest known [`ClusterMetadata`], kept on disk.
 pub(in crate::raft) struct IdentityFile {
     path: PathBuf,
     owner: Owner,
-    roster: Mutex<Roster>,
-    /// Serializes updates, so that readers of `roster` never wait for the disk.
+    metadata: Mutex<ClusterMetadata>,
+    /// Serializes updates, so that readers of `metadata` never wait for the disk.
     update_lock: Mutex<()>,
 }
 
 impl IdentityFile {
-    pub(super) fn create(path: &Path, owner: Owner, roster: Roster) -> io::Result<Self> {
+    pub(super) fn create(path: &Path, owner: Owner, metadata: ClusterMetadata) -> io::Result<Self> {
         let file = Self {
             path: path.to_owned(),
             owner,
-            roster: Mutex::new(roster),
+            metadata: Mutex::new(metadata),
             update_lock: Mutex::new(()),
         };
-        file.write_roster(&file.get_roster())?;
+        file.write_metadata(&file.get_metadata())?;
         Ok(file)
     }
 
@@ -69,36 +69,40 @@ impl IdentityFile {
         &self.owner
     }
 
-    pub fn get_roster(&self) -> Roster {
-        self.roster.lock().clone()
+    pub fn get_metadata(&self) -> ClusterMetadata {
+        self.metadata.lock().clone()
     }
 
     /// Applies `change`, and blocks until the result is durable if it differs.
-    pub fn update_roster(&self, change: impl FnOnce(&mut Roster)) -> io::Result<()> {
+    pub fn update_metadata(&self, change: impl FnOnce(&mut ClusterMetadata)) -> io::Result<()> {
         let _guard = self.update_lock.lock();
-        let mut roster = self.get_roster();
-        change(&mut roster);
-        if roster != self.get_roster() {
-            self.write_roster(&roster)?;
-            *self.roster.lock() = roster;
+        let mut metadata = self.get_metadata();
+        change(&mut metadata);
+        if metadata != self.get_metadata() {
+            self.write_metadata(&metadata)?;
+            *self.metadata.lock() = metadata;
         }
         Ok(())
     }
 
-    /// Adopts the moves in another replica's roster. They are committed, and also reach this replica
+    /// Adopts the moves in another replica's metadata. They are committed, and also reach this replica
     /// through the log, so a failed write is only logged.
-    pub async fn learn_addresses(self: &Arc<Self>, other: Roster) {
-        if other == self.get_roster() {
+    pub async fn learn_addresses(self: &Arc<Self>, other: ClusterMetadata) {
+        if other == self.get_metadata() {
             return;
         }
         let file = self.clone();
-        let update = move || file.update_roster(|roster| roster.merge_addresses(&other));
+        let update = move || file.update_metadata(|metadata| metadata.merge_addresses(&other));
         if let Ok(Err(error)) = tokio::task::spawn_blocking(update).await {
             tracing::warn!(path = ?self.path, %error, "cannot save replica addresses");
         }
     }
 
-    fn write_roster(&self, roster: &Roster) -> io::Result<()> {
-        record::replace_file(&self.path, &[record::encode_record(&(&self.owner, roster))]).map(drop)
+    fn write_metadata(&self, metadata: &ClusterMetadata) -> io::Result<()> {
+        record::replace_file(
+            &self.path,
+            &[record::encode_record(&(&self.owner, metadata))],
+        )
+        .map(drop)
     }
 }

@@ -34,7 +34,7 @@ use self::{
     log::LogContent, log_file::LogOperation, snapshot::SnapshotFile, state_machine::AppliedState,
 };
 use super::{
-    roster::Roster,
+    metadata::ClusterMetadata,
     types::{Entry, LogId, decode_term},
 };
 
@@ -79,15 +79,15 @@ impl Storage {
             replica_count: owner.replica_names.len(),
         };
         let lock = directory.lock()?;
-        let roster = directory.load_roster(&owner)?;
+        let metadata = directory.load_metadata(&owner)?;
         let (state, snapshot_bytes) = directory.load_snapshot()?;
-        let mut content = directory.load_log(&roster)?;
+        let mut content = directory.load_log(&metadata)?;
         directory.align_log(&mut content, state.meta.last_log_id)?;
 
         let identity = Arc::new(IdentityFile::create(
             &path.join(IDENTITY_FILE),
             owner,
-            roster,
+            metadata,
         )?);
         let snapshot_meta = state.meta.last_log_id.map(|_| state.meta.clone());
         let snapshot_file = SnapshotFile::new(&path.join(SNAPSHOT_FILE), snapshot_meta);
@@ -122,13 +122,14 @@ impl Directory {
         }
     }
 
-    fn load_roster(&self, expected_owner: &Owner) -> Result<Roster, StorageError> {
-        let Some((owner, roster)) = self.load_file(IDENTITY_FILE, identity::parse_identity)? else {
-            return Ok(Roster::default());
+    fn load_metadata(&self, expected_owner: &Owner) -> Result<ClusterMetadata, StorageError> {
+        let Some((owner, metadata)) = self.load_file(IDENTITY_FILE, identity::parse_identity)?
+        else {
+            return Ok(ClusterMetadata::default());
         };
         match owner.describe_mismatch(expected_owner) {
             Some(mismatch) => Err(StorageError::WrongOwner(mismatch)),
-            None => Ok(roster),
+            None => Ok(metadata),
         }
     }
 
@@ -140,9 +141,9 @@ impl Directory {
         Ok(loaded.unwrap_or_default())
     }
 
-    fn load_log(&self, roster: &Roster) -> Result<LogContent, StorageError> {
+    fn load_log(&self, metadata: &ClusterMetadata) -> Result<LogContent, StorageError> {
         let parsed = self.load_file(LOG_FILE, log_file::parse_log)?;
-        let is_lost = parsed.is_none() && roster.cluster_id.is_some();
+        let is_lost = parsed.is_none() && metadata.cluster_id.is_some();
         let parsed = parsed.unwrap_or_default();
         if parsed.is_corrupt || is_lost {
             self.handle_damage(LOG_FILE)?;

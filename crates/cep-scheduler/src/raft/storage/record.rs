@@ -75,17 +75,14 @@ pub(super) fn read_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
 ///
 /// Returns the new file, positioned at its end.
 pub(super) fn replace_file(path: &Path, parts: &[impl AsRef<[u8]>]) -> io::Result<File> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(&encode_record(&FORMAT_VERSION))?;
-    for chunk in (parts.iter()).flat_map(|part| part.as_ref().chunks(SYNC_STEP_BYTES)) {
-        file.write_all(chunk)?;
-        if chunk.len() == SYNC_STEP_BYTES {
-            file.sync_data()?;
+    files::replace_file(path, |file| {
+        file.write_all(&encode_record(&FORMAT_VERSION))?;
+        for chunk in (parts.iter()).flat_map(|part| part.as_ref().chunks(SYNC_STEP_BYTES)) {
+            file.write_all(chunk)?;
+            if chunk.len() == SYNC_STEP_BYTES {
+                file.sync_data()?;
+            }
         }
-    }
-    file.sync_all()?;
-    fs::rename(&temporary_path, path)?;
-    files::sync_directory(files::get_parent_directory(path))?;
-    Ok(file)
+        Ok(())
+    })
 }

@@ -32,7 +32,7 @@ use super::{
     snapshot::{SnapshotData, SnapshotFile, parse_snapshot},
 };
 use crate::raft::{
-    roster::Roster,
+    metadata::ClusterMetadata,
     types::{Entry, LogCommand, LogId, SnapshotMeta, TypeConfig, estimate_entry_bytes},
 };
 
@@ -43,7 +43,7 @@ type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 pub(in crate::raft) struct AppliedState {
     #[serde(skip)]
     pub meta: SnapshotMeta,
-    pub roster: Roster,
+    pub metadata: ClusterMetadata,
     pub cluster: ClusterState,
 }
 
@@ -65,7 +65,9 @@ impl AppliedState {
             EntryPayload::Membership(membership) => {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
             }
-            EntryPayload::Normal(LogCommand::Roster(change)) => self.roster.apply(change),
+            EntryPayload::Normal(LogCommand::ClusterMetadata(change)) => {
+                self.metadata.apply(change)
+            }
         }
         Some(match command? {
             Ok(command) => self.cluster.apply(entry.log_id.index, command),
@@ -140,8 +142,10 @@ impl Shared {
         for (entry, responder) in entries {
             self.applied_bytes
                 .fetch_add(estimate_entry_bytes(&entry), Relaxed);
-            let changes_roster =
-                matches!(entry.payload, EntryPayload::Normal(LogCommand::Roster(_)));
+            let changes_metadata = matches!(
+                entry.payload,
+                EntryPayload::Normal(LogCommand::ClusterMetadata(_))
+            );
             // Decoding a manifest can take seconds, during which readers must not wait for the lock.
             let command = decode_command(&entry);
             let _content = command
@@ -149,8 +153,8 @@ impl Shared {
                 .flatten()
                 .find_map(|command| self.prepare_seal(command));
             let result = self.state.write().apply(entry, command);
-            if changes_roster {
-                self.save_roster()?;
+            if changes_metadata {
+                self.save_metadata()?;
             }
             if let Some(responder) = responder {
                 responder.send(result);
@@ -171,11 +175,11 @@ impl Shared {
         open.prepare_content(attempt)
     }
 
-    fn save_roster(&self) -> io::Result<()> {
-        let applied = self.state.read().roster.clone();
-        self.identity.update_roster(|roster| {
-            roster.cluster_id = applied.cluster_id.or(roster.cluster_id);
-            roster.merge_addresses(&applied);
+    fn save_metadata(&self) -> io::Result<()> {
+        let applied = self.state.read().metadata.clone();
+        self.identity.update_metadata(|metadata| {
+            metadata.cluster_id = applied.cluster_id.or(metadata.cluster_id);
+            metadata.merge_addresses(&applied);
         })
     }
 
@@ -192,7 +196,7 @@ impl Shared {
         self.applied_bytes.store(0, Relaxed);
         // The previous state is freed after the lock is released.
         let _previous_state = std::mem::replace(&mut *self.state.write(), state);
-        self.save_roster()
+        self.save_metadata()
     }
 
     fn open_snapshot(&self) -> io::Result<Option<Snapshot>> {

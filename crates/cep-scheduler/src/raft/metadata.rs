@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use cep_transport::SchedulerAddress;
 use serde::{Deserialize, Serialize};
 
-/// A committed change to the [`Roster`].
+/// A committed change to the [`ClusterMetadata`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum RosterChange {
+pub(super) enum MetadataChange {
     /// Has no effect if the cluster already has an ID.
     SetClusterId(u64),
     MoveReplica {
@@ -22,18 +22,18 @@ pub(super) enum RosterChange {
 
 /// Committed facts that a replica needs before it has caught up with the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Roster {
+pub(super) struct ClusterMetadata {
     /// Random, and committed by the first leader.
     pub cluster_id: Option<u64>,
     /// For each replica that has moved: all its addresses, the current one last.
     address_histories: BTreeMap<String, Vec<String>>,
 }
 
-impl Roster {
-    pub fn apply(&mut self, change: RosterChange) {
+impl ClusterMetadata {
+    pub fn apply(&mut self, change: MetadataChange) {
         match change {
-            RosterChange::SetClusterId(id) => self.cluster_id = self.cluster_id.or(Some(id)),
-            RosterChange::MoveReplica {
+            MetadataChange::SetClusterId(id) => self.cluster_id = self.cluster_id.or(Some(id)),
+            MetadataChange::MoveReplica {
                 name,
                 old_address,
                 new_address,
@@ -45,8 +45,8 @@ impl Roster {
         }
     }
 
-    /// Adopts the moves that `other` has and this roster lacks.
-    pub fn merge_addresses(&mut self, other: &Roster) {
+    /// Adopts the moves that `other` has and this metadata lacks.
+    pub fn merge_addresses(&mut self, other: &ClusterMetadata) {
         for (name, other_history) in &other.address_histories {
             let history = self.address_histories.entry(name.clone()).or_default();
             if other_history.len() > history.len() {
@@ -74,8 +74,8 @@ impl Roster {
 mod tests {
     use super::*;
 
-    fn create_move(old_address: &str, new_address: &str) -> RosterChange {
-        RosterChange::MoveReplica {
+    fn create_move(old_address: &str, new_address: &str) -> MetadataChange {
+        MetadataChange::MoveReplica {
             name: "a".to_owned(),
             old_address: old_address.to_owned(),
             new_address: new_address.to_owned(),
@@ -84,17 +84,17 @@ mod tests {
 
     #[test]
     fn every_former_address_resolves_to_the_latest_and_others_are_unchanged() {
-        let mut stale = Roster::default();
+        let mut stale = ClusterMetadata::default();
         stale.apply(create_move("x:1", "y:1"));
         let mut current = stale.clone();
         current.apply(create_move("y:1", "z:1"));
         current.merge_addresses(&stale);
         stale.merge_addresses(&current);
-        for roster in [stale, current] {
-            assert_eq!(roster.resolve_address("a", "x:1"), "z:1");
-            assert_eq!(roster.resolve_address("a", "y:1"), "z:1");
-            assert_eq!(roster.resolve_address("a", "other:1"), "other:1");
-            assert_eq!(roster.resolve_address("b", "x:1"), "x:1");
+        for metadata in [stale, current] {
+            assert_eq!(metadata.resolve_address("a", "x:1"), "z:1");
+            assert_eq!(metadata.resolve_address("a", "y:1"), "z:1");
+            assert_eq!(metadata.resolve_address("a", "other:1"), "other:1");
+            assert_eq!(metadata.resolve_address("b", "x:1"), "x:1");
         }
     }
 }

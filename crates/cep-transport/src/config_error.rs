@@ -1,0 +1,62 @@
+//! Errors of configuration files and credentials.
+
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
+
+use crate::config::{FORMAT_VERSION, MAX_SCHEDULERS};
+use crate::identity::MAX_NAME_BYTES;
+use crate::{Role, SchedulerAddress};
+
+/// A configuration or credential cannot be read, written or used.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot access {path:?}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{path:?} is not a valid cep configuration: {reason}")]
+    Parse { path: PathBuf, reason: String },
+    #[error("{0:?} already exists; overwriting it would invalidate the cluster's credentials")]
+    AlreadyExists(PathBuf),
+    #[error("format_version {0} is not supported; expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("unknown role {0:?}; expected scheduler, node, publisher or reader")]
+    UnknownRole(String),
+    #[error(
+        "invalid name {0:?}; expected 1 to {MAX_NAME_BYTES} letters, digits or `._@-`, \
+         starting with a letter or digit"
+    )]
+    InvalidName(String),
+    #[error("invalid scheduler {0:?}; expected NAME=HOST:PORT with a port from 1 to 65535")]
+    InvalidScheduler(String),
+    #[error("scheduler count {0} is outside the range 1 to {MAX_SCHEDULERS}")]
+    SchedulerCount(usize),
+    #[error("scheduler {0} repeats the name or address of another scheduler")]
+    DuplicateScheduler(SchedulerAddress),
+    #[error("invalid credential: field `{field}`: {reason}")]
+    InvalidCredential { field: &'static str, reason: String },
+    #[error("{operation} requires a {expected} credential, but the credential has role {actual}")]
+    WrongRole {
+        operation: &'static str,
+        expected: Role,
+        actual: Role,
+    },
+    #[error("validity of {0:?} is outside the range 1 second to 100 years")]
+    InvalidValidity(std::time::Duration),
+    #[error("cannot create a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+}
+
+impl ConfigError {
+    pub(crate) fn from_io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        |cause| Self::Io {
+            path: path.to_owned(),
+            cause,
+        }
+    }
+
+    pub(crate) fn from_field<E: fmt::Display>(field: &'static str) -> impl FnOnce(E) -> Self {
+        move |error| Self::InvalidCredential {
+            field,
+            reason: error.to_string(),
+        }
+    }
+}

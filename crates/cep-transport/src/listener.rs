@@ -1,0 +1,35 @@
+//! Listening sockets, and the limit on the descriptors of their connections.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpSocket};
+
+/// The requested length of a listener's accept queue. Linux caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 32_768;
+
+/// Listens on `address` with `SO_REUSEADDR` and the longest accept queue that the kernel allows.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Returns the address with the port and family of `address` that stands for every interface.
+pub fn get_wildcard_address(address: SocketAddr) -> SocketAddr {
+    let ip: IpAddr = match address {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, address.port())
+}
+
+/// Returns the soft limit on the descriptors of this process.
+pub fn get_descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
