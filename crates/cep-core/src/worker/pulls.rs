@@ -24,7 +24,7 @@ const MIN_PULL_BYTES: u64 = GROUP_BYTES;
 const MAX_PULL_BYTES: u64 = 1 << 20;
 /// The receiver's window is divided into at least this many pulls. The CPU time of a transfer is
 /// proportional to the number of its pulls, and the delay of a relay hop to their size.
-const PULLS_PER_WINDOW: u64 = 3;
+const PULLS_PER_WINDOW: u64 = 5;
 /// A pull stops counting toward the receiver's window when it is this much older than the
 /// window's horizon. Its source is then slow or stalled, and others should get the link.
 const OVERDUE_AGE: Duration = Duration::from_millis(400);

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The queueing delay that a window aims for.
-const QUEUE_TARGET: Duration = Duration::from_millis(30);
+const QUEUE_TARGET: Duration = Duration::from_millis(42);
 /// The shortest interval of one sample of the sustained rate.
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 /// The weight of the previous peak against each new, lower sample of the rate.
