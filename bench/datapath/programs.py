@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import shutil
 import socket
 import subprocess
 import time
@@ -12,6 +13,8 @@ from pathlib import Path
 
 from measure import Command, Sample, measure_time, run_command
 
+# Debian installs nginx outside the PATH of ordinary users.
+NGINX = shutil.which("nginx") or "/usr/sbin/nginx"
 LOOPBACK = "127.0.0.1"
 NODE_COUNT = 4
 START_TIMEOUT_S = 10
@@ -83,7 +86,7 @@ def start_nginx(root: Path, directory: Path) -> Iterator[WebServer]:
     )
     config = NGINX_CONFIG.format(host=LOOPBACK, port=server.port, root=root)
     (directory / "nginx.conf").write_text(config)
-    command: Command = ["nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf"]
+    command: Command = [NGINX, "-e", "stderr", "-p", directory, "-c", "nginx.conf"]
     with subprocess.Popen(command) as process:
         try:
             _wait_until_listening(server.port)

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from dataset import Runs, check_copy, check_runs, generate_large_file, generate_small_files
 from measure import TABLE_HEADER, Sample, Series, pin_to_one_core, time_commands
-from programs import Cluster, start_cluster, start_nginx, time_tar
+from programs import NGINX, Cluster, start_cluster, start_nginx, time_tar
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "target" / "release" / "cep"
 RUN_BYTES, STRIDE_BYTES = 5800, 14400
@@ -144,8 +144,8 @@ def parse_options() -> argparse.Namespace:
         parser.error(f"unknown cases {sorted(unknown_cases)}; expected some of {CASES}")
     if min(options.gibibytes, options.file_count, options.repeats) < 1:
         parser.error("--gibibytes, --file-count and --repeats must be at least 1")
-    if "curl" in (options.cases or CASES) and not shutil.which("nginx"):
-        parser.error("the case `curl` needs nginx in PATH")
+    if "curl" in (options.cases or CASES) and not shutil.which(NGINX):
+        parser.error("the case `curl` needs nginx in PATH or in /usr/sbin")
     return options
 
 
