@@ -100,22 +100,28 @@ impl Planner {
         let timeout_s = IDLE_S.max(IDLE_ROUNDS * self.pace.round_s);
         let is_overdue = self.now - request.dispatch.last_active_at >= timeout_s;
         let version = &self.versions[&request.version];
-        let has_failures = !request.failures.is_empty();
-        let pick = self
-            .sample(&request.open_entries, IDLE_ENTRY_SAMPLE_COUNT)
-            .find_map(|&index| {
+        let takes_busy_holders = is_overdue || !request.failures.is_empty();
+        let mut is_waiting_for_holder = false;
+        let pick =
+            (self.sample(&request.open_entries, IDLE_ENTRY_SAMPLE_COUNT)).find_map(|&index| {
                 let entry = &request.entries[index as usize];
-                let cells = match is_overdue || has_failures {
-                    true => entry.get_needed(),
-                    false => entry.get_needed() & !version.get_stored_cells(entry.region),
+                let skipped = match takes_busy_holders {
+                    true => 0,
+                    false => entry.get_needed() & version.get_stored_cells(entry.region),
                 };
+                is_waiting_for_holder |= skipped != 0;
+                let cells = entry.get_needed() & !skipped;
                 (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
             });
         match pick {
-            Some(pick) if self.get_upload_rounds(pick.source) >= MAX_RESCUE_BACKLOG_ROUNDS => {}
-            Some(pick) => self.assign_pick(key, pick),
-            None if request.unindexed.is_some() => self.index_queue.push_back(key),
-            None => {}
+            Some(pick) if self.get_upload_rounds(pick.source) < MAX_RESCUE_BACKLOG_ROUNDS => {
+                self.assign_pick(key, pick);
+            }
+            // No indexed cell has a source, but a later one may.
+            None if !is_waiting_for_holder && request.unindexed.is_some() => {
+                self.index_queue.push_back(key);
+            }
+            _ => {}
         }
     }
 
