@@ -45,6 +45,12 @@ impl ClusterMetadata {
         }
     }
 
+    /// Adopts the cluster ID and the moves of this replica's own `applied` state.
+    pub fn merge_applied(&mut self, applied: &ClusterMetadata) {
+        self.cluster_id = applied.cluster_id.or(self.cluster_id);
+        self.merge_addresses(applied);
+    }
+
     /// Adopts the moves that `other` has and this metadata lacks.
     pub fn merge_addresses(&mut self, other: &ClusterMetadata) {
         for (name, other_history) in &other.address_histories {

@@ -79,8 +79,10 @@ impl Storage {
             replica_count: owner.replica_names.len(),
         };
         let lock = directory.lock()?;
-        let metadata = directory.load_metadata(&owner)?;
+        let mut metadata = directory.load_metadata(&owner)?;
         let (state, snapshot_bytes) = directory.load_snapshot()?;
+        // The entries that a lost identity file was derived from may have been compacted.
+        metadata.merge_applied(&state.metadata);
         let mut content = directory.load_log(&metadata)?;
         directory.align_log(&mut content, state.meta.last_log_id)?;
 

@@ -177,10 +177,8 @@ impl Shared {
 
     fn save_metadata(&self) -> io::Result<()> {
         let applied = self.state.read().metadata.clone();
-        self.identity.update_metadata(|metadata| {
-            metadata.cluster_id = applied.cluster_id.or(metadata.cluster_id);
-            metadata.merge_addresses(&applied);
-        })
+        self.identity
+            .update_metadata(|metadata| metadata.merge_applied(&applied))
     }
 
     fn save_snapshot(&self, meta: &SnapshotMeta, state: &[u8]) -> io::Result<()> {

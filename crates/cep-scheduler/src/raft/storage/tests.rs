@@ -7,6 +7,7 @@ use openraft::{
 use tempfile::TempDir;
 
 use super::*;
+use crate::raft::metadata::MetadataChange;
 use crate::raft::types::{LogCommand, TypeConfig, Vote};
 
 fn create_owner(replica_count: usize) -> Owner {
@@ -230,4 +231,23 @@ async fn a_directory_in_use_of_another_owner_or_of_another_format_is_refused() {
         &record::encode_record(&(record::FORMAT_VERSION + 1)),
     );
     assert!(matches!(fixture.open(), Err(StorageError::Format { .. })));
+}
+
+#[tokio::test]
+async fn a_lost_identity_file_gets_the_cluster_id_of_the_snapshot() {
+    let fixture = Fixture::new(3).await;
+    let mut storage = fixture.open().unwrap();
+    let entry = Entry {
+        payload: EntryPayload::Normal(LogCommand::ClusterMetadata(MetadataChange::SetClusterId(7))),
+        ..create_entry(1, 1)
+    };
+    let entries = futures_util::stream::iter([Ok((entry, None))]);
+    storage.state_machine.apply(entries).await.unwrap();
+    storage.state_machine.build_snapshot().await.unwrap();
+    drop(storage);
+    fs::remove_file(fixture.get_path(IDENTITY_FILE)).unwrap();
+    assert_eq!(
+        fixture.open().unwrap().identity.get_metadata().cluster_id,
+        Some(7)
+    );
 }
