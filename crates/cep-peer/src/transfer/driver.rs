@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use super::summary::{describe_unavailable, list_unavailable};
 use super::{
     Attachment, AttachmentEvent, Destination, GetRequest, StoreCell, Summary, TransferEvent,
-    run_blocking, startup,
+    resume_panic, run_blocking, startup,
 };
 use crate::pull::Receiver;
 use crate::{Error, ErrorKind};
@@ -156,7 +156,10 @@ impl Driver {
                 biased;
                 _ = &mut *stop => return None,
                 _ = timer.tick() => self.handle_tick(deadline),
-                Some(Ok(result)) = self.disk_tasks.join_next() => result.map(|result| self.handle_disk_result(result)).map_err(Error::from),
+                Some(result) = self.disk_tasks.join_next() => {
+                    let result = resume_panic(result).await.map_err(Error::from);
+                    result.map(|result| self.handle_disk_result(result))
+                }
                 event = self.attachment.next_event() => self.handle_event(event),
             };
             let completion = self
@@ -307,8 +310,8 @@ impl Driver {
     }
 
     async fn join_disk_tasks(&mut self) -> Result<(), StoreError> {
-        while let Some(Ok(result)) = self.disk_tasks.join_next().await {
-            match result? {
+        while let Some(result) = self.disk_tasks.join_next().await {
+            match resume_panic(result).await? {
                 DiskResult::Verified { resumed_bytes } => {
                     self.summary.resumed_bytes += resumed_bytes.unwrap_or(0)
                 }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use cep_store::worker::WorkerStore;
 use cep_transport::Config;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, PeerOptions};
@@ -105,7 +106,12 @@ impl AsRef<[u8]> for SharedBuffer {
 
 /// Runs `function`, which blocks on disk I/O, on a blocking thread.
 async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(function).await {
+    resume_panic(tokio::task::spawn_blocking(function).await).await
+}
+
+/// Returns the value of a task that has ended, and continues its panic.
+async fn resume_panic<T>(result: Result<T, JoinError>) -> T {
+    match result {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop this task.
