@@ -6,6 +6,7 @@ mod chaos;
 mod fleet;
 mod judge;
 mod sim;
+mod usage;
 
 use std::process::ExitCode;
 

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use rand::RngCore;
 use tempfile::TempDir;
 
+use crate::usage::read_peak_rss_bytes;
+
 pub const BLOCK_BYTES: usize = 1 << 20;
 
 /// A local cluster in a temporary directory. Dropping it stops the processes.
@@ -70,7 +72,7 @@ impl Cluster {
         entries.map(|entry| Ok(entry?.metadata()?.len())).sum()
     }
 
-    pub fn read_pid(&self, name: &str) -> Result<i32> {
+    pub fn read_pid(&self, name: &str) -> Result<u32> {
         Ok(
             fs::read_to_string(self.get_path(&format!("cluster/{name}/pid")))?
                 .trim()
@@ -79,12 +81,8 @@ impl Cluster {
     }
 
     pub fn read_peak_memory(&self, name: &str) -> Result<String> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.read_pid(name)?))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-        Ok(peak
-            .context("no VmHWM in the process status")?
-            .trim()
-            .to_owned())
+        let peak_bytes = read_peak_rss_bytes(self.read_pid(name)?)?;
+        Ok(format!("{} kB", peak_bytes / 1024))
     }
 }
 

@@ -10,7 +10,8 @@ use anyhow::{Context, Result};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use cep_layout::{Extent, Hash, RangeSet};
 use cep_proof::{Anchors, Block, Node, Tree, TreeSource, compute_root, get_leaves};
-use rustix::time::{ClockId, clock_gettime};
+
+use crate::usage::read_thread_cpu_time;
 
 const BLOCK_BYTES: usize = 1 << 20;
 const BLOCK_COUNT: usize = 2048;
@@ -55,13 +56,9 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
 
 /// Returns this thread's CPU seconds per GB for `BLOCK_COUNT` calls of `step`.
 pub(super) fn measure_cpu(step_bytes: usize, step: impl FnMut(usize) -> Result<()>) -> Result<f64> {
-    let get_cpu_s = || {
-        let time = clock_gettime(ClockId::ThreadCPUTime);
-        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-    };
-    let start_s = get_cpu_s();
+    let start = read_thread_cpu_time();
     (0..BLOCK_COUNT).try_for_each(step)?;
-    Ok((get_cpu_s() - start_s) * 1e9 / (step_bytes * BLOCK_COUNT) as f64)
+    Ok((read_thread_cpu_time() - start).as_secs_f64() * 1e9 / (step_bytes * BLOCK_COUNT) as f64)
 }
 
 fn measure_receive() -> Result<f64> {

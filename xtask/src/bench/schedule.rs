@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use cep_sim::links::{Bound, Dataset, Options, Workload, simulate};
-use rustix::time::{ClockId, clock_gettime};
+
+use crate::usage::read_thread_cpu_time;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,7 +43,7 @@ impl ModelArguments {
         let mut options = Options {
             latency: self.latency,
             time_limit: self.time_limit.unwrap_or(Duration::MAX),
-            read_cpu_time,
+            read_cpu_time: read_thread_cpu_time,
             ..Options::default()
         };
         for setting in &self.settings {
@@ -52,13 +53,6 @@ impl ModelArguments {
         }
         Ok(options)
     }
-}
-
-/// Returns the CPU time of this thread, which other load on the machine does not lengthen.
-pub fn read_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime)
-        .try_into()
-        .expect("CPU time is not negative")
 }
 
 pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {

@@ -20,13 +20,12 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::cluster::Cluster;
+use crate::usage::read_cpu_seconds;
 
 /// Longer than the delay of the clients' standby connections.
 const SETTLE_DURATION: Duration = Duration::from_secs(4);
 const IDLE_DURATION: Duration = Duration::from_secs(8);
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(60);
-/// The unit of the CPU times in `/proc/PID/stat`.
-const CLOCK_TICKS_PER_S: f64 = 100.0;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,7 +74,7 @@ async fn run_phases(cluster: &Cluster, session_count: usize) -> Result<()> {
         return Ok(());
     }
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
-        let leader = Pid::from_raw(cluster.read_pid(&find_leader(&config).await?)?);
+        let leader = Pid::from_raw(cluster.read_pid(&find_leader(&config).await?)? as i32);
         let start = Instant::now();
         kill(leader, signal)?;
         let result =
@@ -170,20 +169,6 @@ async fn find_leader(config: &Config) -> Result<String> {
         .await?
         .leader
         .context("the cluster has no leader")
-}
-
-fn read_cpu_seconds(pid: i32) -> Result<f64> {
-    let statistics = fs::read_to_string(format!("/proc/{pid}/stat"))?;
-    let (_, fields) = statistics
-        .rsplit_once(") ")
-        .context("no command in the process statistics")?;
-    let ticks: Result<f64, _> = fields
-        .split(' ')
-        .skip(11)
-        .take(2)
-        .map(str::parse::<f64>)
-        .sum();
-    Ok(ticks? / CLOCK_TICKS_PER_S)
 }
 
 fn read_loopback_bytes() -> Result<u64> {

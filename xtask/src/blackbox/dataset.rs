@@ -182,7 +182,7 @@ impl Version {
                 let equal_count = actual
                     .iter()
                     .zip(&expected)
-                    .take_while(|(a, b)| a == b)
+                    .take_while(|(left, right)| left == right)
                     .count();
                 return Ok(OutputStatus::WrongByte(chunk.start + equal_count as u64));
             }

@@ -28,7 +28,7 @@ pub struct Traffic {
     pub sent_bytes: u64,
 }
 
-/// A place in which processes run.
+/// A network identity under which processes run.
 #[derive(Clone)]
 pub struct Host {
     pub name: String,
@@ -166,7 +166,7 @@ impl Network {
         destination: Option<&Host>,
     ) -> anyhow::Result<DropRule> {
         let format_address =
-            |host: Option<&Host>| host.map_or("all".into(), |h| h.address.to_string());
+            |host: Option<&Host>| host.map_or("all".into(), |host| host.address.to_string());
         let priority =
             self.rule_count.fetch_add(1, Ordering::Relaxed) % (MAIN_RULE_PRIORITY - 1) + 1;
         let (source, destination) = (format_address(source), format_address(destination));

@@ -1,7 +1,6 @@
 //! Records faults that were injected from outside, and the resource usage of schedulers.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::thread;
 use std::time::Duration;
@@ -10,12 +9,11 @@ use anyhow::Context;
 
 use crate::blackbox::record::{ActiveFault, Effect, Event, Record, Recorder, get_time};
 use crate::blackbox::service::Service;
+use crate::usage::{read_cpu_seconds, read_peak_rss_bytes};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence of this length is an outage. Shorter ones excuse nothing.
 const SILENCE_LIMIT_S: f64 = 1.5;
-/// `USER_HZ`, which is fixed by the Linux ABI.
-const TICKS_PER_S: f64 = 100.0;
 
 /// If there are `earlier_records`, ends their open faults and records the time since as an outage.
 pub fn record_restart(recorder: &Recorder, machine: &str, earlier_records: &[Record]) {
@@ -101,33 +99,14 @@ pub fn observe_faults(
 
 /// Records the CPU time and the peak memory of the process of `service`, if it is running.
 pub fn record_usage(recorder: &Recorder, service: &Service) {
-    if let Some((cpu_s, peak_rss_bytes)) = service.get_process_id().and_then(read_usage) {
+    if let Some(process_id) = service.get_process_id()
+        && let Ok(cpu_s) = read_cpu_seconds(process_id)
+        && let Ok(peak_rss_bytes) = read_peak_rss_bytes(process_id)
+    {
         recorder.record(Event::Usage {
             host: service.host.name.clone(),
             cpu_s,
             peak_rss_bytes,
         });
     }
-}
-
-fn read_usage(process_id: u32) -> Option<(f64, u64)> {
-    let statistics = fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
-    let user_and_system_ticks = statistics
-        .rsplit_once(')')?
-        .1
-        .split_whitespace()
-        .skip(11)
-        .take(2);
-    let tick_count: f64 = user_and_system_ticks
-        .map(|field| field.parse::<f64>().ok())
-        .sum::<Option<_>>()?;
-    let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
-    let peak_kib: u64 = status
-        .split_once("VmHWM:")?
-        .1
-        .split_whitespace()
-        .next()?
-        .parse()
-        .ok()?;
-    Some((tick_count / TICKS_PER_S, peak_kib * 1024))
 }

@@ -1,3 +1,5 @@
+//! Sessions, leases and abandonment under one leader.
+
 use cep_layout::{RangeSet, RequestId};
 use cep_messages::admin::{Bottleneck, RequestState};
 use cep_messages::dispatch::{Snapshot, WorkerCommand};

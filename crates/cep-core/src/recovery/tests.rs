@@ -1,3 +1,5 @@
+//! The bounds that a restarted replica obtains from its probes.
+
 use super::*;
 
 const INCARNATION: Incarnation = 77;

@@ -1,3 +1,5 @@
+//! Incarnations, outcomes, retention and limits of the request table.
+
 use cep_messages::log::{CommandResult, RequestCommand};
 
 use super::*;

@@ -1,3 +1,5 @@
+//! The overview of nodes, versions and requests.
+
 use cep_layout::NodeId;
 use cep_messages::admin::Availability;
 use cep_messages::dispatch::Holdings;

@@ -1,3 +1,5 @@
+//! The cutting of parts into segments.
+
 use cep_layout::*;
 use rand::prelude::*;
 

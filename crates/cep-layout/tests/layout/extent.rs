@@ -1,3 +1,5 @@
+//! Queries and set operations of extents, compared with the oracle.
+
 use cep_layout::*;
 use rand::prelude::*;
 

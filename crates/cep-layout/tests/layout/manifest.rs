@@ -1,3 +1,5 @@
+//! Manifests, selections, records and placements.
+
 use cep_layout::*;
 use rand::prelude::*;
 

@@ -1,3 +1,5 @@
+//! Sizes, durations, ranges and selection files.
+
 use std::time::Duration;
 
 use cep_layout::*;

@@ -1,3 +1,5 @@
+//! Range sets, compared with a reference set.
+
 use cep_layout::RangeSet;
 use rand::prelude::*;
 

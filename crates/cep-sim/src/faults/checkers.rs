@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use cep_core::leader::ABANDON_TIMEOUT;
-use cep_layout::{NodeId, RequestId, SegmentId};
+use cep_layout::{NodeId, RequestId};
 use cep_messages::admin::RequestState;
 use cep_messages::session::Outcome;
 
 use super::Promise;
-use super::dataset::{Leaves, extend_to_groups, get_segment_keys};
+use super::dataset::{Leaves, extend_to_groups, get_key_segment, get_segment_keys};
 use super::network::{Event, HostId, ProcessId};
 use super::scheduler::VERSION;
 use super::world::World;
@@ -63,11 +63,8 @@ impl World {
     pub fn record_supply(&mut self, process: ProcessId, leaves: &Leaves) {
         let now = self.network.now;
         if let Some(run) = &mut self.get_receiver(process).run {
-            run.supplied_at.extend(
-                leaves
-                    .iter()
-                    .map(|keys| ((keys.start >> 32) as SegmentId, now)),
-            );
+            run.supplied_at
+                .extend(leaves.iter().map(|keys| (get_key_segment(keys.start), now)));
         }
     }
 
@@ -167,12 +164,12 @@ impl World {
         if unavailable.is_empty() {
             return;
         }
-        let needless = unavailable.subtract(&self.list_missing(process));
+        let unexpected = unavailable.subtract(&self.list_missing(process));
         self.expect_empty(
             Promise::ExactCoverage,
             process,
             "reports the held or unrequested leaves",
-            &needless,
+            &unexpected,
         );
         let host = self.network.get_host(process);
         for holder in 0..self.holder_count {
@@ -309,7 +306,7 @@ impl World {
     fn expect_empty(&mut self, promise: Promise, process: ProcessId, claim: &str, leaves: &Leaves) {
         if let Some(run) = leaves.ranges().first() {
             let (segment, first_leaf, host) = (
-                run.start >> 32,
+                get_key_segment(run.start),
                 run.start as u32,
                 self.network.get_host(process),
             );

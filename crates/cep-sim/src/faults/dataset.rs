@@ -36,6 +36,11 @@ pub fn get_segment_keys(segment: SegmentId) -> Range<u64> {
     u64::from(segment) << 32..u64::from(segment + 1) << 32
 }
 
+/// Returns the segment of the leaf with `key`.
+pub fn get_key_segment(key: u64) -> SegmentId {
+    (key >> 32) as SegmentId
+}
+
 /// Extends `leaves` to whole groups, the unit in which a holder retires data.
 pub fn extend_to_groups(leaves: &Leaves) -> Leaves {
     let group_leaves = GROUP_BYTES / LEAF_BYTES;

@@ -7,7 +7,7 @@ use cep_core::worker::Completion;
 use cep_layout::{RequestId, SegmentId};
 use cep_messages::session::{Outcome, Registration, WorkerRegistration};
 
-use super::dataset::{Leaves, get_segment_keys, select_segment_leaves};
+use super::dataset::{Leaves, get_key_segment, get_segment_keys, select_segment_leaves};
 use super::host::{Job, get_address};
 use super::network::{Event, NEVER, ProcessId};
 use super::receiver::count_selected_bytes;
@@ -112,7 +112,7 @@ impl World {
             .filter(|_| now >= run.next_verification_at)
         {
             run.next_verification_at = now + VERIFICATION_DURATION;
-            let segment = (bounds.start >> 32) as SegmentId;
+            let segment = get_key_segment(bounds.start);
             let leaves = run.unverified.clip(get_segment_keys(segment));
             run.unverified.remove(get_segment_keys(segment));
             let (intact, damaged) = (

@@ -12,7 +12,9 @@ use cep_layout::{VersionId, VersionName};
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
 use cep_messages::publication::TaskId;
-use cep_messages::session::{Call, CallError, FromScheduler, Registration, Reply, ToScheduler};
+use cep_messages::session::{
+    Call, CallError, FromScheduler, InstanceId, Registration, Reply, ToScheduler,
+};
 use cep_planner::Settings;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -265,7 +267,6 @@ impl World {
         connection: ConnectionId,
         call: Call,
     ) -> Result<Reply, CallError> {
-        let owner = OWNER.to_owned();
         let attachment = match call {
             _ if !self.cluster.terms[term_index].is_serving => {
                 return Err(describe_missing_quorum());
@@ -273,35 +274,7 @@ impl World {
             Call::Register {
                 instance,
                 registration,
-            } => {
-                let subject = registration.get_subject();
-                let applied = match registration {
-                    Registration::Stage(stage) => {
-                        return self.attach(term_index, connection, Attachment::Stage(stage));
-                    }
-                    Registration::Holder(registration) => self.commit(
-                        term_index,
-                        Command::RegisterNode {
-                            owner,
-                            instance,
-                            registration,
-                        },
-                    )?,
-                    Registration::Worker(registration) => {
-                        let command = RequestCommand::Register {
-                            owner,
-                            instance,
-                            registration,
-                            requested_bytes: 0,
-                        };
-                        self.commit_request_command(term_index, command)?
-                    }
-                };
-                let Applied::Registered(peer) = applied else {
-                    unreachable!("a registration was applied as {applied:?}")
-                };
-                Attachment::Registered { subject, peer }
-            }
+            } => self.register(term_index, instance, registration)?,
             Call::Reattach { subject, peer } => Attachment::Registered { subject, peer },
             Call::Finish {
                 request,
@@ -311,7 +284,7 @@ impl World {
                 self.commit_request_command(
                     term_index,
                     RequestCommand::Finish {
-                        owner,
+                        owner: OWNER.to_owned(),
                         request,
                         peer,
                         outcome,
@@ -322,6 +295,43 @@ impl World {
             Call::Catalog(_) | Call::Admin(_) => unreachable!("no simulated peer makes {call:?}"),
         };
         self.attach(term_index, connection, attachment)
+    }
+
+    /// Commits `registration`, unless it is a stage's.
+    fn register(
+        &mut self,
+        term_index: usize,
+        instance: InstanceId,
+        registration: Registration,
+    ) -> Result<Attachment, CallError> {
+        let owner = OWNER.to_owned();
+        let subject = registration.get_subject();
+        let applied = match registration {
+            Registration::Stage(stage) => {
+                return Ok(Attachment::Stage(stage));
+            }
+            Registration::Holder(registration) => self.commit(
+                term_index,
+                Command::RegisterNode {
+                    owner,
+                    instance,
+                    registration,
+                },
+            )?,
+            Registration::Worker(registration) => {
+                let command = RequestCommand::Register {
+                    owner,
+                    instance,
+                    registration,
+                    requested_bytes: 0,
+                };
+                self.commit_request_command(term_index, command)?
+            }
+        };
+        let Applied::Registered(peer) = applied else {
+            unreachable!("a registration was applied as {applied:?}")
+        };
+        Ok(Attachment::Registered { subject, peer })
     }
 
     fn attach(

@@ -1,4 +1,4 @@
-//! The model of the range server: its send queue, cut-through waits, and the holder's reports.
+//! The model of the range server: its send queue and its cut-through waits.
 
 use std::time::Duration;
 
@@ -166,12 +166,12 @@ impl World {
         };
         let mut all_served = Leaves::new();
         let read_block = |block: &BlockRequest| {
-            let asked = join_leaves(block.segment, &block.leaves);
-            let stored = asked.intersect(&store.held);
+            let requested = join_leaves(block.segment, &block.leaves);
+            let stored = requested.intersect(&store.held);
             let served = stored.subtract(&store.retired);
             all_served = all_served.union(&served);
             let reason = match self.get_relay_state(queued, std::slice::from_ref(block)) {
-                _ if served == asked => return BlockOutcome::Complete,
+                _ if served == requested => return BlockOutcome::Complete,
                 RelayState::Ready if served != stored => Absence::Damaged,
                 RelayState::Ready => Absence::NotHeld,
                 _ => Absence::Unready,

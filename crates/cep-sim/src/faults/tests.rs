@@ -1,3 +1,5 @@
+//! Fixed seeds, and one injected bug for each checker.
+
 use super::*;
 
 /// The seeds of every test run. `cargo xtask sim` runs more.

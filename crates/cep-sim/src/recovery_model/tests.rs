@@ -1,3 +1,5 @@
+//! Small instances of the model, with the real rule and the weakened ones.
+
 use super::{state::Disk, *};
 
 const THREAD_COUNT: usize = 2;

@@ -8,13 +8,14 @@ mod workloads;
 
 use std::process::{Command, Stdio};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use cep_sim::links::{Bound, Dataset, simulate};
 use clap::ValueEnum;
 use serde_json::{Value, json};
 use workloads::Variant;
 
-use super::schedule::{ModelArguments, read_cpu_time};
+use super::schedule::ModelArguments;
+use crate::usage::{read_peak_rss_bytes, read_thread_cpu_time};
 
 /// The cases of a complete run: the variant, the size, and whether the naive map is measured.
 const CASES: [(Variant, f64, bool); 11] = [
@@ -64,9 +65,9 @@ fn run_case(variant: Variant, arguments: &Arguments) -> anyhow::Result<Value> {
         naive::measure_interval_map(&workload)?
     } else {
         let options = arguments.model.build_options()?;
-        let start = read_cpu_time();
+        let start = read_thread_cpu_time();
         let dataset = Dataset::seal(&workload, file_starts)?;
-        let seal_s = (read_cpu_time() - start).as_secs_f64();
+        let seal_s = (read_thread_cpu_time() - start).as_secs_f64();
         let bound = Bound {
             upload_s: 0.0,
             ..Bound::from_links(&workload)
@@ -81,7 +82,7 @@ fn run_case(variant: Variant, arguments: &Arguments) -> anyhow::Result<Value> {
     };
     result["name"] = get_variant_name(variant).into();
     result["size"] = arguments.size.into();
-    result["peak_rss_bytes"] = read_peak_rss_bytes()?.into();
+    result["peak_rss_bytes"] = read_peak_rss_bytes(std::process::id())?.into();
     Ok(result)
 }
 
@@ -135,16 +136,4 @@ fn get_variant_name(variant: Variant) -> String {
         .expect("no variant is hidden")
         .get_name()
         .to_owned()
-}
-
-fn read_peak_rss_bytes() -> anyhow::Result<u64> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let field = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    Ok(1024
-        * field
-            .context("/proc/self/status has no VmHWM")?
-            .trim()
-            .parse::<u64>()?)
 }

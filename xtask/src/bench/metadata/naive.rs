@@ -7,8 +7,7 @@ use std::time::Duration;
 use cep_sim::links::Workload;
 use serde_json::{Value, json};
 
-use super::read_peak_rss_bytes;
-use crate::bench::schedule::read_cpu_time;
+use crate::usage::{read_peak_rss_bytes, read_thread_cpu_time};
 
 /// The measurement stops at either limit.
 const MAX_RSS_BYTES: u64 = 2_000_000_000;
@@ -36,21 +35,21 @@ impl IntervalMap {
 pub fn measure_interval_map(workload: &Workload) -> anyhow::Result<Value> {
     let mut map = IntervalMap(BTreeMap::new());
     let (mut node_count, mut range_count, mut max_stall) = (0usize, 0u64, Duration::ZERO);
-    let start = read_cpu_time();
+    let start = read_thread_cpu_time();
     let mut is_at_limit = false;
     for (index, node) in (0..).zip(workload.holders.iter().chain(&workload.workers)) {
-        let join_start = read_cpu_time();
+        let join_start = read_thread_cpu_time();
         for run in node.extent.iter_runs(node.extent.bounds()) {
             map.insert(run, index);
             range_count += 1;
             is_at_limit = range_count % CHECK_INTERVAL == 0
-                && (read_peak_rss_bytes()? > MAX_RSS_BYTES
-                    || read_cpu_time() - start > MAX_CPU_TIME);
+                && (read_peak_rss_bytes(std::process::id())? > MAX_RSS_BYTES
+                    || read_thread_cpu_time() - start > MAX_CPU_TIME);
             if is_at_limit {
                 break;
             }
         }
-        max_stall = max_stall.max(read_cpu_time() - join_start);
+        max_stall = max_stall.max(read_thread_cpu_time() - join_start);
         if is_at_limit {
             break;
         }
@@ -62,7 +61,7 @@ pub fn measure_interval_map(workload: &Workload) -> anyhow::Result<Value> {
         "request_count": workload.workers.len(),
         "inserted_range_count": range_count,
         "interval_count": map.0.len(),
-        "cpu_s": (read_cpu_time() - start).as_secs_f64(),
+        "cpu_s": (read_thread_cpu_time() - start).as_secs_f64(),
         "max_stall_ms": max_stall.as_secs_f64() * 1e3,
     }))
 }

@@ -1,3 +1,5 @@
+//! Which replicas a client connects to, and when.
+
 use super::*;
 
 fn to_duration(milliseconds: u64) -> Duration {

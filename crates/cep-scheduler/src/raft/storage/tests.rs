@@ -1,3 +1,5 @@
+//! A replica's files across restarts and damage.
+
 use bytes::Bytes;
 use openraft::{
     RaftLogReader, RaftSnapshotBuilder,

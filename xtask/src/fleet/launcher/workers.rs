@@ -1,0 +1,98 @@
+//! The workers of one machine: each runs its request again until it completes.
+
+use std::thread;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use super::{Launcher, get_duration_until};
+use crate::blackbox::attempt::{Attempt, Download};
+use crate::blackbox::network::Host;
+use crate::blackbox::record::{Event, Request, get_time};
+use crate::fleet::workload::{Action, Node};
+
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+
+impl Launcher {
+    pub(super) fn run_worker(&self, index: usize, worker: &Node) -> anyhow::Result<()> {
+        let request = Request {
+            name: worker.id.clone(),
+            host: worker.id.clone(),
+            version: self.version.name.clone(),
+            selection: worker.selection.clone(),
+        };
+        let (host, directory) = (
+            Host::without_namespace(&worker.id),
+            self.arguments.data_directory.join(&worker.id),
+        );
+        let download = Download::new(
+            request,
+            self.version.clone(),
+            host,
+            &directory,
+            &self.arguments.output_directory,
+            &self.recorder,
+        )?;
+        if self.has_completed(worker) {
+            return download.check_output();
+        }
+        let start_time_s = self.arguments.start_time + worker.start_s;
+        thread::sleep(get_duration_until(start_time_s.min(self.end_time_s)));
+        while get_time() < self.end_time_s {
+            let mut command = download.build_command(&self.cli);
+            command.args(self.build_peer_options(self.workload.holders.len() + index, worker));
+            command.args(["--linger", &self.arguments.linger]);
+            if self.supervise_attempt(download.start_attempt(command, false)?, &download.host)? {
+                break;
+            }
+            thread::sleep(RESTART_DELAY);
+        }
+        Ok(())
+    }
+
+    /// Returns whether an earlier launcher saw `worker` complete. Its output must have survived.
+    fn has_completed(&self, worker: &Node) -> bool {
+        let mut attempts = Vec::new();
+        self.earlier_records
+            .iter()
+            .any(|record| match &record.event {
+                Event::AttemptStarted {
+                    attempt, request, ..
+                } if *request == worker.id => {
+                    attempts.push(attempt);
+                    false
+                }
+                Event::Line { attempt, line } => {
+                    line.state.as_deref() == Some("complete") && attempts.contains(&attempt)
+                }
+                _ => false,
+            })
+    }
+
+    /// Applies the worker's faults to `attempt`, and returns whether it completed.
+    fn supervise_attempt(&self, mut attempt: Attempt, host: &Host) -> anyhow::Result<bool> {
+        for (time_s, fault) in self.list_faults(&host.name) {
+            if attempt.wait_for_exit(get_duration_until(time_s)) {
+                break;
+            }
+            let (_fault, duration) = (
+                self.begin_fault(fault, host),
+                Duration::from_secs_f64(fault.duration_s),
+            );
+            match fault.action {
+                Action::Kill => return attempt.kill().inspect(|_| thread::sleep(duration)),
+                Action::Pause => {
+                    attempt.send_signal(Signal::SIGSTOP);
+                    thread::sleep(duration);
+                    attempt.send_signal(Signal::SIGCONT);
+                }
+            }
+        }
+        attempt.wait_for_exit(get_duration_until(self.end_time_s));
+        if attempt.has_answered() {
+            attempt.kill()
+        } else {
+            attempt.finish(Duration::ZERO)
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The CPU time and the memory that a process or a thread has used.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::time::{ClockId, clock_gettime};
+
+/// `USER_HZ`, the unit of the times in `/proc/PID/stat`. The Linux ABI fixes it.
+const TICKS_PER_S: f64 = 100.0;
+
+/// Returns the CPU time of this thread, which other load on the machine does not lengthen.
+pub fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("CPU time is not negative")
+}
+
+/// Returns the user and system time of all threads of `process_id`, in seconds.
+pub fn read_cpu_seconds(process_id: u32) -> anyhow::Result<f64> {
+    let statistics = fs::read_to_string(format!("/proc/{process_id}/stat"))?;
+    let (_, fields) = statistics
+        .rsplit_once(')')
+        .with_context(|| format!("the statistics of process {process_id} have no command"))?;
+    let user_and_system_ticks = fields.split_whitespace().skip(11).take(2);
+    let tick_count: Result<f64, _> = user_and_system_ticks.map(str::parse::<f64>).sum();
+    Ok(tick_count? / TICKS_PER_S)
+}
+
+/// Returns the largest resident set that `process_id` has had.
+pub fn read_peak_rss_bytes(process_id: u32) -> anyhow::Result<u64> {
+    let status = fs::read_to_string(format!("/proc/{process_id}/status"))?;
+    let peak_kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))
+        .with_context(|| format!("the status of process {process_id} has no VmHWM"))?;
+    Ok(1024 * peak_kib.trim().parse::<u64>()?)
+}
