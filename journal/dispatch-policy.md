@@ -1,0 +1,102 @@
+# The dispatch policy
+
+## Problem
+
+The makespan should be within 1.15 times the lower bound on unknown workloads, without configured
+link rates, and with about 60 control messages per request in each direction.
+
+Unless marked *real*, a figure is makespan over bound in the link model at scale `small`. Trials
+used seeds 11 and 12; the tables of the final policy use the mean of seeds 21 to 23, which were not
+used for tuning. Differences below 0.02 are noise.
+
+## What each part gains
+
+The final policy, with one change at a time. The mean wait in seconds is in parentheses.
+
+| Change | mixed | hotspot | basins | disjoint | weak-uplink | degraded-holders |
+|---|---|---|---|---|---|---|
+| None | 1.14 (11.5) | 1.04 (12.8) | 1.17 (10.7) | 1.02 (8.4) | 1.14 (18.6) | 1.08 (15.4) |
+| `staging=false` | 1.14 | **1.13** | 1.17 | 1.02 | **3.50** | 1.09 |
+| `first_copy_flow=false` | 1.14 | 1.04 | 1.17 | **1.17 (13.4)** | 1.13 | **1.28 (18.1)** |
+| `critical_weight=0,overbooking=1` | **1.36** | 1.04 | **1.27** | **1.11** | 1.13 | 1.07 |
+| `cut_through=false` | 1.15 | **1.07** | 1.17 | 1.02 | **1.19** | 1.10 |
+| `shortest_weight=0` | 1.14 | 1.05 | 1.17 | 1.01 (**12.1**) | 1.11 | 1.09 |
+| `sharing=false` | 1.14 | 1.05 | 1.17 | 1.01 | 1.15 | 1.09 |
+| `connection_cost=0` | 1.14 | 1.05 | 1.17 | 1.02 | 1.10 | 1.07 |
+| `rarity_cost=0` | 1.14 | 1.04 | 1.17 | 1.02 | 1.13 | 1.10 |
+| `round_count=90` (1.7 times the messages) | 1.14 | 1.02 | 1.17 | 1.02 | 1.09 | 1.08 |
+
+- Without the flow the planner also loses its estimate of the holders' remaining time, so that row
+  overstates what the flow's choice of replica gains.
+- `mixed` and `basins` are close to the floor that proofs set. In the worst `mixed` run (1.20), the
+  last worker's wire bytes alone took 1.15 times the bound.
+- Sharing, connection affinity and rarest-first gain nothing measurable here. They stay for what
+  these runs lack: links that slow down, the CPU cost of handshakes, and workers that exit early.
+  `connection_cost=0` even gains 0.04 on `weak-uplink`.
+
+## Trade-offs, both built
+
+| Design | mixed | hotspot | basins | disjoint | weak-uplink | degraded-holders |
+|---|---|---|---|---|---|---|
+| Default: central choice, shortest makespan | 1.14 (11.5) | 1.04 (12.8) | 1.17 (10.7) | 1.02 (8.4) | 1.14 (18.6) | 1.08 (15.4) |
+| `minimize_mean_wait=true` | 1.40 (11.2) | 1.06 (12.9) | 1.32 (10.5) | 1.12 (8.2) | 1.26 (18.7) | 1.10 (14.6) |
+| `peer_local_choice=true,relay_rounds=4,receiver_rounds=4` | 1.34 (14.3) | 1.18 (14.6) | 1.16 (13.3) | 1.07 (8.7) | 1.63 (27.8) | 1.27 (22.7) |
+
+Shortest-first gains at most 5% of the mean wait and costs up to 0.26. With two relays per
+assignment the planner no longer knows which link carries the bytes, and it issues about twice the
+assignments. That variant was run with one pair of limits only.
+
+## Trials, in order
+
+| Trial | Result |
+|---|---|
+| First version: four priority classes, sources serve pulls in order of arrival, download rate = observed peak | mixed 1.26, hotspot 1.09, basins 1.46, weak-uplink 1.71, mean wait on disjoint 11.4 s |
+| The true download rates, as an oracle | weak-uplink 1.23, hotspot 1.03, disjoint 8.6 s. A starved receiver looked slow, so it got little work and stayed starved. Links are now presumed typical |
+| Sources serve by rank, not by arrival | mixed 1.19, basins 1.37, weak-uplink 1.34, but hotspot 1.24 |
+| One priority for all bulk assignments | mixed 1.17 to 1.10, basins 1.37 to 1.21 |
+| Cut-through only from a parent assignment that is on time; depth at most 4 | No more outliers of 1.26 on hotspot, but a slower start: mixed 1.15, hotspot 1.13 |
+| Depth 16, and rounds that start at a quarter of their length | mixed 1.11, hotspot 1.05 (1.15 and 1.08 without the short rounds) |
+| Also trying the newest relays of a region | No gain; removed |
+| Rounds that shrink at the end | weak-uplink 1.19 to 1.15 |
+| A receiver's limit grows with its urgency | weak-uplink 1.21 to 1.15; twice the slope gained nothing |
+| A holder without slack sends a cell to a dense request before a sparse one | degraded-holders 1.20 to 1.18 |
+| Up to three fallbacks per assignment in place of one | basins: 352 to 272 assignments per request at the same makespan |
+
+## Wrong guesses
+
+- **Priorities by deadline help.** They were the largest loss. An assignment issued while its
+  receiver still had slack waited for up to 50 rounds behind newer ones at a saturated source, and
+  so did its children. Urgency now acts only on admission and on the order of first copies.
+- **A peer's busy time is its utilization.** On the real testbed, links of 10 and 4 MB/s were
+  estimated at 15 and 6 MB/s, because the kernel's queue hides short waits. Using the 0.3rd power of
+  the busy share, together with an earlier start of staging and the two changes of rounds and limits
+  above, took `weak-uplink` from 1.48 to 1.32 (*real*, one run each).
+- **The edges of a hot range are negligible.** At scale `wide`, 6,000 slightly different ranges fell
+  back to the two hot holders for their first and last cell, ahead of all first copies, and the job
+  stopped after 5 s. There the remainder now comes from a relay that has all of it.
+- **Cut-through is needed at scale `wide`.** With blocks of 80 ms and assignments of three cells it
+  built chains that waited for seconds: hotspot 1.22 with it, 1.25 at depth 3, and 1.16 without. It
+  is now used from six blocks per assignment on, and newly held cells are offered at once instead.
+- **An idle receiver should get work after 10 s.** At 120 TB that is one round, and 2,000 workers
+  were all sent to the two hot holders. The timeout is now in rounds, and the source has a limit.
+
+## The leader's CPU time
+
+With its CPU time on the virtual clock, the first version reached 4.8 on `mixed` at scale `wide`,
+using 99 s of CPU. The final one reaches 1.12 with 16 s. These changes were measured together:
+
+- A holder remembers its best regions and re-evaluates only those that could still be best.
+- Each pair of a request and a sparse first copy is compared once, not at every search.
+- A region's lists carry copies of the masks, and a relay is dropped as soon as its cost exceeds the best.
+- An offer evaluates one relay, not a whole search. Searches shrink above 1,500 requests, and
+  periodic ones are limited to 5,000 per second.
+- Rounds lengthen while the dispatcher has a standing queue. Before that, late commands made
+  assignments late, which caused more searches, and throughput collapsed.
+
+## Not solved
+
+- Messages exceed the aim of 60 where a receiver is short of sources, since it then reports at the
+  end of every assignment: about 100 on `weak-uplink` and `chunks`, and about 600 at a tenth of the
+  full size, where sparse requests collect single cells of the hot region.
+- `basins` at scale `wide` reaches 1.6. The holders are saturated throughout, with first copies,
+  fallbacks for edges and handshakes.
