@@ -129,14 +129,18 @@ impl<'a> PartTree<'a> {
                 parts: self.indexes.to_vec(),
             }]);
         };
-        let mut restrict = |child: &Self| match is_whole {
-            true => Ok(child.union.clone()),
-            false => combiner.combine(Operation::Intersection, &region, &child.union),
+        let mut restrict = |child: &Self| {
+            if is_whole {
+                Ok(child.union.clone())
+            } else {
+                combiner.combine(Operation::Intersection, &region, &child.union)
+            }
         };
         let (in_left, in_right) = (restrict(left)?, restrict(right)?);
-        let shared = match in_left.byte_count() + in_right.byte_count() > region.byte_count() {
-            true => combiner.combine(Operation::Intersection, &in_left, &in_right)?,
-            false => Extent::EMPTY,
+        let shared = if in_left.byte_count() + in_right.byte_count() > region.byte_count() {
+            combiner.combine(Operation::Intersection, &in_left, &in_right)?
+        } else {
+            Extent::EMPTY
         };
         let mut classes = Vec::new();
         for (child, in_child) in [(left, in_left), (right, in_right)] {

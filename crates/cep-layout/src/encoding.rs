@@ -41,9 +41,10 @@ impl<'a> Reader<'a> {
     }
 
     pub fn check_end(&self) -> Result<(), LayoutError> {
-        match self.is_empty() {
-            true => Ok(()),
-            false => Err(LayoutError::Malformed("trailing bytes")),
+        if self.is_empty() {
+            Ok(())
+        } else {
+            Err(LayoutError::Malformed("trailing bytes"))
         }
     }
 }

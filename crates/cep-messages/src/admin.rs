@@ -104,7 +104,9 @@ pub struct Overview {
 impl Overview {
     /// Returns the nonzero request counts as text, for example `2 active, 5 complete`.
     pub fn describe_request_counts(&self) -> String {
-        let counts: Vec<String> = (self.request_counts.iter())
+        let counts: Vec<String> = self
+            .request_counts
+            .iter()
             .filter(|(_, count)| *count > 0)
             .map(|(state, count)| format!("{count} {state}"))
             .collect();

@@ -106,9 +106,12 @@ fn hash_low_nodes<S: TreeSource>(
     for level_nodes in nodes.chunk_by_mut(|left, right| left.0.level == right.0.level) {
         // A sibling that exists but is not stored lies outside `nodes`, so its parent is not used.
         while row.level() < level_nodes[0].0.level {
-            row = row.hash_parents(|sibling| match tree.contains(sibling) {
-                true => source.get_stored_hash(sibling),
-                false => Ok(None),
+            row = row.hash_parents(|sibling| {
+                if tree.contains(sibling) {
+                    source.get_stored_hash(sibling)
+                } else {
+                    Ok(None)
+                }
             })?;
         }
         let mut runs = row.iter_runs().peekable();

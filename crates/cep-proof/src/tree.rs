@@ -62,6 +62,6 @@ impl<'a> Tree<'a> {
 
 /// Returns the leaves that overlap the file offsets `offsets`.
 pub fn get_leaves(offsets: &RangeSet) -> RangeSet {
-    let ranges = offsets.ranges().iter().cloned();
+    let ranges = offsets.iter();
     ranges.map(get_covering_leaves).collect()
 }

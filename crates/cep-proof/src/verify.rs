@@ -116,15 +116,19 @@ impl BlockHashes {
         data: &[u8],
     ) -> RangeSet {
         let root_node = tree.get_root();
-        let get_expected_hash = |node| match node == root_node {
-            true => *root,
-            false => self.get_hash(node).unwrap_or_default(),
+        let get_expected_hash = |node| {
+            if node == root_node {
+                *root
+            } else {
+                self.get_hash(node).unwrap_or_default()
+            }
         };
         let mut row = Row::from_bytes(offsets, data);
         while row.level() < GROUP_LEVEL.min(root_node.level) {
             row = self.hash_parents(&row);
         }
-        let intact_groups: RangeSet = (row.iter())
+        let intact_groups: RangeSet = row
+            .iter()
             .filter(|&(node, hash)| hash == get_expected_hash(node))
             .map(|(node, _)| node.get_leaves())
             .collect();

@@ -106,7 +106,7 @@ pub fn scan_records(
                 offset += 1 + bytes[1..]
                     .iter()
                     .take_while(|&&byte| byte != MARKER[0])
-                    .count() as u64
+                    .count() as u64;
             }
         }
     }

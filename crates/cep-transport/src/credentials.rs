@@ -38,7 +38,11 @@ pub fn init_cluster(directory: &Path, schedulers: &[SchedulerAddress]) -> Result
     let authority = Authority::generate(schedulers)?;
     let key_path = directory.join(AUTHORITY_KEY_FILE);
     let config_paths = Role::ALL.map(|role| get_config_path(directory, role));
-    if let Some(path) = (config_paths.iter().chain([&key_path])).find(|path| path.exists()) {
+    if let Some(path) = config_paths
+        .iter()
+        .chain([&key_path])
+        .find(|path| path.exists())
+    {
         return Err(ConfigError::AlreadyExists(path.clone()));
     }
     fs::create_dir_all(directory).map_err(ConfigError::from_io(directory))?;
@@ -144,6 +148,8 @@ fn create_parameters(common_name: &str) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     parameters.not_before = SystemTime::UNIX_EPOCH.into();
     parameters.distinguished_name = DistinguishedName::new();
-    (parameters.distinguished_name).push(DnType::CommonName, common_name);
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, common_name);
     parameters
 }

@@ -88,10 +88,12 @@ impl Connection {
     fn new(stream: TlsStream<ReadAhead>, max_frame_bytes: usize) -> Result<Self, Error> {
         let (socket, session) = stream.get_ref();
         let socket = socket.socket();
-        let identity = (session.peer_certificates())
+        let identity = session
+            .peer_certificates()
             .and_then(|chain| Identity::from_certificate(chain.first()?))
             .ok_or(Error::WrongCluster)?;
-        let service = (Service::ALL.into_iter())
+        let service = Service::ALL
+            .into_iter()
             .find(|service| session.alpn_protocol() == Some(&service.to_alpn()))
             .ok_or(Error::ProtocolVersion)?;
         let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr()?);
@@ -161,13 +163,17 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
         socket.set_nodelay(true)?;
-        let handshake = TlsAcceptor::from(self.server_config.clone())
-            .accept_with(ReadAhead::new(socket), |session| {
-                session.set_buffer_limit(Some(SERVER_WRITE_BYTES))
-            });
+        let handshake = TlsAcceptor::from(self.server_config.clone()).accept_with(
+            ReadAhead::new(socket),
+            |session| {
+                session.set_buffer_limit(Some(SERVER_WRITE_BYTES));
+            },
+        );
         let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
-        (connection.service).check_client_role(connection.identity.role)?;
-        (connection.service).check_server_role(self.identity.role)?;
+        connection
+            .service
+            .check_client_role(connection.identity.role)?;
+        connection.service.check_server_role(self.identity.role)?;
         Ok(connection)
     }
 }

@@ -32,7 +32,8 @@ impl SupportedKxGroup for KernelSeededX25519 {
         KernelRandom.fill(secret.as_mut())?;
         let private_key = PrivateKey::from_private_key(&X25519, secret.as_ref())
             .map_err(|error| Error::General(error.to_string()))?;
-        let public_key = (private_key.compute_public_key())
+        let public_key = private_key
+            .compute_public_key()
             .map_err(|error| Error::General(error.to_string()))?;
         Ok(Box::new(KeyExchange {
             private_key,

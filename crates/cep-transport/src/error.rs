@@ -79,6 +79,8 @@ impl From<io::Error> for Error {
             return Self::Closed;
         }
         let tls_error = error.get_ref().and_then(|inner| inner.downcast_ref());
-        (tls_error.and_then(Self::classify_tls_error)).unwrap_or(Self::Io(error))
+        tls_error
+            .and_then(Self::classify_tls_error)
+            .unwrap_or(Self::Io(error))
     }
 }

@@ -64,12 +64,15 @@ fn load_credential(
     verifier: &AuthorityVerifier,
 ) -> Result<Arc<SingleCertAndKey>, Error> {
     let certificate = config.parse_certificate()?;
-    (verifier.verify_certificate(&certificate, UnixTime::now())).map_err(|error| match error {
-        rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }) => {
-            Error::CredentialExpired
-        }
-        _ => ConfigError::from_field("certificate")("not signed by the cluster's authority").into(),
-    })?;
+    verifier
+        .verify_certificate(&certificate, UnixTime::now())
+        .map_err(|error| match error {
+            rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }) => {
+                Error::CredentialExpired
+            }
+            _ => ConfigError::from_field("certificate")("not signed by the cluster's authority")
+                .into(),
+        })?;
     let private_key = PrivateKeyDer::from_pem_slice(config.private_key.as_bytes())
         .map_err(ConfigError::from_field("private_key"))?;
     let credential = CertifiedKey::from_der(vec![certificate], private_key, provider)
@@ -87,7 +90,9 @@ struct AuthorityVerifier {
 impl AuthorityVerifier {
     fn new(config: &Config, provider: &CryptoProvider) -> Result<Self, ConfigError> {
         let mut roots = RootCertStore::empty();
-        (roots.add(config.parse_authority()?)).map_err(ConfigError::from_field("authority"))?;
+        roots
+            .add(config.parse_authority()?)
+            .map_err(ConfigError::from_field("authority"))?;
         Ok(Self {
             roots: Arc::new(roots),
             algorithms: provider.signature_verification_algorithms,

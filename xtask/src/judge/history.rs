@@ -126,7 +126,7 @@ impl History {
                 request_ids,
             } => self.audits.push((start_s, request_ids)),
             Event::Stages { stage_count } => {
-                self.max_stage_count = self.max_stage_count.max(stage_count)
+                self.max_stage_count = self.max_stage_count.max(stage_count);
             }
             Event::Malfunction(description) => self.malfunctions.push((time_s, description)),
             Event::Published { .. }

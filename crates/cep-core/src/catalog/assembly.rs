@@ -54,7 +54,9 @@ pub struct Assembly {
 impl Assembly {
     /// Cuts the parts into segments. Fails on gaps, conflicting lengths and unexpected totals.
     pub fn new(inventories: Vec<Inventory>, options: SealOptions) -> Result<Self, SealError> {
-        let mut references: Vec<_> = (inventories.iter().enumerate())
+        let mut references: Vec<_> = inventories
+            .iter()
+            .enumerate()
             .flat_map(|(inventory, Inventory { parts, .. })| {
                 (0..parts.len() as PartIndex).map(move |part| PartReference { inventory, part })
             })
@@ -68,7 +70,7 @@ impl Assembly {
             match plan_file(&inventories, parts, &mut queries) {
                 Ok(file) => files.push(file),
                 Err(cause) => {
-                    error.add_problem(format_args!("file {:?}: {cause}", get_name(&parts[0])))
+                    error.add_problem(format_args!("file {:?}: {cause}", get_name(&parts[0])));
                 }
             }
         }

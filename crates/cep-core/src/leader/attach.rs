@@ -219,9 +219,13 @@ fn find_node<'a>(
     peer: PeerId,
     caller: &str,
 ) -> Result<&'a NodeRecord, CallError> {
-    let record = (state.nodes.get(node).filter(|record| record.peer == peer)).ok_or_else(|| {
-        CallError::NotFound(format!("incarnation {peer} of node {node} has ended"))
-    })?;
+    let record = state
+        .nodes
+        .get(node)
+        .filter(|record| record.peer == peer)
+        .ok_or_else(|| {
+            CallError::NotFound(format!("incarnation {peer} of node {node} has ended"))
+        })?;
     if record.owner != caller {
         let message = format!(
             "node {node} was registered by {:?}, not by {caller:?}",

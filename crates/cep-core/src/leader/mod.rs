@@ -153,7 +153,7 @@ impl Leader {
                 }
             }
             (Report::ChecksumFailure, SessionKind::Receiver { .. }) => {
-                self.checksum_failure_count += 1
+                self.checksum_failure_count += 1;
             }
             (Report::Holder(HolderReport::Holdings(holdings)), SessionKind::Holder(holder))
                 if self.versions.contains_key(&holdings.version) =>
@@ -242,7 +242,9 @@ impl Leader {
         now: Duration,
         find_reason: impl Fn(&Session) -> Option<CloseReason>,
     ) {
-        let closures: Vec<_> = (self.by_subject.values())
+        let closures: Vec<_> = self
+            .by_subject
+            .values()
             .filter_map(|connection| Some((*connection, find_reason(&self.sessions[connection])?)))
             .collect();
         for (connection, reason) in closures {

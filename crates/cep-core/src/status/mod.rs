@@ -136,7 +136,9 @@ fn select_versions(
     for record in active {
         *counts.entry(record.registration.version).or_insert(0) += 1;
     }
-    let mut versions: Vec<_> = (state.catalog.iter_sealed())
+    let mut versions: Vec<_> = state
+        .catalog
+        .iter_sealed()
         .map(|sealed| (counts.get(&sealed.info.id).copied().unwrap_or(0), sealed))
         .collect();
     versions.sort_unstable_by_key(|(count, sealed)| Reverse((*count, sealed.info.id)));

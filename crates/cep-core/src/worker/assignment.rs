@@ -40,7 +40,7 @@ impl Leg {
     }
 
     pub fn add_shortfall(&mut self, cause: ShortfallCause, positions: &RangeSet) {
-        let ranges = positions.ranges().iter().cloned();
+        let ranges = positions.iter();
         self.shortfalls.entry(cause).or_default().extend(ranges);
     }
 
@@ -89,7 +89,7 @@ impl ActiveAssignment {
         priority: u8,
         message: Option<Assignment>,
     ) -> Self {
-        legs[0].pending.extend(positions.ranges().iter().cloned());
+        legs[0].pending.extend(positions.iter());
         Self {
             message,
             priority,
@@ -133,7 +133,7 @@ impl ActiveAssignment {
     pub fn pass_on(&mut self, leg_index: usize, positions: &RangeSet) {
         self.legs[leg_index].add_shortfall(ShortfallCause::Exhausted, positions);
         if let Some(fallback) = self.legs.get_mut(leg_index + 1) {
-            fallback.pending.extend(positions.ranges().iter().cloned());
+            fallback.pending.extend(positions.iter());
         }
     }
 
@@ -149,9 +149,7 @@ impl ActiveAssignment {
             let peer = leg.peer?;
             for (cause, positions) in leg.shortfalls {
                 let missing = coverage.intersect_missing(&positions.into_iter().collect());
-                let cells = coverage
-                    .positions
-                    .collect_cells(missing.ranges().iter().cloned());
+                let cells = coverage.positions.collect_cells(missing.iter());
                 if !cells.is_empty() {
                     result.shortfalls.push(Shortfall { peer, cause, cells });
                 }

@@ -98,11 +98,7 @@ impl Coverage {
         let unheld = self
             .intersect_missing(&positions)
             .union(&self.intersect_unverified(&positions));
-        cells.subtract(
-            &self
-                .positions
-                .collect_cells(unheld.ranges().iter().cloned()),
-        )
+        cells.subtract(&self.positions.collect_cells(unheld.iter()))
     }
 
     pub fn has_resolved(&self) -> bool {

@@ -49,16 +49,17 @@ impl Worker {
         let runs = block.leaves.ranges().iter();
         let asked: RangeSet = runs.map(|run| segment.to_positions(run)).collect();
         let keep_selected = |set: RangeSet| -> RangeSet {
-            let ranges = set.ranges().iter().cloned();
+            let ranges = set.iter();
             ranges
                 .filter(|range| positions.has_selected_leaf(segment, range))
                 .collect()
         };
         let lacking = keep_selected(self.coverage.intersect_missing(&asked));
         if lacking.is_empty() {
-            return match keep_selected(self.coverage.intersect_unverified(&asked)).is_empty() {
-                true => RelayState::Ready,
-                false => RelayState::Unassigned,
+            return if keep_selected(self.coverage.intersect_unverified(&asked)).is_empty() {
+                RelayState::Ready
+            } else {
+                RelayState::Unassigned
             };
         }
         let is_in_flight = self.pulls.values().any(|pull| {

@@ -103,9 +103,10 @@ impl Reporter {
             }
             WorkerReport::Snapshot(_) => {
                 self.synchronized_at = now;
-                self.snapshot_interval = match self.needs_snapshot {
-                    true => MIN_SNAPSHOT_INTERVAL,
-                    false => MAX_SNAPSHOT_INTERVAL.min(self.snapshot_interval * 2),
+                self.snapshot_interval = if self.needs_snapshot {
+                    MIN_SNAPSHOT_INTERVAL
+                } else {
+                    MAX_SNAPSHOT_INTERVAL.min(self.snapshot_interval * 2)
                 };
             }
         }

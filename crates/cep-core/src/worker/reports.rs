@@ -75,13 +75,9 @@ impl Worker {
         self.coverage.take_completed_cells();
         let coverage = &self.coverage;
         let list_missing_cells = |positions| {
-            coverage.positions.collect_cells(
-                coverage
-                    .intersect_missing(positions)
-                    .ranges()
-                    .iter()
-                    .cloned(),
-            )
+            coverage
+                .positions
+                .collect_cells(coverage.intersect_missing(positions).iter())
         };
         let assignments = self.assignments.values().filter_map(|assignment| {
             let message = assignment.message.clone()?;

@@ -74,10 +74,11 @@ fn read_repeat(reader: &mut Reader, depth: usize) -> Result<Extent, LayoutError>
         && body.start == 0
         && body.span <= stride
         && stride.saturating_mul(count - 1) <= MAX_FILE_BYTES;
-    match is_valid {
-        true => Ok(body.repeat(stride, count)),
-        false => Err(LayoutError::Malformed(
+    if is_valid {
+        Ok(body.repeat(stride, count))
+    } else {
+        Err(LayoutError::Malformed(
             "invalid stride, count or body of a repeat",
-        )),
+        ))
     }
 }

@@ -182,7 +182,7 @@ impl Combiner {
         let window = window.start..window.end.min(boundaries[0]).min(boundaries[1]);
         match active {
             [Some(left), Some(right)] => {
-                self.merge_overlap(operation, left, right, &window, output)?
+                self.merge_overlap(operation, left, right, &window, output)?;
             }
             [Some(only), None] | [None, Some(only)] => output.push_clipped(only, &window),
             [None, None] => {}
@@ -218,7 +218,7 @@ impl Combiner {
             (false, true) => output.push_clipped(other, window),
             (false, false) => {}
             (true, false) => {
-                self.merge_periodic(operation, [left, right], window.clone(), output)?
+                self.merge_periodic(operation, [left, right], window.clone(), output)?;
             }
         }
         Ok(())
@@ -269,9 +269,10 @@ impl Combiner {
     }
 
     fn check_depth(&self, extent: Extent) -> Result<Extent, LayoutError> {
-        match extent.measure_depth() <= MAX_NESTING_DEPTH {
-            true => Ok(extent),
-            false => Err(self.build_error()),
+        if extent.measure_depth() <= MAX_NESTING_DEPTH {
+            Ok(extent)
+        } else {
+            Err(self.build_error())
         }
     }
 

@@ -113,12 +113,13 @@ impl Extent {
     }
 
     fn move_to(&self, start: u64) -> Self {
-        match self.is_empty() {
-            true => Self::EMPTY,
-            false => Self {
+        if self.is_empty() {
+            Self::EMPTY
+        } else {
+            Self {
                 start,
                 ..self.clone()
-            },
+            }
         }
     }
 }

@@ -105,7 +105,9 @@ impl ManifestBuilder {
             });
         }
         // The directories of the previous file have been checked already.
-        let mut new_directories = (name.match_indices('/').map(|(index, _)| index))
+        let mut new_directories = name
+            .match_indices('/')
+            .map(|(index, _)| index)
             .filter(|&index| !previous.starts_with(&name[..=index]))
             .map(|index| &name[..index]);
         match new_directories.find(|directory| self.manifest.find_file(directory).is_some()) {

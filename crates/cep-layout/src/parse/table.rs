@@ -74,7 +74,9 @@ fn find_line(text: &str, offset: usize) -> usize {
 /// Returns the trimmed fields without trailing empty ones. The reader keeps the quotes of a field
 /// that starts with a space.
 fn get_fields(record: &csv::StringRecord) -> Vec<&str> {
-    let mut fields: Vec<_> = (record.iter().map(str::trim))
+    let mut fields: Vec<_> = record
+        .iter()
+        .map(str::trim)
         .map(|field| {
             field
                 .strip_prefix('"')

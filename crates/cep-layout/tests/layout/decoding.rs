@@ -39,7 +39,7 @@ fn mutated_encodings_fail_or_stay_consistent() {
     check_seeds(100, |rng| {
         let (extent, _) = generate_extent(rng, 4000);
         check_mutations(rng, &extent.expand(0..400), |set| {
-            assert_eq!(set.union(&set), set)
+            assert_eq!(set.union(&set), set);
         });
         check_mutations(rng, &extent, |decoded| {
             assert_eq!(
@@ -51,7 +51,7 @@ fn mutated_encodings_fail_or_stay_consistent() {
         });
         let manifest = generate_manifest(rng, 4000);
         check_mutations(rng, &manifest, |decoded| {
-            assert_eq!(round_trip(&decoded), decoded)
+            assert_eq!(round_trip(&decoded), decoded);
         });
         let items = [
             SelectionItem::new(0, None),

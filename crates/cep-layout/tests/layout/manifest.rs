@@ -12,12 +12,11 @@ fn generate_selection(rng: &mut StdRng) -> (Selection, Vec<Bitmap>) {
     let mut bitmaps = vec![Bitmap::from_ranges(FILE_LENGTH, []); 3];
     let mut items = Vec::new();
     while items.len() < 2 {
-        let (extent, bitmap) = match rng.random_ratio(1, 8) {
-            true => (None, Bitmap(vec![true; FILE_LENGTH as usize])),
-            false => {
-                let (extent, bitmap) = generate_extent(rng, FILE_LENGTH);
-                (Some(extent), bitmap)
-            }
+        let (extent, bitmap) = if rng.random_ratio(1, 8) {
+            (None, Bitmap(vec![true; FILE_LENGTH as usize]))
+        } else {
+            let (extent, bitmap) = generate_extent(rng, FILE_LENGTH);
+            (Some(extent), bitmap)
         };
         let runs = [
             0.into(),

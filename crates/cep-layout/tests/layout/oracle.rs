@@ -92,12 +92,15 @@ pub fn generate_patterns(rng: &mut StdRng, length: u64) -> Vec<Pattern> {
         } else {
             0
         })
-            .map(|_| match rng.random() {
-                true => (
-                    *[6, 12, 20, 60, 240].choose(rng).unwrap() * unit,
-                    rng.random_range(1..30),
-                ),
-                false => (rng.random_range(0..300 * unit), rng.random_range(0..12)),
+            .map(|_| {
+                if rng.random() {
+                    (
+                        *[6, 12, 20, 60, 240].choose(rng).unwrap() * unit,
+                        rng.random_range(1..30),
+                    )
+                } else {
+                    (rng.random_range(0..300 * unit), rng.random_range(0..12))
+                }
             })
             .collect();
         let max_length = if is_strided {

@@ -140,7 +140,9 @@ fn build_location(entry: PathEntry, records: &RecordPage) -> Location {
         .iter()
         .take_while(|record| entry.length.is_some() && record.file == file)
         .map(|record| LocatedSegment {
-            addresses: (record.holders.iter())
+            addresses: record
+                .holders
+                .iter()
                 .filter_map(|node| records.addresses.get(node).copied())
                 .collect(),
             record: record.clone(),

@@ -90,7 +90,8 @@ impl Client {
     /// Publishes files in place, on the host of a running node. Returns when they are durable.
     pub async fn publish(&self, options: PublishOptions) -> Result<PublishSummary, ClientError> {
         // The scheduler would refuse only after all files have been hashed.
-        (self.0.config)
+        self.0
+            .config
             .require_role(Role::Publisher, "publishing")
             .map_err(Error::other)?;
         Ok(crate::publish(&self.0.scheduler, options).await?)

@@ -195,10 +195,10 @@ impl Receiver {
         while let Some(action) = state.worker.poll_action(now) {
             match action {
                 Action::Pull(pull) => {
-                    self.send_request(&mut state, pull.address, SourceRequest::Pull(pull))
+                    self.send_request(&mut state, pull.address, SourceRequest::Pull(pull));
                 }
                 Action::Probe(address) => {
-                    self.send_request(&mut state, address, SourceRequest::Probe)
+                    self.send_request(&mut state, address, SourceRequest::Probe);
                 }
                 Action::Disconnect(address) => drop(state.sources.remove(&address)),
                 Action::Report(report) => self.emit(ReceiverEvent::Report(report)),

@@ -38,8 +38,9 @@ pub(crate) fn split_response<'a>(
             });
         }
     }
-    match requests.len() == headers.len() && payload.is_empty() {
-        true => Ok(blocks),
-        false => Err(MalformedResponse),
+    if requests.len() == headers.len() && payload.is_empty() {
+        Ok(blocks)
+    } else {
+        Err(MalformedResponse)
     }
 }

@@ -111,7 +111,7 @@ fn store_blocks(
                 // The pull fails as a whole, but its earlier blocks must not be pulled again.
                 receiver.update(|worker, _| {
                     blocks[..index].iter().for_each(|block| {
-                        worker.handle_verified(block.request.segment, block.leaves, 0)
+                        worker.handle_verified(block.request.segment, block.leaves, 0);
                     });
                 });
                 let (version, source, block) =

@@ -47,7 +47,7 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
         .map(|scheduler| query_status(&endpoint, &scheduler.address));
     let results = join_all(queries).await;
     let is_leader = |status: &SchedulerStatus| status.replica.state == ReplicaState::Leader;
-    let best = (results.iter().flatten()).max_by_key(|status| {
+    let best = results.iter().flatten().max_by_key(|status| {
         (
             is_leader(status).then_some(status.replica.term),
             status.replica.applied_index,

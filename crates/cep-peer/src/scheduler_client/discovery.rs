@@ -186,7 +186,10 @@ impl Discovery {
     /// Returns a permanent error once a majority has given one, or every replica has failed and
     /// some with one. A single one may be another cluster's process on a reused address.
     fn find_rejection(&self) -> Option<Error> {
-        let failures: Vec<_> = (self.schedulers.iter().zip(&self.observations))
+        let failures: Vec<_> = self
+            .schedulers
+            .iter()
+            .zip(&self.observations)
             .filter_map(|(scheduler, observation)| match observation {
                 Some(Observation::Failed(error)) => Some((scheduler, error)),
                 _ => None,

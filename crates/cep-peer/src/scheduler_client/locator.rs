@@ -176,7 +176,8 @@ impl Locator {
         let other_count = self.replicas.len() - 1;
         let rotation = (self.jitter * 1e6) as usize;
         let others = (0..other_count).map(|offset| 1 + (rotation + offset) % other_count);
-        (std::iter::once(0).chain(others))
+        std::iter::once(0)
+            .chain(others)
             .map(|index| (index, &self.replicas[index]))
             .filter(|(_, replica)| replica.state == LinkState::Closed)
             .min_by_key(|(_, replica)| replica.retry_at)

@@ -196,7 +196,7 @@ impl SessionTask {
             match (input, self.attached.is_some()) {
                 // Also while attached: a delayed call has reset the leader's view of this peer.
                 (SessionInput::AttachReply(Ok(reply)), _) => {
-                    self.handle_attach_reply(leader, reply)?
+                    self.handle_attach_reply(leader, reply)?;
                 }
                 (SessionInput::AttachReply(Err(error)), false) => {
                     match error {
@@ -210,10 +210,10 @@ impl SessionTask {
                     self.request_attachment(leader);
                 }
                 (SessionInput::Notice(Notice::Worker(command)), true) => {
-                    self.emit(SessionEvent::Worker(command))
+                    self.emit(SessionEvent::Worker(command));
                 }
                 (SessionInput::Notice(Notice::Holder(command)), true) => {
-                    self.emit(SessionEvent::Holder(command))
+                    self.emit(SessionEvent::Holder(command));
                 }
                 (SessionInput::Notice(Notice::Closed(reason)), true) => {
                     self.handle_closure(reason).await?;

@@ -82,7 +82,8 @@ mod tests {
     fn many_waiting_connections_are_busy_without_a_link_backlog() {
         let (contention, start) = (Contention::default(), Instant::now());
         let connections = [const { AtomicUsize::new(0) }; MIN_SATURATING_COUNT];
-        let mut pulls: Vec<_> = (connections.iter())
+        let mut pulls: Vec<_> = connections
+            .iter()
             .map(|connection| contention.add_pull(connection))
             .collect();
         let later = Instant::now() + SATURATION_THRESHOLD;

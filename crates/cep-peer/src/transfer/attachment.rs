@@ -47,7 +47,7 @@ impl Attachment {
         server: Option<RangeServer>,
     ) -> Self {
         receiver.update(|worker, now| {
-            worker.set_holders(now, query.layout.segments(), query.addresses.clone())
+            worker.set_holders(now, query.layout.segments(), query.addresses.clone());
         });
         Self {
             receiver,
@@ -134,7 +134,7 @@ impl Attachment {
             let records = catalog::fetch_records(&client, receiver.get_version(), &selection);
             if let Ok(Ok(records)) = tokio::time::timeout(REFRESH_TIMEOUT, records).await {
                 receiver.update(|worker, now| {
-                    worker.set_holders(now, &records.segments, records.addresses)
+                    worker.set_holders(now, &records.segments, records.addresses);
                 });
             }
         });

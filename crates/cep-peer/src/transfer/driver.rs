@@ -146,7 +146,7 @@ impl Driver {
         let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let store = self.store.clone();
-        (self.disk_tasks)
+        self.disk_tasks
             .spawn_blocking(move || store.sync_request().map(|()| DiskResult::RequestSynced));
         if !self.store.get_unverified_leaves().is_empty() {
             self.start_verification();
@@ -313,7 +313,7 @@ impl Driver {
         while let Some(result) = self.disk_tasks.join_next().await {
             match resume_panic(result).await? {
                 DiskResult::Verified { resumed_bytes } => {
-                    self.summary.resumed_bytes += resumed_bytes.unwrap_or(0)
+                    self.summary.resumed_bytes += resumed_bytes.unwrap_or(0);
                 }
                 DiskResult::RequestSynced => self.is_request_synced = true,
                 DiskResult::Synced { .. } => self.is_syncing = false,

@@ -101,7 +101,9 @@ impl Query {
         for patterns in patterns.into_values() {
             extents.push(Some(build_extent(patterns)?));
         }
-        let items = (entries.iter().zip(extents))
+        let items = entries
+            .iter()
+            .zip(extents)
             .map(|(entry, extent)| SelectionItem::new(entry.files.clone(), extent));
         let selection = Selection::new(items).map_err(Error::invalid)?;
         let records = match resolution.records {

@@ -166,14 +166,15 @@ async fn verify_offline(
 ) -> Result<Started, Error> {
     let (request_id, layout) = (stored.id, stored.layout.clone());
     let store = run_blocking(move || WorkerStore::open(lock, stored)).await?;
-    match store.is_finished() {
-        true => Ok(Started {
+    if store.is_finished() {
+        Ok(Started {
             request_id,
             layout,
             store: Arc::new(store),
             attachment: None,
-        }),
-        false => Err(error),
+        })
+    } else {
+        Err(error)
     }
 }
 

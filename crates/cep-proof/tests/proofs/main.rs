@@ -33,8 +33,9 @@ fn publication_in_windows_yields_the_reference_hashes() {
         let bounds = segment.extent.bounds();
         let window_bytes = 2 * GROUP_BYTES;
         for window in bounds.start / window_bytes..bounds.end.div_ceil(window_bytes) {
-            let offsets =
-                (segment.offsets).clip(window * window_bytes..(window + 1) * window_bytes);
+            let offsets = segment
+                .offsets
+                .clip(window * window_bytes..(window + 1) * window_bytes);
             groups.append(&Row::from_bytes(&offsets, &get_bytes(&offsets)).fold_to(GROUP_LEVEL));
         }
         for (node, hash) in groups.iter() {

@@ -130,7 +130,9 @@ fn add_node_metrics(metrics: &mut Metrics, nodes: &[NodeStatus]) {
 
 fn add_version_metrics(metrics: &mut Metrics, overview: &Overview) {
     let sample = |get_value: fn(&VersionStatus) -> Option<u64>| {
-        (overview.versions.iter())
+        overview
+            .versions
+            .iter()
             .map(move |version| (vec![("version", version.name.clone())], get_value(version)))
     };
     metrics.add_family::<Gauge>(
@@ -151,7 +153,9 @@ fn add_version_metrics(metrics: &mut Metrics, overview: &Overview) {
 }
 
 fn add_request_metrics(metrics: &mut Metrics, overview: &Overview) {
-    let counts = (overview.request_counts.iter())
+    let counts = overview
+        .request_counts
+        .iter()
         .map(|(state, count)| (vec![("state", state.to_string())], Some(*count)));
     metrics.add_family::<Gauge>("requests", "Requests in the request table", counts);
     metrics.add_scalar::<Gauge>(

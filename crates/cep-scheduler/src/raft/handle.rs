@@ -111,7 +111,10 @@ impl RaftHandle {
     pub fn is_current(&self) -> bool {
         let has_leader = self.0.leadership.borrow().leader.is_some();
         has_leader
-            && (self.0.raft.get())
+            && self
+                .0
+                .raft
+                .get()
                 .is_some_and(|raft| has_applied_current_term(&raft.metrics().borrow_watched()))
     }
 

@@ -69,7 +69,8 @@ impl ClusterMetadata {
 
     /// Returns the address to which replica `name` has moved from `address`, or else `address`.
     pub fn resolve_address<'a>(&'a self, name: &str, address: &'a str) -> &'a str {
-        (self.address_histories.get(name))
+        self.address_histories
+            .get(name)
             .filter(|history| history.iter().any(|known| known == address))
             .and_then(|history| history.last())
             .map_or(address, String::as_str)

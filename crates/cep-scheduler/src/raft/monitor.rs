@@ -28,7 +28,8 @@ pub(super) async fn publish_changes(replica: &Replica, raft: &Raft) -> Error {
             return Error::from_raft(error);
         }
         let applied_index = metrics.last_applied.map_or(0, |log_id| log_id.index);
-        (replica.applied_index)
+        replica
+            .applied_index
             .send_if_modified(|current| std::mem::replace(current, applied_index) != applied_index);
         let leadership = derive_leadership(replica, &metrics);
         if *replica.leadership.borrow() != leadership {
@@ -51,7 +52,9 @@ pub(super) async fn publish_changes(replica: &Replica, raft: &Raft) -> Error {
 /// Returns whether the state machine has applied an entry of the current term.
 pub(super) fn has_applied_current_term(metrics: &RaftMetrics<TypeConfig>) -> bool {
     metrics.vote.committed
-        && (metrics.last_applied).is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
+        && metrics
+            .last_applied
+            .is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
 }
 
 fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Leadership {
@@ -68,7 +71,7 @@ fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Le
         && has_contact
         && has_applied_current_term(metrics)
         && context.storage.identity.get_metadata().cluster_id.is_some();
-    let leader = (metrics.current_leader).filter(|&leader| {
+    let leader = metrics.current_leader.filter(|&leader| {
         if leader == context.id {
             is_serving
         } else {

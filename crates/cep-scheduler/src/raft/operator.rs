@@ -21,7 +21,9 @@ pub async fn force_recovery(config: &Config, excluded: &[String]) -> Result<(), 
     for name in excluded {
         super::find_replica(&config.schedulers, name)?;
     }
-    let remaining: Vec<_> = (config.schedulers.iter())
+    let remaining: Vec<_> = config
+        .schedulers
+        .iter()
         .filter(|replica| !excluded.contains(&replica.name))
         .collect();
     cep_core::recovery::check_majority(remaining.len(), config.schedulers.len())?;

@@ -62,7 +62,10 @@ pub(super) fn estimate_entry_bytes(entry: &Entry) -> u64 {
 }
 
 pub(super) fn encode_term(leader: &LeaderId) -> u64 {
-    (leader.term.saturating_mul(TERMS_PER_ELECTION)).saturating_add(leader.node_id)
+    leader
+        .term
+        .saturating_mul(TERMS_PER_ELECTION)
+        .saturating_add(leader.node_id)
 }
 
 /// Returns the uncommitted vote for the candidate of `term`.

@@ -91,9 +91,12 @@ pub(super) async fn serve_connection(
         overflow: Notify::new(),
     });
     let leadership = sessions.0.raft.watch_leadership();
-    let get_interval = || match leadership.borrow().is_serving {
-        true => LEADER_HEARTBEAT_INTERVAL,
-        false => STANDBY_HEARTBEAT_INTERVAL,
+    let get_interval = || {
+        if leadership.borrow().is_serving {
+            LEADER_HEARTBEAT_INTERVAL
+        } else {
+            STANDBY_HEARTBEAT_INTERVAL
+        }
     };
     let heartbeat = FromScheduler::Notice(Notice::Heartbeat);
     let mut has_session = false;

@@ -214,7 +214,7 @@ impl LeaderThread {
                 }
             }
             (Event::Report(connection, report), Some(leader)) => {
-                leader.handle_report(now, connection, report)
+                leader.handle_report(now, connection, report);
             }
             (Event::Inspect(inspection), Some(leader)) => inspection(leader, now),
             (Event::Report(..) | Event::Inspect(_), None) => {}

@@ -221,18 +221,20 @@ impl World {
                     now
                 }
             };
-            let silent_since = (self
+            let silent_since = self
                 .dataset
                 .placement
                 .get_holders(segment)
                 .iter()
-                .map(get_outage_start))
-            .chain(run.supplied_at.get(&segment).copied())
-            .fold(
-                acknowledged_at.max(self.network.get_pause_end(host)),
-                Duration::max,
-            );
-            let is_withdrawn = (run.reported_at.get(&segment))
+                .map(get_outage_start)
+                .chain(run.supplied_at.get(&segment).copied())
+                .fold(
+                    acknowledged_at.max(self.network.get_pause_end(host)),
+                    Duration::max,
+                );
+            let is_withdrawn = run
+                .reported_at
+                .get(&segment)
                 .is_some_and(|&time| silent_since <= time && now <= time + WITHDRAWAL_LIMIT);
             if !unreported.overlaps(&get_segment_keys(segment)) {
                 self.get_run(process).reported_at.insert(segment, now);

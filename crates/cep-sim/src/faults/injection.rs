@@ -37,7 +37,7 @@ impl World {
                 self.network.block(right, left, until);
             }
             FaultKind::ConnectionReset(host) => {
-                self.network.reset_connections(self.hosts[host].process)
+                self.network.reset_connections(self.hosts[host].process);
             }
             FaultKind::WrongBytes(host) => {
                 let host = &mut self.hosts[host];

@@ -167,7 +167,7 @@ impl World {
         run.exit_at = run.exit_at.min(now + linger);
         match run.outcome {
             Some(Outcome::Unavailable) if run.started_at < faults_end_at => {
-                self.rerun_worker(process, faults_end_at)
+                self.rerun_worker(process, faults_end_at);
             }
             outcome => {
                 self.get_job(process).final_outcome = outcome;

@@ -198,7 +198,7 @@ impl World {
             Action::Disconnect(address) => self.disconnect_source(process, address),
             Action::Report(report) => self.send_report(process, Report::Worker(report)),
             Action::RefreshHolders if self.sessions[&process].is_attached => {
-                self.refresh_holders(process)
+                self.refresh_holders(process);
             }
             // A detached worker cannot refresh, and the checkers poll the unavailable ranges.
             Action::RefreshHolders | Action::AnnounceUnavailable => {}
@@ -269,7 +269,7 @@ impl World {
             FromSource::Fragment => worker.handle_activity(now, address),
             FromSource::Deferred(id) => worker.handle_deferred(now, id),
             FromSource::ProbeReply { is_readable } => {
-                worker.handle_probe_reply(now, address, is_readable)
+                worker.handle_probe_reply(now, address, is_readable);
             }
             FromSource::Blocks { corrupt, .. } if is_verifying && !corrupt.is_empty() => {
                 self.increment(Counter::FailedProofs);
@@ -277,7 +277,7 @@ impl World {
                 return self.handle_source_closure(process, connection);
             }
             FromSource::Blocks { delivery, corrupt } => {
-                self.store_delivery(process, delivery, &corrupt)
+                self.store_delivery(process, delivery, &corrupt);
             }
         }
         self.step_receiver(process);

@@ -230,7 +230,7 @@ impl World {
                 );
             }
             Message::ToScheduler(ToScheduler::Report(report)) => {
-                term.leader.handle_report(now, id, report)
+                term.leader.handle_report(now, id, report);
             }
             _ => term.leader.handle_disconnect(now, id),
         }

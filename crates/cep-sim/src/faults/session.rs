@@ -81,16 +81,16 @@ impl World {
         match message {
             FromScheduler::Reply { result, .. } => self.handle_reply(process, result),
             FromScheduler::Notice(Notice::Worker(command)) if session.is_attached => {
-                self.handle_worker_command(process, command)
+                self.handle_worker_command(process, command);
             }
             FromScheduler::Notice(Notice::Holder(command)) if session.is_attached => {
-                self.handle_stage_command(process, command)
+                self.handle_stage_command(process, command);
             }
             FromScheduler::Notice(Notice::Closed(CloseReason::Cancelled)) => {
-                self.handle_cancellation(process)
+                self.handle_cancellation(process);
             }
             FromScheduler::Notice(Notice::Closed(CloseReason::VersionRemoved)) => {
-                self.handle_version_removal(process)
+                self.handle_version_removal(process);
             }
             FromScheduler::Notice(Notice::Closed(_)) if session.is_attached => {
                 self.detach_session(process);

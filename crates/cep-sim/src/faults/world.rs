@@ -182,14 +182,14 @@ impl World {
         }
         match (message, self.find_term(process)) {
             (message, Some(term_index)) => {
-                self.handle_scheduler_input(term_index, connection, message)
+                self.handle_scheduler_input(term_index, connection, message);
             }
             (Message::FromScheduler(message), _) => self.handle_session_input(process, message),
             (Message::ToSource(request), _) => {
-                self.handle_source_request(process, connection, request)
+                self.handle_source_request(process, connection, request);
             }
             (Message::FromSource(response), _) => {
-                self.handle_source_response(process, connection, response)
+                self.handle_source_response(process, connection, response);
             }
             (Message::Closed, _) => {
                 self.hosts[self.network.get_host(process)]
@@ -210,7 +210,7 @@ impl World {
             (Timer::Session, _) => self.step_session(process),
             (Timer::Serve, _) => self.run_send_queue(self.network.get_host(process)),
             (Timer::Step, _) if self.receivers.contains_key(&process) => {
-                self.step_receiver(process)
+                self.step_receiver(process);
             }
             (Timer::Step, _) => self.step_holder(process),
         }
@@ -223,9 +223,9 @@ impl World {
         let process = self.network.spawn_process(host);
         self.hosts[host].process = process;
         if host < self.holder_count {
-            self.start_holder(process)
+            self.start_holder(process);
         } else {
-            self.start_worker(process)
+            self.start_worker(process);
         }
     }
 

@@ -209,7 +209,9 @@ impl RecoveryModel {
         } = state.replicas[replica as usize].disk;
         for term in own_term + 1..=self.limits.campaign_count + 1 {
             // A term belongs to one replica, which may use it again after it has forgotten it.
-            let is_own = (state.campaigns.iter())
+            let is_own = state
+                .campaigns
+                .iter()
                 .all(|other| other.term != term || other.candidate == replica);
             if is_own && state.grants_vote(replica, Disk { term, log }) {
                 actions.push(Action::Campaign { replica, term });
@@ -236,7 +238,7 @@ impl RecoveryModel {
             Action::Restart { replica, disk } => self.restart_replica(state, replica, disk),
             Action::ProbeAll { replica } => self.run_first_round(state, replica),
             Action::Probe { replica, peer } => {
-                self.deliver_reply(state, create_reply(state, replica, peer))
+                self.deliver_reply(state, create_reply(state, replica, peer));
             }
             Action::HoldReply { replica, peer } => {
                 state.held_reply = Some(create_reply(state, replica, peer));

@@ -69,7 +69,9 @@ impl Overlap<'_> {
     ) -> Result<(Fragment, Row), FragmentError> {
         let segment = self.segment;
         let all_groups = list_groups(&segment.extent);
-        let incomplete_groups: Vec<u64> = (all_groups.iter().flatten())
+        let incomplete_groups: Vec<u64> = all_groups
+            .iter()
+            .flatten()
             .filter(|&group| !self.has_whole_group(group))
             .collect();
         let own_hashes = self.groups.iter().map(|(node, hash)| (node.index, hash));
@@ -97,9 +99,10 @@ impl Overlap<'_> {
             }
         }
         let groups = Row::new(GROUP_LEVEL, all_groups, hashes.into_values().collect());
-        match fold_groups(&segment.extent, groups.clone()) == segment.root {
-            true => Ok((fragment, groups)),
-            false => Err(FragmentError::Differs),
+        if fold_groups(&segment.extent, groups.clone()) == segment.root {
+            Ok((fragment, groups))
+        } else {
+            Err(FragmentError::Differs)
         }
     }
 

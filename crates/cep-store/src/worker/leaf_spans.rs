@@ -42,10 +42,13 @@ impl Spans<'_> {
     /// Returns the selected leaves of `spans` in `window`, and the nearest one on each side of it.
     pub fn expand_with_neighbors(self, spans: &RangeSet, window: Range<u64>) -> RangeSet {
         let Self { layout, segment } = self;
-        let previous = (spans.iter_within(0..window.start).next_back())
+        let previous = spans
+            .iter_within(0..window.start)
+            .next_back()
             .and_then(|span| layout.find_previous_selected_leaf(segment, span.end));
-        let next =
-            (layout.find_selected_leaf(segment, window.end)).and_then(|leaf| spans.find_next(leaf));
+        let next = layout
+            .find_selected_leaf(segment, window.end)
+            .and_then(|leaf| spans.find_next(leaf));
         let mut leaves = self.expand(spans, window);
         for leaf in previous.into_iter().chain(next) {
             leaves.insert(leaf..leaf + 1);

@@ -160,11 +160,12 @@ fn check_form(request: &StoredRequest) -> Result<(), StoreError> {
         let rest = Path::new(name).strip_prefix(strip_prefix);
         rest.is_ok_and(|rest| !rest.as_os_str().is_empty())
     };
-    match files.iter().all(|file| is_below_prefix(&file.name)) {
-        true => Ok(()),
-        false => Err(StoreError::Unsupported(
+    if files.iter().all(|file| is_below_prefix(&file.name)) {
+        Ok(())
+    } else {
+        Err(StoreError::Unsupported(
             "a file is outside the requested directory",
-        )),
+        ))
     }
 }
 

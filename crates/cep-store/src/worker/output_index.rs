@@ -131,7 +131,8 @@ impl WorkerStore {
                 .try_for_each(|run| entries.add_run(&file.name, run));
             result.context("write", &path)
         })?;
-        (entries.finish())
+        entries
+            .finish()
             .and_then(|()| file.sync_all())
             .and_then(|()| fs::rename(&temporary_path, &path))
             .and_then(|()| sync_directory(get_parent_directory(&path)))
@@ -208,9 +209,10 @@ impl OutputLock {
 
     /// Removes the index of the previous output, which would not describe the next one.
     pub(super) fn remove_output_index(&self) -> Result<(), StoreError> {
-        match self.has_output_index() {
-            true => remove_path(&self.get_index_path()),
-            false => Ok(()),
+        if self.has_output_index() {
+            remove_path(&self.get_index_path())
+        } else {
+            Ok(())
         }
     }
 }

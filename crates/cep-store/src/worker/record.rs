@@ -74,7 +74,9 @@ impl Record {
         let tree = Tree::new(&segment.extent);
         let (hashes, edge_bytes) = BlockHashes::decode(&tree, &leaves, rest)?;
         let pieces = split_pieces(layout, segment, &tree.get_offsets(&leaves));
-        let edges = (pieces.iter()).filter(|piece| matches!(piece.storage, Storage::Edge { .. }));
+        let edges = pieces
+            .iter()
+            .filter(|piece| matches!(piece.storage, Storage::Edge { .. }));
         (edges.map(Piece::len).sum::<usize>() == edge_bytes.len()).then(|| Self {
             leaves,
             hashes,

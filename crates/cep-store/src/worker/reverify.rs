@@ -158,14 +158,18 @@ impl WorkerStore {
                     "stored leaves are damaged"
                 );
                 let damaged_spans = spans.widen(&damaged_leaves);
-                (self.index.lock()).retire(segment.id, entry, new_entry, &damaged_spans);
+                self.index
+                    .lock()
+                    .retire(segment.id, entry, new_entry, &damaged_spans);
             }
         }
     }
 
     /// Returns the selected leaves in the bounds of the unreadable `entry` that no other record has.
     fn find_orphaned_leaves(&self, segment: &SegmentRecord, entry: &Entry) -> RangeSet {
-        let leaves = (self.layout).get_selected_leaves(segment.id, entry.bounds.clone());
+        let leaves = self
+            .layout
+            .get_selected_leaves(segment.id, entry.bounds.clone());
         let entries = self.index.lock().find_entries(segment.id, &leaves);
         leaves.subtract(&View::load(self, segment, &entries).held_leaves)
     }
@@ -175,7 +179,9 @@ impl WorkerStore {
         let offsets = tree.get_offsets(&record.leaves);
         let mut data = Vec::new();
         match View::of_record(self, segment, record.clone()).read_bytes(&offsets, &mut data) {
-            Ok(()) => (record.hashes).find_intact_leaves(&tree, &segment.root, &offsets, &data),
+            Ok(()) => record
+                .hashes
+                .find_intact_leaves(&tree, &segment.root, &offsets, &data),
             Err(_) => RangeSet::new(),
         }
     }

@@ -192,9 +192,10 @@ fn lock_directory(paths: &StatePaths) -> Result<File, StoreError> {
         Err(TryLockError::Error(error)) => return Err(error).context("lock", &lock_path),
     }
     // The previous owner may have removed the file between `open` and `try_lock`.
-    match is_file_at(&file, &lock_path)? {
-        true => Ok(file),
-        false => Err(locked()),
+    if is_file_at(&file, &lock_path)? {
+        Ok(file)
+    } else {
+        Err(locked())
     }
 }
 

@@ -90,7 +90,9 @@ impl<'a> View<'a> {
         let mut run_position = 0;
         for run in offsets {
             for record in &self.records {
-                let first = (record.pieces).partition_point(|piece| piece.offsets.end <= run.start);
+                let first = record
+                    .pieces
+                    .partition_point(|piece| piece.offsets.end <= run.start);
                 let pieces = record.pieces[first..].iter();
                 for piece in pieces.take_while(|piece| piece.offsets.start < run.end) {
                     let common = intersect_ranges(&piece.offsets, &run);

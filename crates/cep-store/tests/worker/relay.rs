@@ -33,7 +33,8 @@ fn workers_with_different_selections_relay_whatever_they_hold() {
         let selections: Vec<_> = (0..4)
             .map(|_| generate_offsets(&mut random, 150_000))
             .collect();
-        let stores: Vec<_> = (selections.iter())
+        let stores: Vec<_> = selections
+            .iter()
             .map(|offsets| WorkerStore::in_memory(version.select(Some(offsets))))
             .collect();
         for _ in 0..80 {
@@ -136,7 +137,7 @@ fn relay_with_a_flipped_byte_retires_and_refetches_one_group() {
     let relay = output.open(&version.select(None));
     pull_missing(&relay, &version);
     edit_file(&output.get_state_path("payload"), |bytes| {
-        bytes[20_000] ^= 1
+        bytes[20_000] ^= 1;
     });
 
     let receiver = WorkerStore::in_memory(version.select(None));
@@ -160,7 +161,7 @@ fn damaged_neighbor_does_not_block_later_blocks() {
     let store = output.open(&version.select(None));
     pull_block(&store, &version, 0, (0..80).into()).unwrap();
     edit_file(&output.get_state_path("payload"), |bytes| {
-        bytes[GROUP_BYTES as usize] ^= 1
+        bytes[GROUP_BYTES as usize] ^= 1;
     });
     assert!(pull_block(&store, &version, 0, (80..100).into()).is_err());
     assert_eq!(store.take_lost_leaves(), [(0, (64..80).into())]);

@@ -117,9 +117,10 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_bytes() {
         cep_store::files::scan_records(&fs::File::open(&path).unwrap(), 1 << 20, |_, body| {
             let mut body = body.to_vec();
             let position = random.random_range(0..body.len()) >> random.random_range(0..12);
-            match random.random_bool(0.8) {
-                true => body[position] = random.random(),
-                false => body.truncate(position),
+            if random.random_bool(0.8) {
+                body[position] = random.random()
+            } else {
+                body.truncate(position)
             }
             cep_store::files::append_record(&mut journal, &[&body]);
         })
@@ -138,7 +139,7 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_bytes() {
 fn repaired_block_resumes_without_another_fetch() {
     let run = Interrupted::new();
     edit_file(&run.output.get_state_path("payload"), |bytes| {
-        bytes[9_000] ^= 1
+        bytes[9_000] ^= 1;
     });
     let store = run.open();
     assert!(resume(&store) < run.durable_bytes);
@@ -154,7 +155,7 @@ fn payload_truncated_during_the_transfer_is_not_delivered() {
     resume(&store);
     pull_missing(&store, &run.version);
     edit_file(&run.output.get_state_path("payload"), |bytes| {
-        bytes.truncate(1000)
+        bytes.truncate(1000);
     });
     assert!(matches!(
         store.finish(),

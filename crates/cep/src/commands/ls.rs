@@ -88,7 +88,7 @@ async fn list_files(
 
     let version = catalog::resolve(client, name, &[]).await?.version;
     let entries = catalog::list_directory(client, version.id, path, true).await?;
-    let files = (entries.into_iter()).filter_map(|entry| {
+    let files = entries.into_iter().filter_map(|entry| {
         Some(File {
             length: entry.length?,
             file: entry.path,

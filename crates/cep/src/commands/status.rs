@@ -116,7 +116,9 @@ fn describe_override(status: &ClusterStatus) -> Option<String> {
             .filter_map(|replica| replica.status.as_ref());
         answers.any(|answer| answer.awaited_replicas.contains(name))
     };
-    let options: String = (status.replicas.iter())
+    let options: String = status
+        .replicas
+        .iter()
         .filter(|replica| replica.status.is_none() && is_awaited(&replica.name))
         .map(|replica| format!(" --without {}", replica.name))
         .collect();

@@ -179,7 +179,10 @@ impl LocalCluster {
 
     /// Stops every process, with SIGKILL for any that SIGTERM does not end in time.
     pub fn stop(&mut self) -> Result<()> {
-        let mut running: Vec<ProcessFiles> = (self.topology.members.iter())
+        let mut running: Vec<ProcessFiles> = self
+            .topology
+            .members
+            .iter()
             .map(|member| ProcessFiles::new(&self.directory, &member.name))
             .collect();
         for signal in [Signal::TERM, Signal::KILL] {

@@ -135,7 +135,9 @@ impl ProcessFiles {
 /// Returns whether `pid` has received SIGKILL. `kill` returns before its target has exited.
 fn has_pending_kill(pid: Pid) -> bool {
     let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_pid()));
-    (status.unwrap_or_default().lines())
+    status
+        .unwrap_or_default()
+        .lines()
         .filter_map(|line| line.strip_prefix("ShdPnd:"))
         .filter_map(|mask| u64::from_str_radix(mask.trim(), 16).ok())
         .any(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0)

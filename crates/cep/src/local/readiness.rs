@@ -34,7 +34,9 @@ pub async fn find_unready_reason(topology: &Topology, config: &Config) -> Option
         return Some("there is no leader".to_owned());
     };
     for member in topology.nodes() {
-        let has_lease = (overview.nodes.iter())
+        let has_lease = overview
+            .nodes
+            .iter()
             .any(|node| node.address == member.address && node.is_alive == Some(true));
         // The lease may be that of a killed predecessor, so the port must be open too.
         if !has_lease

@@ -183,7 +183,8 @@ impl Topology {
     }
 
     fn write_credentials(&self, directory: &Path) -> Result<()> {
-        let schedulers: Vec<_> = (self.schedulers())
+        let schedulers: Vec<_> = self
+            .schedulers()
             .map(|member| SchedulerAddress {
                 name: member.name.clone(),
                 address: member.address.to_string(),

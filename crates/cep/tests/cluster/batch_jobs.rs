@@ -289,7 +289,8 @@ fn mpi_ranks_publish_tiles_that_waiting_slurm_tasks_analyze() {
     let cluster = Cluster::start(3);
     let start_task = |task: usize| {
         let script = cluster.build_script(&format!(r#""$0" ocean@v1 thetao.bin {shape}"#));
-        (script.with_argument(examples.join("slurm_array.sh")))
+        script
+            .with_argument(examples.join("slurm_array.sh"))
             .with_variable("SLURM_ARRAY_TASK_ID", task.to_string())
             .with_variable("SLURM_ARRAY_TASK_COUNT", "4")
             .spawn()
@@ -312,7 +313,8 @@ fn mpi_ranks_publish_tiles_that_waiting_slurm_tasks_analyze() {
         let script = cluster.build_script(&format!(
             r#""$0" ocean@v1 {path} cluster/node-{rank} {shape}"#
         ));
-        (script.with_argument(examples.join("mpi_publish.sh")))
+        script
+            .with_argument(examples.join("mpi_publish.sh"))
             .with_variable("OMPI_COMM_WORLD_RANK", rank.to_string())
             .with_variable("OMPI_COMM_WORLD_SIZE", "3")
             .spawn()

@@ -70,7 +70,8 @@ fn first_transfer_in_the_readme_works() {
         .split("```")
         .find(|block| block.contains("cep cluster up"))
         .unwrap();
-    let commands: Vec<&str> = (block.lines())
+    let commands: Vec<&str> = block
+        .lines()
         .filter(|line| line.starts_with("cep ") || line.starts_with("export "))
         .collect();
     // The example adopts this cluster, which is then stopped even if a command fails.
@@ -99,12 +100,12 @@ fn first_transfer_in_the_readme_works() {
 /// Counts the processes whose command line mentions `directory`.
 fn count_processes(directory: &Path) -> usize {
     let read_command_line = |entry: std::fs::DirEntry| std::fs::read(entry.path().join("cmdline"));
-    (std::fs::read_dir("/proc")
+    std::fs::read_dir("/proc")
         .unwrap()
         .flatten()
-        .flat_map(read_command_line))
-    .filter(|line| String::from_utf8_lossy(line).contains(directory.to_str().unwrap()))
-    .count()
+        .flat_map(read_command_line)
+        .filter(|line| String::from_utf8_lossy(line).contains(directory.to_str().unwrap()))
+        .count()
 }
 
 #[test]

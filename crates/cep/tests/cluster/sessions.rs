@@ -143,11 +143,11 @@ impl Fixture {
                 start: 0,
             }),
         ];
-        (publisher_calls
+        publisher_calls
             .into_iter()
-            .map(|call| (Role::Publisher, call)))
-        .chain(node_calls.map(|call| (Role::Node, call)))
-        .collect()
+            .map(|call| (Role::Publisher, call))
+            .chain(node_calls.map(|call| (Role::Node, call)))
+            .collect()
     }
 }
 

@@ -177,7 +177,7 @@ impl PeerClient {
             let replica = &self.target.name;
             match &error {
                 Some(error) => {
-                    tracing::warn!(replica, error, "cannot connect to a replica; retrying")
+                    tracing::warn!(replica, error, "cannot connect to a replica; retrying");
                 }
                 None => tracing::info!(replica, "connected to a replica"),
             }

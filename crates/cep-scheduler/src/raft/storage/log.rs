@@ -56,7 +56,9 @@ impl LogContent {
 
     /// Returns the shortest list of operations that reproduces this content.
     fn to_operations(&self) -> Vec<LogOperation> {
-        (self.vote.map(LogOperation::SaveVote).into_iter())
+        self.vote
+            .map(LogOperation::SaveVote)
+            .into_iter()
             .chain(self.last_purged.map(LogOperation::Purge))
             .chain(self.entries.values().cloned().map(LogOperation::Append))
             .collect()

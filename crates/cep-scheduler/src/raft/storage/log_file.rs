@@ -49,7 +49,8 @@ pub(super) fn parse_log(file_content: &[u8]) -> Result<ParsedLog, FormatError> {
         result => result?,
     };
     while let Some((body, rest)) = record::split_record(bytes) {
-        (log.operations).extend(cep_messages::decode::<Vec<LogOperation>>(body)?);
+        log.operations
+            .extend(cep_messages::decode::<Vec<LogOperation>>(body)?);
         bytes = rest;
     }
     log.is_corrupt = (1..bytes.len()).any(|start| record::split_record(&bytes[start..]).is_some());

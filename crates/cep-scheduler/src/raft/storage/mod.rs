@@ -169,7 +169,10 @@ impl Directory {
         }
         let is_continuation = content.last_purged == snapshot_end
             || snapshot_end.is_some_and(|end| {
-                (content.entries.get(&end.index)).is_some_and(|entry| entry.log_id == end)
+                content
+                    .entries
+                    .get(&end.index)
+                    .is_some_and(|entry| entry.log_id == end)
             });
         if !is_continuation {
             content.entries.clear();

@@ -77,7 +77,10 @@ pub(super) fn read_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
 pub(super) fn replace_file(path: &Path, parts: &[impl AsRef<[u8]>]) -> io::Result<File> {
     files::replace_file(path, |file| {
         file.write_all(&encode_record(&FORMAT_VERSION))?;
-        for chunk in (parts.iter()).flat_map(|part| part.as_ref().chunks(SYNC_STEP_BYTES)) {
+        for chunk in parts
+            .iter()
+            .flat_map(|part| part.as_ref().chunks(SYNC_STEP_BYTES))
+        {
             file.write_all(chunk)?;
             if chunk.len() == SYNC_STEP_BYTES {
                 file.sync_data()?;

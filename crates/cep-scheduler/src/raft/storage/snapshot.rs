@@ -92,7 +92,10 @@ impl SnapshotFile {
             state_hash: blake3::hash(state).into(),
         });
         let mut current = self.meta.lock();
-        if (current.as_ref()).is_none_or(|current| current.last_log_id <= meta.last_log_id) {
+        if current
+            .as_ref()
+            .is_none_or(|current| current.last_log_id <= meta.last_log_id)
+        {
             record::replace_file(&self.path, &[&summary[..], state])?;
             *current = Some(meta.clone());
         }

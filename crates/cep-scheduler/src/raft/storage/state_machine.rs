@@ -66,7 +66,7 @@ impl AppliedState {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
             }
             EntryPayload::Normal(LogCommand::ClusterMetadata(change)) => {
-                self.metadata.apply(change)
+                self.metadata.apply(change);
             }
         }
         Some(match command? {
@@ -251,7 +251,9 @@ impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
             // Manifests and selections are shared, so the lock is held only to copy small tables.
             let state = shared.state.read().clone();
             shared.save_snapshot(&state.meta, &cep_messages::encode(&state))?;
-            (shared.open_snapshot()?).ok_or_else(|| io::ErrorKind::NotFound.into())
+            shared
+                .open_snapshot()?
+                .ok_or_else(|| io::ErrorKind::NotFound.into())
         })
         .await
     }

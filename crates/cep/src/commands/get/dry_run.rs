@@ -13,7 +13,9 @@ use super::json::MAX_UNAVAILABLE_ENTRIES;
 pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Error> {
     let layout = query.resolve(&SchedulerClient::new(config)?).await?.layout;
     let live_nodes = fetch_live_nodes(config).await?;
-    let lost_segments: Vec<&SegmentRecord> = (layout.segments().iter())
+    let lost_segments: Vec<&SegmentRecord> = layout
+        .segments()
+        .iter()
         .filter(|segment| {
             !segment
                 .holders
@@ -58,7 +60,8 @@ async fn fetch_live_nodes(config: &Config) -> Result<BTreeSet<NodeId>, Error> {
 fn list_ranges(layout: &RequestLayout, segments: &[&SegmentRecord]) -> Vec<UnavailableRange> {
     let mut ranges = Vec::new();
     for file_segments in segments.chunk_by(|left, right| left.file == right.file) {
-        let runs: RangeSet = (file_segments.iter())
+        let runs: RangeSet = file_segments
+            .iter()
             .flat_map(|segment| {
                 layout
                     .get_selected_extent(segment.id)
