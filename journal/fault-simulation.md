@@ -7,12 +7,12 @@ machines with small models of their drivers. The first would cover more code, bu
 openraft, TLS and file system, and would hash and encrypt every byte. The second was built. A run has
 about 2,800 events, and 50,000 seeds took 33 to 40 s on 8 threads.
 
-The seed count mattered. The first 1,000 seeds found one of the six bugs below, and the rarest needed
+The seed count mattered. The first 1,000 seeds found one of the seven bugs below, and the rarest needed
 over 100,000.
 
 ## Bugs found in the product
 
-All six were in the worker's state machine, and its unit tests passed. Seeds refer to the generator
+All seven were in the worker's state machine, and its unit tests passed. Seeds refer to the generator
 of that time.
 
 | Checker | Seeds of the first 20,000 | Cause | Fix |
@@ -23,6 +23,7 @@ of that time.
 | `NoFalseUnavailability` | None; seed 45,405 | A holder with restored files kept its old denials for the segments that a slow download had not reached | Serving one denied range clears all its denials |
 | `BoundedSilence` | None; seed 111,849 | A replica that the worker heard of late counted as evidence for 20 s, although it was dead by then | A new holder brings no evidence |
 | `BoundedSilence` | None; seed 116,365 | The leader named a relay that had only other bytes of the cell, and then failed. Its claim postponed the report by 20 s | Such a claim lasts 8 s |
+| `BoundedSilence` | None; seed 55,461 | After the only holder died, a live leader kept naming such relays for over 30 s | Without deliveries, a claim delays only the exit, not the report |
 
 It also caught a regression within minutes. A change made a holder's denial count only once the holder
 repeats it. Two replicas that had both lost a range were asked again at the same moment, the leaves
@@ -47,4 +48,4 @@ a withdrawal of 5 s after a report. The deadline of the first report is unchange
 ## Checkers that the promises do not name
 
 The five promises can be kept by reporting everything as unavailable, or by never finishing. That is
-why there are also `NoFalseUnavailability` and `Liveness`, which found three of the six bugs.
+why there are also `NoFalseUnavailability` and `Liveness`, which found three of the seven bugs.

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
@@ -31,9 +32,11 @@ const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration
 /// A denial is confirmed when the holder repeats it after this long. The first one can come
 /// several seconds after the loss, so this is shorter than [`UNAVAILABLE_THRESHOLD`].
 const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
-/// How long the leader's claim that a relay has a cell postpones a report. It outlasts an election,
-/// and is short because the relay may have only other bytes of that cell.
+/// How long the leader's claim that a relay has a cell counts. It outlasts an election, and is
+/// short because the relay may have only other bytes of that cell.
 const RELAY_CLAIM_LIFETIME: Duration = Duration::from_secs(8);
+/// Such a claim postpones a report only for this long after a relay last delivered from that segment.
+const RELAY_PROGRESS_TIMEOUT: Duration = Duration::from_secs(25);
 /// The interval between the probes of one holder.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval at which a holder is asked again for the ranges that it has denied.
@@ -110,6 +113,8 @@ pub(super) struct Availability {
     lost: RangeSet,
     /// The positions that the leader reports a relay for, and the time of that report.
     relayed: (RangeSet, Duration),
+    /// The time of the last delivery from a relay, by the start and end position of the segment.
+    relay_deliveries: BTreeMap<(u64, u64), Duration>,
     /// The estimated time at which the leader sent its last status, or acknowledged the session.
     status_at: Duration,
     /// When the first holders became known.
@@ -153,6 +158,8 @@ impl Availability {
                 }
             }
         }
+        self.relay_deliveries
+            .retain(|_, time| now < *time + RELAY_PROGRESS_TIMEOUT);
         self.lost = positions.expand_cells(&status.lost_cells);
         self.relayed = (
             positions.expand_cells(&status.relayed_cells),
@@ -201,6 +208,18 @@ impl Availability {
                 holder.evidence_at = holder.evidence_at.max(holder.vouched_at);
             }
         }
+    }
+
+    /// Records that a relay has delivered verified bytes of `segment`.
+    pub fn handle_relay_delivery(&mut self, now: Duration, segment: Range<u64>) {
+        self.relay_deliveries
+            .insert((segment.start, segment.end), now);
+    }
+
+    /// Returns the positions for which the leader has recently named a relay that is still untried.
+    pub fn get_relay_claim(&self, now: Duration) -> Option<&RangeSet> {
+        let (relayed, relayed_at) = &self.relayed;
+        (now < *relayed_at + RELAY_CLAIM_LIFETIME).then_some(relayed)
     }
 
     pub fn handle_denial(
@@ -372,9 +391,16 @@ impl Availability {
             now.saturating_sub(holder.evidence_at) >= UNAVAILABLE_THRESHOLD
                 && (is_failing || holder.address.is_none())
         });
-        let (relayed, relayed_at) = &self.relayed;
-        if now.saturating_sub(*relayed_at) < RELAY_CLAIM_LIFETIME {
-            unavailable = unavailable.subtract(relayed);
+        if let Some(claim) = self
+            .get_relay_claim(now)
+            .filter(|_| !unavailable.is_empty())
+        {
+            let recent = self
+                .relay_deliveries
+                .iter()
+                .filter(|(_, time)| now < **time + RELAY_PROGRESS_TIMEOUT);
+            let progressing: RangeSet = recent.map(|(&(start, end), _)| start..end).collect();
+            unavailable = unavailable.subtract(&claim.intersect(&progressing));
         }
         let mut groups = Vec::new();
         for reason in [UnavailableReason::Corrupt, UnavailableReason::Missing] {

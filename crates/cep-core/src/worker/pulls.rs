@@ -270,6 +270,10 @@ impl Worker {
             .map(|segment| segment.get_range());
         if !served.is_empty() {
             self.availability.handle_delivery(&block.positions);
+            if let (None, Some(segment)) = (leg.node, &segment) {
+                self.availability
+                    .handle_relay_delivery(now, segment.clone());
+            }
         }
         let Some(absence) = absence else {
             if let Some(node) = leg.node {

@@ -170,12 +170,22 @@ impl Worker {
     fn update_unavailable(&mut self, now: Duration) {
         let mut unavailable = self.availability.find_unavailable(now, &self.coverage);
         unavailable.retain(|(_, positions)| self.has_selected_leaf(positions));
-        self.is_exhausted = !unavailable.is_empty() && !self.coverage.is_verifying() && {
-            let sets = unavailable.iter().map(|(_, positions)| positions);
-            !self.has_selected_leaf(&sets.fold(self.coverage.get_missing(), |rest, positions| {
-                rest.subtract(positions)
-            }))
+        // A reported range is still waited for while the leader has a relay to try for it.
+        let has_untried_relay = || {
+            let claim = self.availability.get_relay_claim(now);
+            claim.is_some_and(|claim| {
+                self.has_selected_leaf(&self.coverage.intersect_missing(claim))
+            })
         };
+        self.is_exhausted =
+            !unavailable.is_empty() && !self.coverage.is_verifying() && !has_untried_relay() && {
+                let sets = unavailable.iter().map(|(_, positions)| positions);
+                !self.has_selected_leaf(
+                    &sets.fold(self.coverage.get_missing(), |rest, positions| {
+                        rest.subtract(positions)
+                    }),
+                )
+            };
         if unavailable != self.unavailable {
             self.unavailable = unavailable;
             self.actions.push_back(Action::AnnounceUnavailable);
