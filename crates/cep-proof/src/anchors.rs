@@ -25,8 +25,7 @@ impl Anchors {
 
     /// Returns the lowest known nodes above `leaves` for a receiver that has verified `verified`.
     ///
-    /// Outside the bounds of `leaves`, only the nearest
-    /// verified leaf on each side matters.
+    /// Outside the bounds of `leaves`, only the nearest verified leaf on each side matters.
     pub fn select(leaves: &RangeSet, verified: &RangeSet) -> Self {
         if verified.is_empty() {
             return Self::root();

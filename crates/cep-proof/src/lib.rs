@@ -6,8 +6,7 @@
 //!
 //! | Task | Entry point |
 //! |---|---|
-//! | Publish | [`Row::from_bytes`], [`Row::fold_to`] |
-//! | Seal | [`compute_root`] |
+//! | Publish, seal | [`Row::from_bytes`], [`Row::fold_to`] |
 //! | Request | [`Anchors::select`] |
 //! | Serve | [`Block::encode`] over a [`TreeSource`] |
 //! | Receive | [`Block::verify`] |
@@ -27,6 +26,6 @@ pub use block::{Block, MAX_BLOCK_LEAF_COUNT, ProofError};
 pub use encode::{TreeSource, compute_hashes, compute_root};
 pub use hashing::{LEAF_KEY, PARENT_KEY};
 pub use node::{GROUP_LEVEL, MAX_LEVEL, Node, get_covering_leaves, get_leaf_bytes};
-pub use row::Row;
+pub use row::{Row, get_parents};
 pub use tree::{Tree, get_leaves};
 pub use verify::{BlockHashes, VerifiedBlock};

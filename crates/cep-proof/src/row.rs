@@ -10,8 +10,8 @@ use crate::node::{LEAF_SHIFT, Node, get_covering_leaves};
 
 /// The hashes of a set of nodes of one level.
 ///
-/// Publication hashes a window with [`Row::from_bytes`] and [`Row::fold_to`], appends the windows'
-/// rows to each other, and folds the result further.
+/// Publication hashes a window with [`Row::from_bytes`] and [`Row::fold_to`], concatenates the
+/// windows' hashes, and folds the result further.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     level: u8,
@@ -88,15 +88,6 @@ impl Row {
         })
     }
 
-    /// Appends `other`, whose nodes are on the same level and follow those of `self`.
-    pub fn append(&mut self, other: &Row) {
-        assert_eq!(self.level, other.level, "rows of one level");
-        for run in other.indexes.ranges() {
-            self.indexes.push(run.clone());
-        }
-        self.hashes.extend_from_slice(&other.hashes);
-    }
-
     /// Returns the row at `level`, given that `self` has every existing node under those nodes.
     pub fn fold_to(mut self, level: u8) -> Self {
         while self.level < level {
@@ -152,7 +143,7 @@ pub(crate) fn get_run_siblings(run: &Range<u64>) -> (Option<u64>, Option<u64>) {
 }
 
 /// Returns the indexes of the parents of the nodes `indexes`.
-pub(crate) fn get_parents(indexes: &RangeSet) -> RangeSet {
+pub fn get_parents(indexes: &RangeSet) -> RangeSet {
     let runs = indexes.ranges().iter();
     runs.map(|run| run.start / 2..run.end.div_ceil(2)).collect()
 }

@@ -56,7 +56,7 @@ impl Combiner {
         self.check_depth(output.finish())
     }
 
-    /// Returns the union of `extents`, merging neighbours first.
+    /// Returns the union of `extents`, merging neighbors first.
     pub fn unite(&mut self, mut extents: Vec<Extent>) -> Result<Extent, LayoutError> {
         extents.sort_by_key(|extent| extent.start);
         self.unite_sorted(&extents)
@@ -177,7 +177,11 @@ impl Combiner {
         if first_result > window.start {
             return Ok(first_result);
         }
-        let active = [0, 1].map(|side| pieces[side].as_ref().filter(|p| p.start <= window.start));
+        let active = [0, 1].map(|side| {
+            pieces[side]
+                .as_ref()
+                .filter(|piece| piece.start <= window.start)
+        });
         let boundaries = [0, 1].map(|side| active[side].map_or(starts[side], Extent::end));
         let window = window.start..window.end.min(boundaries[0]).min(boundaries[1]);
         match active {

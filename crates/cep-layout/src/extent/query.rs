@@ -44,7 +44,8 @@ impl Extent {
                     + body.find_byte_by_rank(rank % body.byte_count)?
             }
             Shape::Sequence(children) => {
-                let child = &children[children.partition_point(|c| c.bytes_before <= rank) - 1];
+                let child =
+                    &children[children.partition_point(|child| child.bytes_before <= rank) - 1];
                 child.extent.find_byte_by_rank(rank - child.bytes_before)?
             }
         };

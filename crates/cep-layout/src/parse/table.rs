@@ -33,7 +33,7 @@ pub(super) fn parse_table(text: &str) -> Result<Vec<NamedPattern>, ParseError> {
         } else {
             let pattern = header
                 .as_ref()
-                .map_or_else(|| parse_row(&row), |h| h.parse_row(&row));
+                .map_or_else(|| parse_row(&row), |header| header.parse_row(&row));
             pattern.map(|pattern| patterns.push(pattern))
         };
         result.map_err(|cause| {

@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cep_core::worker::Worker;
-use cep_layout::{LEAF_BYTES, RangeSet, RequestId, RequestLayout};
+use cep_layout::{RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
+use cep_proof::get_covering_leaves;
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
 use cep_transport::{Config, Endpoint};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
@@ -135,7 +136,7 @@ fn declare_resumed_leaves(worker: &mut Worker, store: &WorkerStore, layout: &Req
     if store.is_finished() {
         for segment in layout.segments() {
             let bytes = segment.extent.bounds();
-            let leaves = RangeSet::from(bytes.start / LEAF_BYTES..bytes.end.div_ceil(LEAF_BYTES));
+            let leaves = RangeSet::from(get_covering_leaves(bytes.clone()));
             let selected_bytes = layout.count_selected_bytes(segment.id, bytes);
             worker.handle_verified(segment.id, &leaves, selected_bytes);
         }

@@ -29,15 +29,19 @@ fn encode_block(segment: &Segment, block: &Block) -> Vec<u8> {
 #[test]
 fn publication_in_windows_yields_the_reference_hashes() {
     for_each_segment(|_, segment, tree, _| {
-        let mut groups = Row::new(GROUP_LEVEL, RangeSet::new(), Vec::new());
+        let (mut indexes, mut hashes) = (RangeSet::new(), Vec::new());
         let bounds = segment.extent.bounds();
         let window_bytes = 2 * GROUP_BYTES;
         for window in bounds.start / window_bytes..bounds.end.div_ceil(window_bytes) {
             let offsets = segment
                 .offsets
                 .clip(window * window_bytes..(window + 1) * window_bytes);
-            groups.append(&Row::from_bytes(&offsets, &get_bytes(&offsets)).fold_to(GROUP_LEVEL));
+            let row = Row::from_bytes(&offsets, &get_bytes(&offsets)).fold_to(GROUP_LEVEL);
+            assert_eq!(row.level(), GROUP_LEVEL);
+            indexes = indexes.union(row.indexes());
+            hashes.extend_from_slice(row.hashes());
         }
+        let groups = Row::new(GROUP_LEVEL, indexes, hashes);
         for (node, hash) in groups.iter() {
             assert_eq!(Some(hash), segment.get_hash(node));
         }

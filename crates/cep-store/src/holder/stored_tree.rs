@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use cep_layout::{Extent, Hash, RangeSet};
-use cep_proof::{GROUP_LEVEL, Node, Row, Tree};
+use cep_proof::{GROUP_LEVEL, Node, Row, Tree, get_parents};
 
 use super::groups::list_groups;
 
@@ -138,14 +138,7 @@ impl StoredTree {
 
 /// Iterates over `levels`, from the groups up, each with the indexes of its nodes in `extent`.
 fn iter_levels(extent: &Extent, levels: Range<u8>) -> impl Iterator<Item = (u8, RangeSet)> {
-    let list_parents = |indexes: &RangeSet| {
-        Some(
-            indexes
-                .iter()
-                .map(|run| run.start / 2..run.end.div_ceil(2))
-                .collect(),
-        )
-    };
+    let list_parents = |indexes: &RangeSet| Some(get_parents(indexes));
     levels.zip(std::iter::successors(
         Some(list_groups(extent)),
         list_parents,

@@ -46,7 +46,7 @@ use parking_lot::{Mutex, RwLock};
 pub use self::error::{StoreError, StoreErrorKind, WriteError};
 pub use self::open::{VerifiedOutput, verify_output};
 pub use self::reverify::Reverified;
-pub use self::state::{OutputForm, OutputLock, StoredRequest};
+pub use self::state::{OutputForm, OutputLock, StoredRequest, get_state_directory};
 
 use self::block_index::BlockIndex;
 use self::finish::Durability;

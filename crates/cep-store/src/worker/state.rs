@@ -114,6 +114,11 @@ impl StatePaths {
     }
 }
 
+/// Returns the absolute path of the directory that holds the state of `output`.
+pub fn get_state_directory(output: &Path) -> Result<PathBuf, StoreError> {
+    Ok(StatePaths::new(output)?.directory)
+}
+
 /// The exclusive right to write one output.
 ///
 /// Acquiring it destroys nothing, and dropping it removes a state directory that is still unused.

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use cep_peer::{ErrorKind, Summary, UnavailableRange};
-use cep_store::files::{append_suffix, write_atomically};
+use cep_store::files::write_atomically;
+use cep_store::worker::get_state_directory;
 use serde::Serialize;
 
 use crate::terminal::{print_diagnostic, print_json};
@@ -81,9 +82,7 @@ pub fn print_summary(summary: &Summary, output: Option<&Path>) {
 
 /// Writes `ranges` as a JSON array, and returns the absolute path of that file.
 fn save_unavailable(ranges: &[UnavailableRange], output: &Path) -> Option<String> {
-    // Collecting the components drops a trailing slash.
-    let output: std::path::PathBuf = std::path::absolute(output).ok()?.components().collect();
-    let path = append_suffix(&output, ".cep").join("unavailable.json");
+    let path = get_state_directory(output).ok()?.join("unavailable.json");
     let content = serde_json::to_vec(ranges).expect("a range has only strings and numbers");
     if let Err(error) = write_atomically(&path, &content) {
         print_diagnostic(format_args!(
