@@ -17,7 +17,7 @@ class SmallReadCache(BaseCache):
 
     Readers of NetCDF and HDF5 alternate between scattered metadata and whole chunks. A read-ahead
     cache transfers megabytes for each, and a plain block cache cuts a chunk into many requests.
-    Only misses of consecutive blocks, as from the rows of a slice, make this one read ahead.
+    Only runs of consecutive blocks, as from the rows of a slice, make this one read ahead.
     """
 
     name = "cep"
@@ -30,7 +30,8 @@ class SmallReadCache(BaseCache):
         super().__init__(blocksize, fetcher, size)
         self._max_block_count = max(maxblocks, 1)
         self._blocks: OrderedDict[int, bytes] = OrderedDict()
-        self._last_fetched = range(0)
+        # The consecutive blocks that the latest reads have used.
+        self._run, self._previous_run_length = range(0), 0
 
     def _fetch(self, start: int | None, stop: int | None) -> bytes:
         start = start or 0
@@ -54,20 +55,28 @@ class SmallReadCache(BaseCache):
         return content
 
     def _get_block(self, index: int) -> bytes:
+        if index == self._run.stop:
+            self._run = range(self._run.start, index + 1)
+        elif index not in self._run:
+            self._previous_run_length, self._run = len(self._run), range(index, index + 1)
         if index not in self._blocks:
-            self._fetch_blocks(index)
+            self._fetch_blocks(index, self._predict_block_count())
         self._blocks.move_to_end(index)
         return self._blocks[index]
 
-    def _fetch_blocks(self, first_index: int) -> None:
-        is_sequential = first_index == self._last_fetched.stop
-        count = min(max(2 * len(self._last_fetched), 1), _MAX_READ_AHEAD_BLOCK_COUNT)
-        count = min(count, self._max_block_count) if is_sequential else 1
+    def _predict_block_count(self) -> int:
+        """Expects a run to double in length, and a new run to be as long as the previous one."""
+        count = len(self._run)
+        if count == 1 and self._previous_run_length > 2:
+            # The same number of bytes may touch one more block.
+            count = self._previous_run_length + 1
+        return min(count, _MAX_READ_AHEAD_BLOCK_COUNT, self._max_block_count)
+
+    def _fetch_blocks(self, first_index: int, count: int) -> None:
         start = first_index * self.blocksize
         content = self.fetcher(start, start + count * self.blocksize)
-        self._last_fetched = range(first_index, first_index + count)
-        for position, index in enumerate(self._last_fetched):
-            offset = position * self.blocksize
+        for index in range(first_index, first_index + count):
+            offset = index * self.blocksize - start
             self._blocks[index] = content[offset : offset + self.blocksize]
             self._blocks.move_to_end(index)
         while len(self._blocks) > self._max_block_count:

@@ -29,7 +29,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Blocks are added to a pull until it has this many bytes.
 const PULL_BYTES: u64 = 256 << 10;
 /// No pull is sent while this many bytes are outstanding.
-const WINDOW_BYTES: u64 = 2 << 20;
+const WINDOW_BYTES: u64 = 4 << 20;
 /// The limit of the outstanding pulls. A holder may still count some that it has just answered.
 const MAX_OUTSTANDING_PULL_COUNT: usize = MAX_PENDING_PULL_COUNT / 2;
 

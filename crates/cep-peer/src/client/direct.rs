@@ -19,8 +19,8 @@ use super::packed::FileSelection;
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
-/// The limit of the leaves of one block: 256 KiB of data.
-const BLOCK_LEAF_COUNT: u64 = 1 << 10;
+/// The limit of the leaves of one block: 512 KiB of data.
+const BLOCK_LEAF_COUNT: u64 = 1 << 11;
 /// A smaller payload is verified before another thread could take it over.
 const MIN_OFFLOADED_BYTES: usize = 192 << 10;
 /// The leaves of a selection that are expanded at once.
