@@ -24,7 +24,7 @@ from nginx import start_nginx
 VARIABLES = ["thetao", "so"]
 BASIN = {"depth": slice(0, 205), "lat": slice(-30, 30), "lon": slice(280, 360)}
 CHUNKS = (1, 5, 90, 90)
-WRITERS = {
+WRITERS: dict[str, Callable[[xr.Dataset, Path], None]] = {
     "netcdf3.nc": partial(write_netcdf, format="NETCDF3_64BIT", unlimited_dims=["time"]),
     "contiguous.nc": write_netcdf,
     "zlib.nc": partial(

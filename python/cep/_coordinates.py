@@ -59,7 +59,7 @@ def _search_index(coordinate: xr.DataArray, label: object) -> NDArray[np.intp]:
 
     if not isinstance(label, slice):
         return select(label)
-    if not _is_longitude_range(coordinate, label) or coordinate.size == 0:
+    if not _needs_wrapping(coordinate, label):
         # A range may be given in either direction, where xarray would select nothing.
         is_bounded = label.start is not None and label.stop is not None
         selected = select(label)
@@ -71,14 +71,21 @@ def _search_index(coordinate: xr.DataArray, label: object) -> NDArray[np.intp]:
     return selected[:: label.step]
 
 
-def _is_longitude_range(coordinate: xr.DataArray, label: slice) -> bool:
+def _needs_wrapping(coordinate: xr.DataArray, label: slice) -> bool:
+    """Returns whether `label` is a range of longitudes that leaves the convention of the grid."""
     attributes = coordinate.attrs
     is_longitude = (
         attributes.get("units") in _LONGITUDE_UNITS
         or attributes.get("standard_name") == "longitude"
         or coordinate.name in ("lon", "longitude")
     )
-    return is_longitude and label.start is not None and label.stop is not None
+    if not is_longitude or label.start is None or label.stop is None or coordinate.size == 0:
+        return False
+    values = coordinate.values
+    lowest, highest = np.nanmin(values), np.nanmax(values)
+    west = -_FULL_CIRCLE_DEGREES / 2 if lowest < 0 else 0
+    east = west + _FULL_CIRCLE_DEGREES
+    return not (west <= lowest <= highest <= east and west <= label.start <= label.stop <= east)
 
 
 def _match_longitudes(values: NDArray[Any], label: slice) -> tuple[NDArray[np.bool_], NDArray[Any]]:
@@ -90,8 +97,8 @@ def _match_longitudes(values: NDArray[Any], label: slice) -> tuple[NDArray[np.bo
     precision = values.dtype if values.dtype.kind == "f" else np.dtype(float)
     mask, eastings = np.zeros(values.shape, bool), np.zeros(values.shape)
     turns = np.floor((values.astype(float) - west) / _FULL_CIRCLE_DEGREES)
-    # A range that covers a value twice takes it where it is stored, if possible.
-    for shift in (turns * _FULL_CIRCLE_DEGREES, (turns + 1) * _FULL_CIRCLE_DEGREES, np.zeros(())):
+    # Rounding can put a value at the western bound into the previous turn.
+    for shift in ((turns + 1) * _FULL_CIRCLE_DEGREES, turns * _FULL_CIRCLE_DEGREES):
         is_inside = values >= np.asarray(west + shift, precision)
         is_inside &= values <= np.asarray(east + shift, precision)
         mask |= is_inside
@@ -107,7 +114,7 @@ def _build_mask(coordinate: xr.DataArray, label: object) -> xr.Variable:
             f"not {label!r}"
         )
     values = coordinate.values
-    if _is_longitude_range(coordinate, label):
+    if _needs_wrapping(coordinate, label):
         return xr.Variable(coordinate.dims, _match_longitudes(values, label)[0])
     mask = np.ones(values.shape, bool)
     for bound, compare in ((label.start, np.greater_equal), (label.stop, np.less_equal)):

@@ -13,7 +13,7 @@ from cep._arguments import build_pattern_read, get_value, split_url
 from cep.client import Client
 from cep.errors import InvalidRequestError
 
-# Irregular indexes on several axes multiply. This many patterns take about 300 MB.
+# Irregular indexes on several axes multiply, and each pattern is a Python object.
 MAX_PATTERN_COUNT = 1_000_000
 
 Indexes: TypeAlias = range | NDArray[np.intp]

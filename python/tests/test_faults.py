@@ -1,5 +1,6 @@
 """Stopped, paused and corrupt holders, and a stopped scheduler."""
 
+import asyncio
 import os
 import signal
 import time
@@ -118,6 +119,21 @@ def test_cached_location_is_replaced(own_cluster: LocalCluster) -> None:
     pull_count = client.get_statistics().direct_pull_count
     assert client.read(f"{version}/a") == b"content"
     assert client.get_statistics().direct_pull_count == pull_count + 1
+
+
+def test_concurrent_fallbacks_share_a_request(own_cluster: LocalCluster, content: bytes) -> None:
+    version, filesystem = own_cluster.publish_files({"a": content}), own_cluster.create_filesystem()
+    url, starts = f"{version}/a", range(0, len(content), 30_000)
+    assert filesystem.cat_file(url, 0, 1) == content[:1]
+    replica = own_cluster.write_files({"a": content})
+    own_cluster.client.publish(version, replica, own_cluster.get_node_directory(1))
+    own_cluster.send_signal("node-0", signal.SIGSTOP)
+
+    async def read_all() -> list[bytes]:
+        return await asyncio.gather(*(filesystem._cat_file(url, s, s + 40_000) for s in starts))
+
+    assert asyncio.run(read_all()) == [content[start : start + 40_000] for start in starts]
+    assert 0 < filesystem.client.get_statistics().scheduled_request_count < len(starts)
 
 
 def test_scheduler_outage_is_not_an_absent_path(own_cluster: LocalCluster) -> None:

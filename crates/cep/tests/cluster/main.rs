@@ -12,6 +12,7 @@ mod node_disks;
 mod operators;
 mod publication;
 mod real_data;
+mod rust_client;
 mod scheduler_recovery;
 mod selections;
 mod sessions;

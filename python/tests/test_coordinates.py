@@ -1,0 +1,31 @@
+"""The conversion of coordinate ranges to indexes."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from cep._coordinates import find_indexes
+
+EASTERN, CENTERED, SHIFTED = [0, 90, 180, 270], [-180, -90, 0, 90], [20, 110, 200, 290, 370]
+
+
+@pytest.mark.parametrize(
+    ("longitudes", "label", "expected"),
+    [
+        (EASTERN, slice(180, 360), [180, 270]),
+        (EASTERN, slice(-90, 0), [270, 0]),
+        (EASTERN, slice(270, 90), [270, 0, 90]),
+        (EASTERN, slice(-180, 180), [180, 270, 0, 90]),
+        (EASTERN, slice(None, 90), [0, 90]),
+        (EASTERN, slice(180, 90, 2), [180, 0]),
+        (CENTERED, slice(-180, 180), CENTERED),
+        (CENTERED, slice(90, -90), [90, -180, -90]),
+        (CENTERED, slice(270, 360), [-90, 0]),
+        (SHIFTED, slice(0, 30), [370, 20]),
+        ([0.1, 180.1, 359.9], slice(359.9, 0.1), [359.9, 0.1]),
+    ],
+)
+def test_longitude_ranges(longitudes: list[float], label: slice, expected: list[float]) -> None:
+    dataset = xr.Dataset(coords={"lon": np.array(longitudes, "f4")})
+    selected = dataset.isel(find_indexes(dataset, {"lon": label}, {})).lon
+    np.testing.assert_array_equal(selected, np.array(expected, "f4"))
