@@ -1,0 +1,65 @@
+# Flow control between a receiver and its sources
+
+## Problem
+
+Nobody configures link rates, and a receiver pulls from several sources at once. With too little
+outstanding its link idles. With too much, the sources overflow its queue and waste their upload. A
+relay's own requests also wait behind its responses in its uplink queue.
+
+All figures are makespan over the bound on the testbed, seed 11, one run each, on 32-core virtual
+machines whose hosts or cores had other load. Repeated runs differ by about 0.04 at scale `small`,
+and by up to 0.2 in the slow-link runs, so only larger differences mean anything.
+
+## Design
+
+- Pulls are stateless, and each names the tree nodes that the receiver has verified. A stream with
+  credits and a proof context per connection was considered and not built: it cannot use hashes that
+  came from another source, which is the common case for the edges of a basin.
+- The window is the bytes that arrived in the last round trip plus a queue target. It needs no rate
+  estimate. A max filter of delivery rates, as in BBR, was rejected on paper: the first block passes
+  the token bucket's burst, and would suggest 50 MB/s on a 4 MB/s link.
+- The source measures its local device queue with `SO_MEMINFO`, and admits the next response only
+  when that is nearly empty. `TCP_NOTSENT_LOWAT` cannot see this queue, since each socket hands two
+  packets to it at once. Acknowledgements from receivers would mix their queues into the signal.
+
+## Trials at scale `small`, each against the line's own control
+
+| Change | Workload | Before | After | Note |
+|---|---|---|---|---|
+| Send queue on | mixed | 1.44 | 1.18 | The largest gain. Without it priorities end at the socket |
+| CUBIC in place of BBR | hotspot | 1.72 | 1.25 | The BBR run had a more contended host; a local one also gave 1.72 |
+| The same | mixed | 1.17 | 1.18 | None. BBR's pacing hurts only relay chains |
+| Source window of 48 KiB in place of 24 | hotspot | 1.25 | 1.27 | None |
+| Queue target 20 ms in place of 30 | mixed | 1.18 | 1.18 | None |
+| Queue target 42 ms | mixed | 1.19 | 1.18 | Loss rose from 0.8% to 1.7% |
+| The same | weak-uplink | 1.13 | 1.12 | |
+| Pulls of a fifth of the window in place of a third | mixed | 1.18 | 1.13 | 20% more CPU. Kept |
+| Pulls of two thirds of the window | mixed | 1.19 | 1.49 | 17% less CPU. Failed |
+| Horizon extended by the receiver's own uplink delay | weak-uplink | 1.51 | 1.40 | Twice that delay gained nothing more |
+| Deferral notice after 5 ms in place of 15 | hotspot | 1.50 | 1.21 | The control's host was overloaded, so the gain is uncertain |
+
+A wrong guess: the profile showed hashing and encryption at 6% of a worker's CPU time, and the rest
+spread over wake-ups, allocation and page faults, so larger pulls looked free. They cost more in
+schedule than they save. A request waits for whole pulls of other assignments, and two or three
+pulls cannot follow the priorities.
+
+## Slow links
+
+These runs have 48 holders and 720 workers with the rates of scale `wide`, whose queues hold 8 frames.
+
+| Change | mixed | Lost bytes | hotspot | Lost bytes |
+|---|---|---|---|---|
+| 16 KiB pulls, base window 40 KiB | 1.53 | 6.3% | 1.31 | 4.4% |
+| Base window 24 KiB | 1.68 | 2.6% | 1.37 | 2.4% |
+| 8 KiB pulls, base window 32 KiB | 1.33, 1.55 | 1.0%, 1.5% | 1.19 | 0.7% |
+| The same with base window 48 KiB | 1.55 | 4.7% | | |
+| The same at 32 KiB, with deferred pulls counted at a quarter | 1.38 | 0.5% | | |
+
+Deferred pulls are outside the window, and their responses can arrive together. Responses of one
+frame, and charging deferred pulls a little, removed most of the loss. The small pulls cost 25% more
+CPU, so they apply only below 500 kB/s.
+
+## Left open
+
+A relay with a 20 kB/s uplink delays its own requests and acknowledgements by 450 ms per frame. It
+should send smaller packets, or not relay at all.
