@@ -15,6 +15,15 @@ use super::{Action, ClaimedBlock, UnavailableReason, Worker};
 
 /// The receiver's window before any delivery. Later windows add the recent deliveries.
 const BASE_WINDOW_BYTES: u64 = 40 << 10;
+/// Below this rate a link's queue holds only a few frames. Each response must then fit one jumbo
+/// frame, or those that sources release at the same time overflow it.
+const SLOW_BYTES_PER_S: u64 = 500_000;
+const SLOW_BASE_WINDOW_BYTES: u64 = 32 << 10;
+const SLOW_PULL_BYTES: u64 = 8 << 10;
+/// Deferred pulls occupy the window with this fraction of their size, up to a limit. The limit is
+/// below every base window, so that they cannot block a pull of a lower rank.
+const DEFERRED_DIVISOR: u64 = 4;
+const MAX_DEFERRED_WINDOW_BYTES: u64 = 24 << 10;
 /// The limit of the recent deliveries that count toward the receiver's window.
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// The limit of the outstanding pulls of one source.
@@ -71,21 +80,21 @@ impl Worker {
     /// Gives the free window to the assignments in order of priority.
     pub(super) fn issue_pulls(&mut self, now: Duration) {
         self.may_pull = false;
-        let overdue_age = self.window.get_horizon() + OVERDUE_AGE;
-        let counted = self
-            .pulls
-            .values()
-            .filter(|pull| !pull.is_deferred && now < pull.sent_at + overdue_age);
-        let counted_bytes: u64 = counted.map(|pull| pull.byte_count).sum();
         let recent_bytes = self
             .window
             .get_bytes(now, self.request_delay)
             .min(MAX_WINDOW_BYTES);
+        let is_slow = (1..SLOW_BYTES_PER_S).contains(&self.rate_meter.get_bytes_per_s());
+        let (base_bytes, min_pull_bytes) = match is_slow {
+            true => (SLOW_BASE_WINDOW_BYTES, SLOW_PULL_BYTES),
+            false => (BASE_WINDOW_BYTES, MIN_PULL_BYTES),
+        };
         let pull_bytes = 1
             << (recent_bytes / PULLS_PER_WINDOW)
-                .clamp(MIN_PULL_BYTES, MAX_PULL_BYTES)
+                .clamp(min_pull_bytes, MAX_PULL_BYTES)
                 .ilog2();
-        let mut free_bytes = (BASE_WINDOW_BYTES + recent_bytes).saturating_sub(counted_bytes);
+        let mut free_bytes =
+            (base_bytes + recent_bytes).saturating_sub(self.count_window_bytes(now));
         // Children may be waiting for the edges that a fallback supplies, so later legs go first.
         let legs = self.assignments.iter().flat_map(|(&key, assignment)| {
             let legs = assignment.legs.iter().enumerate().rev();
@@ -106,6 +115,20 @@ impl Worker {
                     + self.get_limited_duration(byte_count);
             }
         }
+    }
+
+    /// Returns the part of the receiver's window that the outstanding pulls occupy.
+    fn count_window_bytes(&self, now: Duration) -> u64 {
+        let overdue_age = self.window.get_horizon() + OVERDUE_AGE;
+        let (mut active_bytes, mut deferred_bytes) = (0, 0);
+        for pull in self.pulls.values() {
+            if pull.is_deferred {
+                deferred_bytes += pull.byte_count;
+            } else if now < pull.sent_at + overdue_age {
+                active_bytes += pull.byte_count;
+            }
+        }
+        active_bytes + (deferred_bytes / DEFERRED_DIVISOR).min(MAX_DEFERRED_WINDOW_BYTES)
     }
 
     /// Returns the time that `byte_count` takes at the download limit.
