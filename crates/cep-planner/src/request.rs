@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::assignments::ActiveAssignment;
-use crate::cells::{CellMask, RegionId};
+use crate::cells::{CellCounts, CellMask, RegionId};
 use crate::index::{Entry, EntryIndex, Shape};
 use crate::peer::{Backoff, PeerKey};
 use crate::rates::Downlink;
@@ -148,6 +148,23 @@ impl Request {
         (self.exclusions.get(&region).into_iter().flatten())
             .filter(|exclusion| exclusion.source == source && now < exclusion.until)
             .fold(0, |cells, exclusion| cells | exclusion.cells)
+    }
+
+    /// Returns the number of relays that have been exhausted for each cell of `region`.
+    pub fn count_exhausted_relays(&self, region: RegionId) -> CellCounts {
+        let mut counts = CellCounts::default();
+        for exclusion in self.exclusions.get(&region).into_iter().flatten() {
+            if exclusion.until.is_infinite() {
+                counts.add(exclusion.cells);
+            }
+        }
+        counts
+    }
+
+    /// Returns the cells of `region` for which two relays have been exhausted. Only the recovery
+    /// searches try further relays for them.
+    pub fn select_remainders(&self, region: RegionId) -> CellMask {
+        self.count_exhausted_relays(region).select_at_least(1)
     }
 
     pub fn add_exclusion(&mut self, region: RegionId, exclusion: Exclusion, now: f64) {

@@ -61,7 +61,10 @@ impl Planner {
         region: RegionId,
     ) -> CellMask {
         let held = match self.requests.get(source) {
-            Some(relay) => relay.find_entry(region).map_or(0, |entry| entry.held),
+            Some(relay) => {
+                relay.find_entry(region).map_or(0, |entry| entry.held)
+                    & !request.select_remainders(region)
+            }
             None => (self.versions[&request.version].shares.get(&source))
                 .map_or(0, |share| share.intact.get_mask(region)),
         };

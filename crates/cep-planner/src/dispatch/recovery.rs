@@ -7,7 +7,7 @@ use cep_messages::dispatch::Revocation;
 use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind, select_cheapest};
 use crate::assignments::{ActiveAssignment, Piece, Pieces};
 use crate::cells::{self, CellMask, RegionId};
-use crate::index::{EntryIndex, EntryRef, MIN_COVERAGE, Relay};
+use crate::index::{EntryRef, MIN_COVERAGE, Relay};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
@@ -17,8 +17,9 @@ const RELAY_SAMPLE_COUNT: usize = 12;
 const HOLDER_COST: f64 = 1.0;
 pub(super) const HOT_HOLDER_COST: f64 = 100.0;
 const SUSPENDED_COST: f64 = 1000.0;
-/// The number of exhausted relays of a cell after which no further sparse relay is tried.
-const MAX_EXHAUSTED_RELAY_COUNT: usize = 8;
+/// The base-2 logarithm of the number of exhausted relays of a cell after which no further partial
+/// relay is tried.
+const MAX_EXHAUSTED_RELAY_EXPONENT: usize = 3;
 /// The time without an assignment after which a receiver gets one from a busy source: the longer of
 /// both values.
 const IDLE_ROUNDS: f64 = 8.0;
@@ -162,7 +163,7 @@ impl Planner {
                 };
                 self.create_pick(target, holder, cells, penalty)
             });
-        let is_remainder = count_exhausted_relays(request, target.index, cells) > 0;
+        let is_remainder = cells & request.count_exhausted_relays(id).select_positive() != 0;
         let connected = (request
             .connections
             .iter()
@@ -204,14 +205,13 @@ impl Planner {
             self.get_entry(target).region,
         );
         let region = self.versions[&request.version].get_region(id);
-        let offered = cells & region.copies.select_positive();
+        let abandoned = request
+            .count_exhausted_relays(id)
+            .select_at_least(MAX_EXHAUSTED_RELAY_EXPONENT);
+        let offered = cells & region.copies.select_positive() & !abandoned;
         let lists = [&region.stages, &region.relays].into_iter();
         (lists.filter(move |_| offered != 0).flatten())
             .filter_map(move |&relay| self.evaluate_holding_relay(target, offered, relay, 0.0))
-            .filter(move |pick| {
-                count_exhausted_relays(request, target.index, pick.cells)
-                    < MAX_EXHAUSTED_RELAY_COUNT
-            })
     }
 
     /// Returns the cells of `target` for which a relay is still to be tried and is not failing.
@@ -286,14 +286,4 @@ impl Planner {
                 + if is_failing { SUSPENDED_COST } else { 0.0 },
         }
     }
-}
-
-/// Returns the number of relays that have been exhausted for every one of `cells`.
-fn count_exhausted_relays(request: &Request, index: EntryIndex, cells: CellMask) -> usize {
-    let exclusions = request
-        .exclusions
-        .get(&request.entries[index as usize].region);
-    (exclusions.into_iter().flatten())
-        .filter(|exclusion| exclusion.until.is_infinite() && cells & !exclusion.cells == 0)
-        .count()
 }

@@ -115,8 +115,10 @@ impl<'a> Search<'a> {
     fn find_demand(&self, index: EntryIndex, cells: CellMask) -> Option<Demand<'a>> {
         let entry = &self.request.entries[index as usize];
         let region = self.version.get_region(entry.region);
-        let cells =
-            cells & entry.get_needed() & self.planner.select_copied(self.request, entry, region);
+        let cells = cells
+            & entry.get_needed()
+            & !self.request.select_remainders(entry.region)
+            & self.planner.select_copied(self.request, entry, region);
         let full_count = self
             .assignment_cell_count
             .min(entry.get_needed().count_ones());

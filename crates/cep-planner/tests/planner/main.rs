@@ -184,6 +184,25 @@ fn relays_of_any_coverage_replace_a_dead_holder() {
 }
 
 #[test]
+fn only_a_few_relays_are_tried_for_bytes_that_none_has() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    for index in 0..60 {
+        add_worker(&mut cluster, create_rows(index, 10_000, 10 + index % 30));
+    }
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.remove_peer(PeerId(0));
+    let assignment_count = cluster.assignment_count;
+    let worker = add_worker(&mut cluster, 0..10 * 14_400);
+    assert!(!cluster.run_until_complete(Duration::from_secs(10)));
+    let cell_count = cluster.get_cells(&(0..10 * 14_400).into()).count() as usize;
+    assert!(cluster.assignment_count - assignment_count <= 8 * cell_count);
+    assert_eq!(
+        cluster.planner.get_source_cells(worker).relayed_cells,
+        RangeSet::new()
+    );
+}
+
+#[test]
 fn another_version_is_no_source() {
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
     add_worker(&mut cluster, FIRST_SEGMENT);
