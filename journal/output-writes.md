@@ -1,0 +1,61 @@
+# Writing a large output
+
+## Problem
+
+Plain `pwrite` was the largest stage of the receiver's roofline: 0.56 to 0.68 CPU seconds per GB on
+tmpfs, against 0.19 for verification. It also does not scale, because a write holds the inode's lock
+while it allocates 4 KiB pages. No number of threads could reach 3 GB/s on one tmpfs file.
+
+## Options, in a test program
+
+2 GiB in writes of 1 or 2 MiB, on a 32-core virtual machine (AVX-512, Linux 7.3) under unrelated
+load. Single runs, in GB/s, including the final `fdatasync`.
+
+| tmpfs | 1 thread | 4 threads | 8 threads |
+|---|---|---|---|
+| `pwrite` | 1.6 | 1.5 | 1.3 |
+| `mmap` per block, `MADV_POPULATE_WRITE`, copy | 0.8 | 1.3 | 1.2 |
+| One mapping, populate, copy, `MADV_DONTNEED` | 0.8 | 2.2 | 3.1 |
+| `MADV_COLLAPSE` of each region, then `pwrite` (chosen) | 2.4 to 6.5 | 8.4 to 13.8 | |
+
+| ext4 | 1 thread | 4 threads |
+|---|---|---|
+| `pwrite` | 2.0 | 2.0 |
+| `pwrite`, `sync_file_range` | 3.2 | 2.9 |
+| `fallocate`, `pwrite` | 3.5 | 2.8 |
+| Both (chosen) | 4.4 | 3.9 |
+| `fallocate`, `O_DIRECT` | 1.5 | 2.0 |
+
+Writing through a mapping scales, but costs twice the CPU, and a full disk becomes `SIGBUS`.
+`O_DIRECT` is slower, and would make a relay read from the disk. The first attempt at
+`MADV_COLLAPSE` gained nothing: every call failed, because the mapping was not aligned to 2 MiB.
+
+## Huge pages are not always cheaper
+
+The first version always asked for huge pages. Two things made it slower than small pages:
+
+- The virtual machine returns free blocks of 2 MiB to its host after two seconds. Touching such a
+  block again ran at 0.25 GB/s, while small pages came partly from fragments that the guest had
+  kept (0.87 GB/s). Page clearing was then 41% of the worker's profile.
+- Each collapse drains the page lists of all cores, so it waits on a busy machine.
+
+The store now collapses 8 MiB at a time, times each call, and after three slow ones uses small pages
+unless another thread is already writing. It tries again in one region of 16. The load on that
+machine hid the gain of this fallback by itself: three runs took 5.5 to 8.7 s with it, and two took
+5.9 to 6.0 s without any huge pages.
+
+## Gain of each hint in `cep get`
+
+2 GiB from four holders on an idle 32-core virtual machine (AVX2), with one hint switched off at a
+time. Seconds: median and range of six runs, or of three on one core.
+
+| Output | All hints | Switched off | Time | System CPU time |
+|---|---|---|---|---|
+| tmpfs | 0.94 (0.91 to 1.14) | Huge pages | 1.38 (1.33 to 1.42) | 1.9 to 3.5 |
+| tmpfs, one core | 2.86 (2.66 to 3.09) | Huge pages | 3.71 (3.14 to 3.77) | 0.9 to 1.6 |
+| ext4 | 0.90 (0.83 to 1.01) | `fallocate` | 0.96 (0.86 to 1.06) | 1.6 to 2.6 |
+| ext4 | | Early writeback | 1.05 (0.99 to 1.10) | unchanged |
+| ext4 | | Both | 1.15 (1.07 to 1.28) | 1.6 to 2.4 |
+
+Outputs below 128 MiB get neither huge pages nor `fallocate`: they are written by the thread that
+also serves the network, which should not wait for other cores.
