@@ -9,7 +9,7 @@ pub fn parse_size(text: &str) -> Result<u64, ParseError> {
     parse_number(text, true)
 }
 
-/// Like [`parse_size`], for text that a spreadsheet may have formatted in any locale.
+/// Like [`parse_size()`], for text that a spreadsheet may have formatted in any locale.
 pub(super) fn parse_spreadsheet_size(text: &str) -> Result<u64, ParseError> {
     parse_number(text, false)
 }

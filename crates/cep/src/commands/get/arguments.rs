@@ -42,7 +42,7 @@ pub struct Arguments {
     /// LENGTH bytes at OFFSET of each FILE; every STRIDE:COUNT repeats what precedes it
     #[arg(long = "range", value_name = "OFFSET:LENGTH[:STRIDE:COUNT]...")]
     ranges: Vec<Pattern>,
-    /// JSON or CSV file whose rows are [file,] offset, length[, stride, count]...; `-` reads stdin
+    /// JSON or CSV file whose rows are `[file,] offset, length[, stride, count]...`; `-` reads stdin
     #[arg(long, value_name = "FILE")]
     selection: Option<PathBuf>,
     /// The file or directory to create
