@@ -36,8 +36,8 @@ continue during an election.
 ## Two timeouts for a silent holder
 
 Removing a live holder from the plan discards its assignments, so the lease is generous: 6 s, which is
-one heartbeat interval and four retransmissions. Vouching for a dead holder delays the report of its
-ranges, whereas not vouching for a live one costs a probe, so vouching stops after 3.5 s.
+one heartbeat interval and four retransmissions. Listing a dead holder as silent too late delays the
+report of its ranges, whereas listing a live one costs a probe, so a holder is listed after 3.5 s.
 
 ## Linear retransmission timeouts: no gain
 

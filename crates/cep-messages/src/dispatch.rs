@@ -66,7 +66,7 @@ pub enum WorkerCommand {
     Assign {
         assignments: Vec<Assignment>,
         revocations: Vec<Revocation>,
-        /// The receiver sends a [`Progress`] at this interval while it has news. It reports
+        /// The receiver sends a [`Progress`] at this interval while its state changes. It reports
         /// sooner only when a source has failed, or an assignment has ended and little work is left.
         report_interval_ms: u32,
     },
@@ -81,7 +81,7 @@ pub struct Revocation {
     pub cells: RangeSet,
 }
 
-/// The leader's current evidence about sources. It vouches for every holder that it does not list.
+/// The leader's current evidence about sources. Every holder that it does not list is live.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceStatus {
     /// The holders of the version that have no fresh lease in this term, or whose reads are blocked.

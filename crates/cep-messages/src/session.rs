@@ -215,7 +215,7 @@ pub enum HolderReport {
     /// Sent for each version after every acknowledgement, and when it changes.
     Holdings(Holdings),
     UploadLoad(UploadLoad),
-    /// Whether reads make progress; true at first. The leader does not vouch for a blocked holder.
+    /// Whether reads make progress; true at first. The leader lists a blocked holder as silent.
     Readable(bool),
 }
 

@@ -1,4 +1,4 @@
-//! Leases, and the heartbeats in which the leader vouches for holders.
+//! Leases, and the heartbeats in which the leader lists the silent holders.
 
 use std::time::Duration;
 
@@ -11,10 +11,10 @@ use super::{ConnectionId, Leader, Output, SessionKind};
 /// A session closes after this much silence: a heartbeat interval, and time for a heartbeat to be
 /// retransmitted four times on a congested link.
 pub const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
-/// The leader vouches for a holder for this long after its last message. It is shorter than the
+/// A holder counts as silent this long after its last message. The timeout is shorter than the
 /// lease because it adds to the time until an unavailable range is reported, whereas a false alarm
 /// costs only a probe.
-const VOUCH_TIMEOUT: Duration = Duration::from_millis(3500);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
 /// How long a version's list of silent holders is reused for further heartbeats.
 const SILENT_LIST_LIFETIME: Duration = Duration::from_millis(100);
 /// The leader asks for a step at least this often. Twice as long a gap means that it was stalled.
@@ -54,11 +54,11 @@ impl Leader {
     }
 
     /// Returns whether `node` is attached, can read, and has been heard from recently.
-    fn is_vouched_for(&self, now: Duration, node: NodeId) -> bool {
+    fn is_responsive(&self, now: Duration, node: NodeId) -> bool {
         self.get_session(Subject::Node(node))
             .is_some_and(|session| {
                 matches!(&session.kind, SessionKind::Holder(holder) if holder.is_readable)
-                    && now < session.last_heard + VOUCH_TIMEOUT
+                    && now < session.last_heard + SILENCE_TIMEOUT
             })
     }
 
@@ -110,7 +110,7 @@ impl Leader {
         {
             return silent.clone();
         }
-        let is_silent = |node: &NodeId| !self.is_vouched_for(now, *node);
+        let is_silent = |node: &NodeId| !self.is_responsive(now, *node);
         let silent: Vec<_> = entry.holders.iter().copied().filter(is_silent).collect();
         let cached = Some((now + SILENT_LIST_LIFETIME, silent.clone()));
         self.versions

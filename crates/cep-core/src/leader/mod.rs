@@ -185,7 +185,7 @@ impl Leader {
         }
     }
 
-    /// Closes every session, so that a leader without a quorum neither assigns nor vouches.
+    /// Closes every session, so that a leader without a quorum sends no assignment or heartbeat.
     ///
     /// If the quorum returns in this term, the peers attach again.
     pub fn handle_quorum_loss(&mut self, now: Duration) {

@@ -15,7 +15,7 @@ pub(super) struct VersionEntry {
     placement: Arc<Placement>,
     /// Every node in `placement`.
     pub holders: BTreeSet<NodeId>,
-    /// The expiry of the latest list of the holders that the leader does not vouch for, and the list.
+    /// The expiry of the latest list of silent holders, and the list.
     pub silent_holders: Option<(Duration, Vec<NodeId>)>,
 }
 

@@ -238,7 +238,7 @@ impl Simulation<'_> {
             .set_timer(timer, time, Event::ReceiverWake(index));
     }
 
-    /// Sends the holders' upload counters, and wakes the relays that may have news.
+    /// Sends the holders' upload counters, and wakes the relays whose load may have changed.
     pub(super) fn report_upload_loads(&mut self) {
         for index in 0..self.peers.len() {
             let peer = &self.peers[index];

@@ -120,7 +120,7 @@ impl Receiver {
     /// that no other source has been assigned.
     pub fn list_orphaned_cells(&self, source: PeerIndex) -> impl Iterator<Item = RangeSet> {
         let (orphans, others): (Vec<_>, Vec<_>) =
-            (self.assignments.iter()).partition(|assignment| assignment.legs[0].source == source);
+            (self.assignments.iter()).partition(|assignment| assignment.sources[0].peer == source);
         let shared: RangeSet = (others.iter())
             .flat_map(|other| other.message.cells.iter())
             .collect();

@@ -64,7 +64,7 @@ pub(super) struct OutstandingPull {
     pub rank: Rank,
     pub cells: Range<CellId>,
     source: PeerIndex,
-    leg_index: usize,
+    source_index: usize,
     byte_count: u64,
     /// The time until which the pull counts toward the receiver's window. A deferral ends it.
     counted_until: Duration,
@@ -88,8 +88,11 @@ impl Receiver {
         let base_bytes = BASE_WINDOW_BLOCKS * context.granularity.block_bytes as f64;
         let mut free_bytes = base_bytes + self.recent_bytes.add(context, 0) - counted_bytes as f64;
         for index in 0..self.assignments.len() {
-            for leg_index in (0..self.assignments[index].legs.len()).rev() {
-                while !self.assignments[index].legs[leg_index].pending.is_empty() {
+            for source_index in (0..self.assignments[index].sources.len()).rev() {
+                while !self.assignments[index].sources[source_index]
+                    .pending
+                    .is_empty()
+                {
                     if free_bytes <= 0.0 {
                         return self
                             .pulls
@@ -98,7 +101,7 @@ impl Receiver {
                             .map(|pull| pull.counted_until)
                             .min();
                     }
-                    let Some(pull) = self.issue_pull(context, index, leg_index) else {
+                    let Some(pull) = self.issue_pull(context, index, source_index) else {
                         break;
                     };
                     free_bytes -= pull.needed.byte_count() as f64;
@@ -113,16 +116,16 @@ impl Receiver {
         &mut self,
         context: &PullContext,
         index: usize,
-        leg_index: usize,
+        source_index: usize,
     ) -> Option<Pull> {
         let assignment = &mut self.assignments[index];
-        let (message, leg) = (&assignment.message, &mut assignment.legs[leg_index]);
-        let connection = self.connections.entry(leg.source).or_default();
+        let (message, assigned) = (&assignment.message, &mut assignment.sources[source_index]);
+        let connection = self.connections.entry(assigned.peer).or_default();
         let recent_bytes = connection.recent_bytes.add(context, 0);
         let block_bytes = context.granularity.block_bytes as f64;
         // Pulls of one assignment must not block another, whose rank may be lower.
         let is_blocking = |pull: &OutstandingPull| {
-            pull.source == leg.source
+            pull.source == assigned.peer
                 && (pull.assignment == message.id || !pull.counted_until.is_zero())
         };
         if connection.outstanding_bytes as f64
@@ -134,7 +137,7 @@ impl Receiver {
         let max_bytes = block_bytes.max(recent_bytes / PULLS_PER_WINDOW) as u64;
         let (cells, needed, is_remainder) =
             self.coverage
-                .claim(context, &self.pulls, &mut leg.pending, max_bytes)?;
+                .claim(context, &self.pulls, &mut assigned.pending, max_bytes)?;
         connection.outstanding_bytes += needed.byte_count();
         assignment.pull_count += 1;
         self.pull_count += 1;
@@ -143,18 +146,22 @@ impl Receiver {
             assignment: message.id,
             rank: message.rank,
             cells: cells.clone(),
-            source: leg.source,
-            leg_index,
+            source: assigned.peer,
+            source_index,
             byte_count: needed.byte_count(),
             counted_until: context.now + context.granularity.scale_timeout(OVERDUE_AGE),
         });
         Some(Pull {
             id: self.pull_count,
             receiver: context.peer,
-            source: leg.source,
+            source: assigned.peer,
             rank: message.rank,
             // Children wait for the cells that a fallback completes.
-            priority: if leg_index == 0 { message.priority } else { 0 },
+            priority: if source_index == 0 {
+                message.priority
+            } else {
+                0
+            },
             cells,
             needed,
             is_remainder,
@@ -187,16 +194,18 @@ impl Receiver {
             .find(|a| a.message.id == pull.assignment);
         let assignment = assignment.expect("an assignment outlives its pulls");
         assignment.pull_count -= 1;
-        let leg = &mut assignment.legs[pull.leg_index];
+        let assigned = &mut assignment.sources[pull.source_index];
         let (byte_count, remainder) = match response.outcome {
             Outcome::Served {
                 byte_count,
                 remainder,
             } => (byte_count, remainder),
-            Outcome::Unready => return leg.abandon(ShortfallCause::Unready, widen(&pull.cells)),
-            Outcome::Failed => return leg.abandon(ShortfallCause::Failed, widen(&pull.cells)),
+            Outcome::Unready => {
+                return assigned.abandon(ShortfallCause::Unready, widen(&pull.cells));
+            }
+            Outcome::Failed => return assigned.abandon(ShortfallCause::Failed, widen(&pull.cells)),
         };
-        leg.received_bytes += byte_count;
+        assigned.received_bytes += byte_count;
         self.coverage.held_bytes += byte_count;
         let mut incomplete = RangeSet::new();
         if !remainder.is_empty() {
@@ -220,7 +229,7 @@ impl Receiver {
             if is_partial {
                 self.coverage.remainders.insert(range, remainder.clone());
             }
-            assignment.mark_exhausted(pull.leg_index, cells);
+            assignment.mark_exhausted(pull.source_index, cells);
         }
     }
 

@@ -60,7 +60,10 @@ impl Receiver {
         let has_ended = |assignment: &mut ActiveAssignment| {
             let cells = &assignment.message.cells;
             assignment.pull_count == 0
-                && assignment.legs.iter().all(|leg| leg.pending.is_empty())
+                && assignment
+                    .sources
+                    .iter()
+                    .all(|assigned| assigned.pending.is_empty())
                 && !self
                     .pulls
                     .iter()
@@ -76,11 +79,14 @@ impl Receiver {
             if result.source_bytes + result.fallback_bytes == 0 {
                 reporter.completed_cells = reporter.completed_cells.union(&held);
             }
-            let legs = self
+            let sources = self
                 .assignments
                 .iter()
-                .flat_map(|assignment| &assignment.legs);
-            let pending_bytes = legs.map(|leg| leg.pending.count()).sum::<u64>() << cell_shift;
+                .flat_map(|assignment| &assignment.sources);
+            let pending_bytes = sources
+                .map(|assigned| assigned.pending.count())
+                .sum::<u64>()
+                << cell_shift;
             reporter.is_urgent |= pending_bytes as f64
                 <= reporter.peak_bytes_per_s * reporter.interval.as_secs_f64()
                 || result
@@ -95,7 +101,7 @@ impl Receiver {
     pub fn get_next_report(&self, upload: UploadLoad) -> Option<(Duration, bool)> {
         let reporter = &self.reporter;
         let has_results = !reporter.ended_assignments.is_empty();
-        let has_news = !reporter.completed_cells.is_empty()
+        let has_changes = !reporter.completed_cells.is_empty()
             || upload.sent_bytes != reporter.reported_sent_bytes;
         let is_starved = self.assignments.is_empty() && !self.is_complete();
         let doubling_count =
@@ -106,10 +112,14 @@ impl Receiver {
                 reporter.reported_at + URGENT_INTERVAL.min(reporter.interval),
                 false,
             ))
-        } else if is_starved && !has_results && (!has_news || snapshot_at <= reporter.reported_at) {
+        } else if is_starved
+            && !has_results
+            && (!has_changes || snapshot_at <= reporter.reported_at)
+        {
             Some((snapshot_at, true))
         } else {
-            (has_news || has_results).then_some((reporter.reported_at + reporter.interval, false))
+            (has_changes || has_results)
+                .then_some((reporter.reported_at + reporter.interval, false))
         }
     }
 
