@@ -18,6 +18,8 @@ const UNPLANNED_COST: f64 = 1.0;
 const TIGHT_SHARE: f64 = 0.85;
 /// The demand for a region, in multiples of a holder's rate, from which it is hot.
 const HOT_DEMAND_FACTOR: f64 = 100.0;
+/// The number of assignments from which a holder takes no more of a hot region.
+const MAX_HOT_ASSIGNMENT_COUNT: usize = 32;
 
 impl Planner {
     /// Iterates over the live holders of the segments of `cells`, each with its share.
@@ -80,6 +82,16 @@ impl Planner {
         demand >= HOT_DEMAND_FACTOR * self.get_upload_rate(holder)
     }
 
+    /// Returns whether `source` is a holder of a hot `region` that must not get more of its requests
+    /// now. Thousands of them would saturate its link with handshakes and delay its lease.
+    pub(super) fn is_hot_and_full(&self, source: PeerKey, region: &Region) -> bool {
+        self.holders.contains_key(source)
+            && self.is_hot(source, region)
+            && (self.peers[source].receivers.len() >= MAX_HOT_ASSIGNMENT_COUNT
+                || self.get_upload_rounds(source)
+                    >= self.settings.holder_rounds * self.settings.overbooking)
+    }
+
     /// Returns the cells of a hot region that the holders have sent twice, and leave to the relays.
     pub(super) fn select_hot_cells(&self, holder: PeerKey, region: &Region) -> CellMask {
         match self.is_hot(holder, region) {
@@ -120,6 +132,9 @@ impl Planner {
         let version = &self.versions[&request.version];
         let entry = &request.entries[index as usize];
         let region = version.get_region(entry.region);
+        if self.is_hot_and_full(holder, region) && !self.is_small(request) {
+            return None;
+        }
         let cells = cells & !self.select_reserved_cells(holder, request, region);
         let uncopied = cells & !self.select_copied(request, entry, region);
         let planned = version.select_planned(holder, entry.region, uncopied);

@@ -15,8 +15,10 @@ use crate::request::Request;
 const RELAY_SAMPLE_COUNT: usize = 12;
 /// The penalties, in rounds, of a holder, of a holder of hot cells and of a suspended source.
 const HOLDER_COST: f64 = 1.0;
-pub(super) const HOT_HOLDER_COST: f64 = 100.0;
-const SUSPENDED_COST: f64 = 1000.0;
+const HOT_HOLDER_COST: f64 = 100.0;
+pub(super) const SUSPENDED_COST: f64 = 50.0;
+/// The penalty of a source at which this receiver has failed.
+const FAILING_COST: f64 = 1000.0;
 /// The base-2 logarithm of the number of exhausted relays of a cell after which no further partial
 /// relay is tried.
 const MAX_EXHAUSTED_RELAY_EXPONENT: usize = 3;
@@ -69,7 +71,7 @@ impl Planner {
                         break;
                     };
                     let Some(pick) =
-                        pick.filter(|pick| self.get_upload_rounds(pick.source) < limit_rounds)
+                        pick.filter(|pick| self.can_take_more(key, pick, limit_rounds))
                     else {
                         self.route_through_stage(target);
                         break;
@@ -80,6 +82,17 @@ impl Planner {
                 }
             }
         }
+    }
+
+    /// Returns whether the source of `pick` is below `limit_rounds`, and below the limits of a hot
+    /// holder if a relay offers some of the cells.
+    fn can_take_more(&self, key: PeerKey, pick: &Pick, limit_rounds: f64) -> bool {
+        let request = &self.requests[key];
+        let id = request.entries[pick.entry as usize].region;
+        let region = self.versions[&request.version].get_region(id);
+        let has_relays = pick.cells & region.copies.select_positive() != 0;
+        self.get_upload_rounds(pick.source) < limit_rounds
+            && !(has_relays && self.is_hot_and_full(pick.source, region))
     }
 
     fn select_needed_pieces(&self, key: PeerKey, pieces: &[Piece]) -> Pieces {
@@ -108,14 +121,18 @@ impl Planner {
                 let entry = &request.entries[index as usize];
                 let skipped = match takes_busy_holders {
                     true => 0,
-                    false => entry.get_needed() & version.get_stored_cells(entry.region),
+                    false => {
+                        entry.get_needed()
+                            & version.get_stored_cells(entry.region)
+                            & !request.select_remainders(entry.region)
+                    }
                 };
                 is_waiting_for_holder |= skipped != 0;
                 let cells = entry.get_needed() & !skipped;
                 (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
             });
         match pick {
-            Some(pick) if self.get_upload_rounds(pick.source) < MAX_RESCUE_BACKLOG_ROUNDS => {
+            Some(pick) if self.can_take_more(key, &pick, MAX_RESCUE_BACKLOG_ROUNDS) => {
                 self.assign_pick(key, pick);
             }
             // No indexed cell has a source, but a later one may.
@@ -219,7 +236,9 @@ impl Planner {
         let failures = &self.requests[target.request].failures;
         let mut relayed = 0;
         for pick in self.iter_untried_relays(target, cells) {
-            if !failures.contains_key(&pick.source) && pick.cost < SUSPENDED_COST {
+            if !failures.contains_key(&pick.source)
+                && !self.peers[pick.source].is_suspended(self.now)
+            {
                 relayed |= pick.cells;
             }
             if relayed == cells {
@@ -269,8 +288,13 @@ impl Planner {
         penalty: f64,
     ) -> Pick {
         let request = &self.requests[target.request];
-        let is_failing =
-            self.peers[source].is_suspended(self.now) || request.failures.contains_key(&source);
+        let failure_cost = if request.failures.contains_key(&source) {
+            FAILING_COST
+        } else if self.peers[source].is_suspended(self.now) {
+            SUSPENDED_COST
+        } else {
+            0.0
+        };
         let kind = match self.holders.contains_key(source) {
             true => PickKind::FirstCopy,
             false => PickKind::Relay,
@@ -283,7 +307,7 @@ impl Planner {
             cost: penalty
                 + self.get_upload_rounds(source).min(HOT_HOLDER_COST)
                 + self.get_connection_cost(request, source)
-                + if is_failing { SUSPENDED_COST } else { 0.0 },
+                + failure_cost,
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The receiver pulls each block from whichever source is free, so no byte is sent twice.
 
-use super::recovery::HOT_HOLDER_COST;
+use super::recovery::SUSPENDED_COST;
 use super::{MAX_ASSIGNMENT_COUNT, select_cheapest};
 use crate::assignments::{ActiveAssignment, Piece, Pieces};
 use crate::index::EntryRef;
@@ -45,7 +45,7 @@ impl Planner {
             let picks = self.iter_holding_sources(EntryRef::new(key, piece.entry), piece.cells);
             select_cheapest(picks.filter(|pick| {
                 pick.source != source
-                    && pick.cost < HOT_HOLDER_COST
+                    && pick.cost < SUSPENDED_COST
                     && self.get_upload_rounds(pick.source) < max_rounds
             }))
         });
