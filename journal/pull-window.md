@@ -59,6 +59,15 @@ Deferred pulls are outside the window, and their responses can arrive together. 
 frame, and charging deferred pulls a little, removed most of the loss. The small pulls cost 25% more
 CPU, so they apply only below 500 kB/s.
 
+## What broke with 6,000 workers at 100 kB/s
+
+The first run of `hotspot` at scale `wide`, with `--slowdown 2`, did not finish in 130 s and lost 22%
+of the sent bytes. A pull stopped counting toward the window after a fixed 400 ms, but a full window
+took longer than that to arrive. So the window limited nothing, losses made more pulls overdue, and
+connections were dropped as stalled while they waited for a retransmission. Both times now follow
+the mean round trip. With 720 workers and one-frame pulls, that took the loss from 3.0% to 0.2% and
+the ratio from 1.23 to 1.19.
+
 ## Left open
 
 A relay with a 20 kB/s uplink delays its own requests and acknowledgements by 450 ms per frame. It

@@ -34,9 +34,10 @@ const MAX_PULL_BYTES: u64 = 1 << 20;
 /// The receiver's window is divided into at least this many pulls. The CPU time of a transfer is
 /// proportional to the number of its pulls, and the delay of a relay hop to their size.
 const PULLS_PER_WINDOW: u64 = 5;
-/// A pull stops counting toward the receiver's window when it is this much older than the
-/// window's horizon. Its source is then slow or stalled, and others should get the link.
-const OVERDUE_AGE: Duration = Duration::from_millis(400);
+/// A pull stops counting toward the receiver's window after this many mean round trips, and no
+/// sooner than this age. Its source is then slow or stalled, and others should get the link.
+const OVERDUE_ROUND_TRIPS: u32 = 5;
+const MIN_OVERDUE_AGE: Duration = Duration::from_millis(600);
 /// The unused time that a download limit carries over.
 const LIMIT_BURST: Duration = Duration::from_millis(20);
 
@@ -84,7 +85,8 @@ impl Worker {
             .window
             .get_bytes(now, self.request_delay)
             .min(MAX_WINDOW_BYTES);
-        let is_slow = (1..SLOW_BYTES_PER_S).contains(&self.rate_meter.get_bytes_per_s());
+        let is_slow = self.rate_meter.get_bytes_per_s() < SLOW_BYTES_PER_S
+            && recent_bytes < BASE_WINDOW_BYTES;
         let (base_bytes, min_pull_bytes) = match is_slow {
             true => (SLOW_BASE_WINDOW_BYTES, SLOW_PULL_BYTES),
             false => (BASE_WINDOW_BYTES, MIN_PULL_BYTES),
@@ -119,7 +121,8 @@ impl Worker {
 
     /// Returns the part of the receiver's window that the outstanding pulls occupy.
     fn count_window_bytes(&self, now: Duration) -> u64 {
-        let overdue_age = self.window.get_horizon() + OVERDUE_AGE;
+        let overdue_age =
+            MIN_OVERDUE_AGE.max(self.window.get_mean_round_trip() * OVERDUE_ROUND_TRIPS);
         let (mut active_bytes, mut deferred_bytes) = (0, 0);
         for pull in self.pulls.values() {
             if pull.is_deferred {

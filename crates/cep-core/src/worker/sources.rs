@@ -8,10 +8,12 @@ use super::window::DeliveryWindow;
 
 /// The limit of open source connections, which keeps a worker below 256 descriptors.
 pub const MAX_SOURCE_COUNT: usize = 64;
-/// A source that owes a response is probed after this much silence.
-const PROBE_DELAY: Duration = Duration::from_millis(800);
-/// A source that owes a response has failed after this much silence.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A source that owes a response has failed after this many mean round trips of silence, within
+/// these bounds, and is probed after a third of that. On a slow link, one retransmission can take
+/// seconds.
+const STALL_ROUND_TRIPS: u32 = 16;
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A relay that answers probes has failed after this long without a block. It exceeds the time
 /// for which a correct relay defers a pull.
 const RELAY_DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -90,7 +92,13 @@ impl Sources {
         }
     }
 
-    pub fn find_silent(&self, now: Duration) -> Vec<(SocketAddr, Silence)> {
+    pub fn find_silent(
+        &self,
+        now: Duration,
+        mean_round_trip: Duration,
+    ) -> Vec<(SocketAddr, Silence)> {
+        let stall_timeout =
+            (mean_round_trip * STALL_ROUND_TRIPS).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
         let classify = |state: &SourceState| {
             let silence = now.saturating_sub(state.heard_at);
             let is_withholding = !state.is_holder
@@ -98,10 +106,11 @@ impl Sources {
                 && now.saturating_sub(state.delivered_at) >= RELAY_DELIVERY_TIMEOUT;
             if state.is_idle() {
                 None
-            } else if silence >= STALL_TIMEOUT || is_withholding {
+            } else if silence >= stall_timeout || is_withholding {
                 Some(Silence::Stalled)
             } else {
-                (silence >= PROBE_DELAY && !state.is_probe_pending).then_some(Silence::NeedsProbe)
+                (silence >= stall_timeout / 3 && !state.is_probe_pending)
+                    .then_some(Silence::NeedsProbe)
             }
         };
         let states = self.states.iter();

@@ -97,7 +97,10 @@ impl Worker {
             self.sources.skip_pause(now, delay);
             self.availability.skip_pause(now, delay);
         }
-        for (address, silence) in self.sources.find_silent(now) {
+        for (address, silence) in self
+            .sources
+            .find_silent(now, self.window.get_mean_round_trip())
+        {
             match silence {
                 Silence::NeedsProbe => self.probe(now, address),
                 Silence::Stalled => self.disconnect(address),

@@ -20,6 +20,7 @@ pub(super) struct DeliveryWindow {
     deliveries: VecDeque<(Duration, u64)>,
     delivered_bytes: u64,
     min_round_trip: Option<Duration>,
+    mean_round_trip: Option<Duration>,
 }
 
 impl DeliveryWindow {
@@ -28,11 +29,20 @@ impl DeliveryWindow {
             self.min_round_trip
                 .map_or(round_trip, |min| min.min(round_trip)),
         );
+        self.mean_round_trip = Some(
+            self.mean_round_trip
+                .map_or(round_trip, |mean| (mean * 7 + round_trip) / 8),
+        );
         self.deliveries.push_back((now, byte_count));
         self.delivered_bytes += byte_count;
     }
 
-    pub fn get_horizon(&self) -> Duration {
+    /// Returns the moving average of the time that pulls spend outside their sources.
+    pub fn get_mean_round_trip(&self) -> Duration {
+        self.mean_round_trip.unwrap_or_default()
+    }
+
+    fn get_horizon(&self) -> Duration {
         self.min_round_trip.unwrap_or_default() + QUEUE_TARGET
     }
 
