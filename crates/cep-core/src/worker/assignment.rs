@@ -15,7 +15,7 @@ use super::positions::{PositionSet, clip};
 pub(super) type AssignmentKey = (u8, u64);
 
 /// One source of an assignment, and the positions that have yet to be requested from it.
-pub(super) struct Leg {
+pub(super) struct AssignedSource {
     pub address: SocketAddr,
     pub peer: Option<PeerId>,
     pub node: Option<NodeId>,
@@ -26,7 +26,7 @@ pub(super) struct Leg {
     shortfalls: BTreeMap<ShortfallCause, PositionSet>,
 }
 
-impl Leg {
+impl AssignedSource {
     fn new(address: SocketAddr, peer: Option<PeerId>, node: Option<NodeId>) -> Self {
         Self {
             address,
@@ -64,37 +64,48 @@ pub(super) struct ActiveAssignment {
     pub priority: u8,
     pub positions: RangeSet,
     /// The source, followed by the fallbacks.
-    pub legs: Vec<Leg>,
+    pub sources: Vec<AssignedSource>,
     pub pull_count: usize,
 }
 
 impl ActiveAssignment {
     pub fn from_leader(message: Assignment, coverage: &Coverage) -> Self {
         let sources = std::iter::once(&message.source).chain(&message.fallbacks);
-        let legs = sources.map(|source| Leg::new(source.address, Some(source.peer), source.node));
+        let sources = sources
+            .map(|source| AssignedSource::new(source.address, Some(source.peer), source.node));
         let positions = coverage.positions.expand_cells(&message.cells);
-        Self::new(legs.collect(), positions, message.priority, Some(message))
+        Self::new(
+            sources.collect(),
+            positions,
+            message.priority,
+            Some(message),
+        )
     }
 
     /// A direct pull precedes the leader's assignments, because it may be what shows that a range
     /// is unavailable. The retry of a denied range precedes other direct pulls.
     pub fn direct(pull: DirectPull) -> Self {
-        let leg = Leg::new(pull.address, None, Some(pull.node));
-        Self::new(vec![leg], pull.positions, u8::from(!pull.is_retry), None)
+        let assigned = AssignedSource::new(pull.address, None, Some(pull.node));
+        Self::new(
+            vec![assigned],
+            pull.positions,
+            u8::from(!pull.is_retry),
+            None,
+        )
     }
 
     fn new(
-        mut legs: Vec<Leg>,
+        mut sources: Vec<AssignedSource>,
         positions: RangeSet,
         priority: u8,
         message: Option<Assignment>,
     ) -> Self {
-        legs[0].pending.extend(positions.iter());
+        sources[0].pending.extend(positions.iter());
         Self {
             message,
             priority,
             positions,
-            legs,
+            sources,
             pull_count: 0,
         }
     }
@@ -110,7 +121,9 @@ impl ActiveAssignment {
     }
 
     pub fn has_pending(&self) -> bool {
-        self.legs.iter().any(|leg| !leg.pending.is_empty())
+        self.sources
+            .iter()
+            .any(|assigned| !assigned.pending.is_empty())
     }
 
     /// Also waits for the pulls of other assignments within its cells, so that the leader does
@@ -121,18 +134,18 @@ impl ActiveAssignment {
 
     pub fn revoke(&mut self, positions: &RangeSet) {
         self.positions = self.positions.subtract(positions);
-        for leg in &mut self.legs {
+        for assigned in &mut self.sources {
             for range in positions.ranges() {
-                leg.pending.remove(range.clone());
+                assigned.pending.remove(range.clone());
             }
         }
     }
 
-    /// Records that the source of `leg_index` will never have `positions`, and passes them to
+    /// Records that the source of `source_index` will never have `positions`, and passes them to
     /// the next fallback.
-    pub fn pass_on(&mut self, leg_index: usize, positions: &RangeSet) {
-        self.legs[leg_index].add_shortfall(ShortfallCause::Exhausted, positions);
-        if let Some(fallback) = self.legs.get_mut(leg_index + 1) {
+    pub fn mark_exhausted(&mut self, source_index: usize, positions: &RangeSet) {
+        self.sources[source_index].add_shortfall(ShortfallCause::Exhausted, positions);
+        if let Some(fallback) = self.sources.get_mut(source_index + 1) {
             fallback.pending.extend(positions.iter());
         }
     }
@@ -141,13 +154,16 @@ impl ActiveAssignment {
     pub fn into_result(self, coverage: &Coverage) -> Option<AssignmentResult> {
         let mut result = AssignmentResult {
             id: self.message?.id,
-            source_bytes: self.legs[0].received_bytes,
-            fallback_bytes: self.legs[1..].iter().map(|leg| leg.received_bytes).sum(),
+            source_bytes: self.sources[0].received_bytes,
+            fallback_bytes: self.sources[1..]
+                .iter()
+                .map(|assigned| assigned.received_bytes)
+                .sum(),
             shortfalls: Vec::new(),
         };
-        for leg in self.legs {
-            let peer = leg.peer?;
-            for (cause, positions) in leg.shortfalls {
+        for assigned in self.sources {
+            let peer = assigned.peer?;
+            for (cause, positions) in assigned.shortfalls {
                 let missing = coverage.intersect_missing(&positions.into_iter().collect());
                 let cells = coverage.positions.collect_cells(missing.iter());
                 if !cells.is_empty() {

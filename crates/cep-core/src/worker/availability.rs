@@ -66,7 +66,7 @@ struct Holder {
     address: Option<SocketAddr>,
     positions: RangeSet,
     evidence_at: Duration,
-    vouched_at: Duration,
+    reported_live_at: Duration,
     answered_at: Option<Duration>,
     /// Whether this worker's last attempt to reach the holder failed.
     is_failing: bool,
@@ -123,12 +123,12 @@ pub(super) struct Availability {
 
 impl Availability {
     /// Adds that `node` holds `positions`. The time without evidence starts with the first
-    /// holders, so news of a replica that is already dead does not postpone a report.
+    /// holders, so learning of a replica that is already dead does not postpone a report.
     pub fn add_holdings(&mut self, now: Duration, node: NodeId, positions: &RangeSet) {
         let started_at = *self.started_at.get_or_insert(now);
         let holder = self.holders.entry(node).or_insert_with(|| Holder {
             evidence_at: started_at,
-            vouched_at: started_at,
+            reported_live_at: started_at,
             ..Holder::default()
         });
         holder.positions = holder.positions.union(positions);
@@ -152,7 +152,7 @@ impl Availability {
         self.status_at = now.min(self.status_at + MAX_STATUS_INTERVAL);
         for (node, holder) in &mut self.holders {
             if !status.silent_holders.contains(node) {
-                holder.vouched_at = holder.vouched_at.max(self.status_at);
+                holder.reported_live_at = holder.reported_live_at.max(self.status_at);
                 if !holder.is_failing {
                     holder.evidence_at = holder.evidence_at.max(self.status_at);
                 }
@@ -205,7 +205,7 @@ impl Availability {
         };
         for holder in self.holders.values_mut() {
             if holder.is_failing && holder.positions.overlaps(&bounds) {
-                holder.evidence_at = holder.evidence_at.max(holder.vouched_at);
+                holder.evidence_at = holder.evidence_at.max(holder.reported_live_at);
             }
         }
     }
@@ -275,7 +275,7 @@ impl Availability {
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         for holder in self.holders.values_mut() {
             holder.evidence_at = now.min(holder.evidence_at + pause);
-            holder.vouched_at = now.min(holder.vouched_at + pause);
+            holder.reported_live_at = now.min(holder.reported_live_at + pause);
             holder.failing_since = None;
             holder.denials.clear();
         }
@@ -323,10 +323,10 @@ impl Availability {
     /// Returns the probes and direct pulls that are due.
     pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
         let since = |time: Duration| now.saturating_sub(time);
-        // The leader assigns neither what only unvouched holders have, nor what it knows as lost.
+        // The leader assigns neither what only silent holders have, nor what it knows as lost.
         let unplanned = self
             .find_unsupported(coverage, false, |holder| {
-                since(holder.vouched_at.min(holder.evidence_at)) >= PROBE_THRESHOLD
+                since(holder.reported_live_at.min(holder.evidence_at)) >= PROBE_THRESHOLD
             })
             .union(&coverage.intersect_missing(&self.lost));
         let unconfirmed = self.find_unconfirmed();
@@ -345,10 +345,10 @@ impl Availability {
                 holder.next_probe_at = now + PROBE_INTERVAL;
                 recovery.probes.push(address);
             }
-            let is_vouched_for = since(holder.vouched_at) < PROBE_THRESHOLD;
+            let is_reported_live = since(holder.reported_live_at) < PROBE_THRESHOLD;
             let is_unleased =
-                since(holder.vouched_at) >= DIRECT_THRESHOLD && holder.answered_at.is_some();
-            let is_leased = is_vouched_for && since(holder.evidence_at) < PROBE_THRESHOLD;
+                since(holder.reported_live_at) >= DIRECT_THRESHOLD && holder.answered_at.is_some();
+            let is_leased = is_reported_live && since(holder.evidence_at) < PROBE_THRESHOLD;
             if needed.is_empty() || holder.is_failing || !(is_unleased || is_leased) {
                 continue;
             }

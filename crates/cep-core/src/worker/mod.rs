@@ -7,6 +7,7 @@
 mod assignment;
 mod availability;
 mod coverage;
+mod deliveries;
 mod positions;
 mod pulls;
 mod relay;
@@ -31,8 +32,9 @@ use availability::Availability;
 pub use availability::{UNAVAILABLE_THRESHOLD, UnavailableReason};
 pub use coverage::ClaimedBlock;
 use coverage::Coverage;
+pub use deliveries::Delivery;
 use pulls::OutstandingPull;
-pub use pulls::{Delivery, PlannedPull};
+pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 use reporter::Reporter;
 use sources::Sources;

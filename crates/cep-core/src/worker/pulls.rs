@@ -1,4 +1,4 @@
-//! Issues pulls within the windows, and applies their results.
+//! Issues pulls within the windows.
 //!
 //! Two windows bound the outstanding bytes. The receiver's window prevents incast on its own
 //! link. Each source's window keeps a slow source from occupying all of that.
@@ -7,11 +7,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{GROUP_BYTES, LEAF_BYTES, PeerId};
-use cep_messages::dispatch::{Rank, ShortfallCause};
-use cep_messages::pull::{Absence, BlockOutcome, MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
+use cep_messages::dispatch::Rank;
+use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
 use super::assignment::AssignmentKey;
-use super::{Action, ClaimedBlock, UnavailableReason, Worker};
+use super::{Action, ClaimedBlock, Worker};
 
 /// The receiver's window before any delivery. Later windows add the recent deliveries.
 const BASE_WINDOW_BYTES: u64 = 40 << 10;
@@ -53,28 +53,14 @@ pub struct PlannedPull {
     pub blocks: Vec<ClaimedBlock>,
 }
 
-/// A response whose served leaves are verified and stored.
-#[derive(Clone, Debug)]
-pub struct Delivery {
-    pub id: u64,
-    /// One entry per block of the pull.
-    pub outcomes: Vec<BlockOutcome>,
-    /// The selected bytes among the served leaves.
-    pub selected_bytes: u64,
-    /// The size of the response.
-    pub wire_bytes: u64,
-    /// How long the pull waited in the source.
-    pub source_wait: Duration,
-}
-
 pub(super) struct OutstandingPull {
     pub address: SocketAddr,
     pub assignment: AssignmentKey,
-    leg_index: usize,
+    pub source_index: usize,
     pub blocks: Vec<ClaimedBlock>,
-    byte_count: u64,
-    sent_at: Duration,
-    is_deferred: bool,
+    pub byte_count: u64,
+    pub sent_at: Duration,
+    pub is_deferred: bool,
 }
 
 impl Worker {
@@ -87,9 +73,10 @@ impl Worker {
             .min(MAX_WINDOW_BYTES);
         let is_slow = self.rate_meter.get_bytes_per_s() < SLOW_BYTES_PER_S
             && recent_bytes < BASE_WINDOW_BYTES;
-        let (base_bytes, min_pull_bytes) = match is_slow {
-            true => (SLOW_BASE_WINDOW_BYTES, SLOW_PULL_BYTES),
-            false => (BASE_WINDOW_BYTES, MIN_PULL_BYTES),
+        let (base_bytes, min_pull_bytes) = if is_slow {
+            (SLOW_BASE_WINDOW_BYTES, SLOW_PULL_BYTES)
+        } else {
+            (BASE_WINDOW_BYTES, MIN_PULL_BYTES)
         };
         let pull_bytes = 1
             << (recent_bytes / PULLS_PER_WINDOW)
@@ -97,19 +84,20 @@ impl Worker {
                 .ilog2();
         let mut free_bytes =
             (base_bytes + recent_bytes).saturating_sub(self.count_window_bytes(now));
-        // Children may be waiting for the edges that a fallback supplies, so later legs go first.
-        let legs = self.assignments.iter().flat_map(|(&key, assignment)| {
-            let legs = assignment.legs.iter().enumerate().rev();
-            legs.filter(|(_, leg)| !leg.pending.is_empty())
+        // Children may be waiting for the edges that a fallback supplies, so fallbacks go first.
+        let sources = self.assignments.iter().flat_map(|(&key, assignment)| {
+            let sources = assignment.sources.iter().enumerate().rev();
+            sources
+                .filter(|(_, assigned)| !assigned.pending.is_empty())
                 .map(move |(index, _)| (key, index))
         });
-        for (key, leg_index) in legs.collect::<Vec<_>>() {
+        for (key, source_index) in sources.collect::<Vec<_>>() {
             while free_bytes > 0 {
                 if now < self.next_pull_at {
                     self.may_pull = true;
                     return;
                 }
-                let Some(byte_count) = self.issue_pull(now, key, leg_index, pull_bytes) else {
+                let Some(byte_count) = self.issue_pull(now, key, source_index, pull_bytes) else {
                     break;
                 };
                 free_bytes = free_bytes.saturating_sub(byte_count);
@@ -135,34 +123,34 @@ impl Worker {
     }
 
     /// Returns the time that `byte_count` takes at the download limit.
-    fn get_limited_duration(&self, byte_count: u64) -> Duration {
+    pub(super) fn get_limited_duration(&self, byte_count: u64) -> Duration {
         let limit = self
             .download_limit
             .map_or(f64::INFINITY, |limit| limit.max(1) as f64);
         Duration::from_secs_f64(byte_count as f64 / limit)
     }
 
-    /// Issues the next pull of a leg if its source's window allows, and returns its size.
+    /// Issues an assignment's next pull from one source if its window allows, and returns its size.
     fn issue_pull(
         &mut self,
         now: Duration,
         key: AssignmentKey,
-        leg_index: usize,
+        source_index: usize,
         pull_bytes: u64,
     ) -> Option<u64> {
         let assignment = self.assignments.get_mut(&key)?;
         let rank = assignment.get_rank();
         // A fallback's pulls are small, and complete cells that children wait for.
-        let priority = if leg_index == 0 {
+        let priority = if source_index == 0 {
             assignment.priority
         } else {
             0
         };
-        let leg = &mut assignment.legs[leg_index];
-        if leg.pending.is_empty() {
+        let assigned = &mut assignment.sources[source_index];
+        if assigned.pending.is_empty() {
             return None;
         }
-        let source = self.sources.open(now, leg.address)?;
+        let source = self.sources.open(now, assigned.address)?;
         // Two pulls are always allowed, so that one is on its way while the other is served.
         let window_bytes = pull_bytes * 3 / 2 + source.window.get_bytes(now, self.request_delay);
         let is_full = source.outstanding_bytes >= window_bytes;
@@ -171,18 +159,18 @@ impl Worker {
             let mut pulls = self
                 .pulls
                 .values()
-                .filter(|pull| pull.address == leg.address);
+                .filter(|pull| pull.address == assigned.address);
             pulls.all(|pull| pull.is_deferred && pull.assignment != key)
         };
         if source.pull_count >= MAX_SOURCE_PULL_COUNT || (is_full && !is_blocked_by_others()) {
             return None;
         }
         // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
-        let shift = (pull_bytes / LEAF_BYTES).ilog2() + leg.empty_response_count;
+        let shift = (pull_bytes / LEAF_BYTES).ilog2() + assigned.empty_response_count;
         let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
         let blocks = self
             .coverage
-            .claim(&mut leg.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+            .claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
         let byte_count = blocks
             .iter()
             .map(|block| block.leaves.count() * LEAF_BYTES)
@@ -196,7 +184,7 @@ impl Worker {
         if blocks.is_empty() {
             return None;
         }
-        let (address, is_from_holder) = (leg.address, leg.node.is_some());
+        let (address, is_from_holder) = (assigned.address, assigned.node.is_some());
         let source = self.sources.get_mut(address)?;
         source.is_holder |= is_from_holder;
         source.pull_count += 1;
@@ -206,7 +194,7 @@ impl Worker {
         self.actions.push_back(Action::Pull(PlannedPull {
             id,
             address,
-            source: leg.peer,
+            source: assigned.peer,
             is_from_holder,
             rank,
             priority,
@@ -216,7 +204,7 @@ impl Worker {
         let pull = OutstandingPull {
             address,
             assignment: key,
-            leg_index,
+            source_index,
             blocks,
             byte_count,
             sent_at: now,
@@ -224,175 +212,5 @@ impl Worker {
         };
         self.pulls.insert(id, pull);
         Some(byte_count)
-    }
-
-    /// The source has deferred pull `id`, which therefore no longer occupies the link.
-    pub fn handle_deferred(&mut self, now: Duration, id: u64) {
-        if let Some(pull) = self.pulls.get_mut(&id) {
-            pull.is_deferred = true;
-            let address = pull.address;
-            self.handle_activity(now, address);
-            self.may_pull = true;
-        }
-    }
-
-    /// Ends a pull. A delivery for a pull that has already ended is ignored.
-    pub fn handle_delivery(&mut self, now: Duration, delivery: &Delivery) {
-        let Some(pull) = self.end_pull(delivery.id) else {
-            return;
-        };
-        let round_trip = now
-            .saturating_sub(pull.sent_at)
-            .saturating_sub(delivery.source_wait);
-        self.window
-            .record_delivery(now, delivery.wire_bytes, round_trip);
-        self.rate_meter.record_delivery(now, delivery.wire_bytes);
-        if let Some(source) = self.sources.get_mut(pull.address) {
-            source
-                .window
-                .record_delivery(now, delivery.wire_bytes, round_trip);
-            source.heard_at = now;
-            source.delivered_at = now;
-        }
-        self.availability.handle_answer(now, pull.address);
-        self.held_bytes += delivery.selected_bytes;
-        let unserved_bytes = pull.byte_count.saturating_sub(delivery.wire_bytes);
-        self.next_pull_at = self
-            .next_pull_at
-            .saturating_sub(self.get_limited_duration(unserved_bytes));
-        for (block, outcome) in pull.blocks.iter().zip(&delivery.outcomes) {
-            self.apply_outcome(now, &pull, block, outcome);
-        }
-        if let Some(assignment) = self.assignments.get_mut(&pull.assignment) {
-            let leg = &mut assignment.legs[pull.leg_index];
-            leg.received_bytes += delivery.selected_bytes;
-            leg.empty_response_count = match delivery.selected_bytes {
-                0 if leg.node.is_some() => (leg.empty_response_count + 1).min(u64::BITS),
-                _ => 0,
-            };
-        }
-    }
-
-    fn apply_outcome(
-        &mut self,
-        now: Duration,
-        pull: &OutstandingPull,
-        block: &ClaimedBlock,
-        outcome: &BlockOutcome,
-    ) {
-        let (served, absence) = match outcome {
-            BlockOutcome::Complete => (&block.leaves, None),
-            BlockOutcome::Partial { served, reason } => (served, Some(*reason)),
-        };
-        self.coverage.add_held(block.segment, served);
-        let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
-            return;
-        };
-        let leg = &mut assignment.legs[pull.leg_index];
-        let segment = self
-            .coverage
-            .positions
-            .get_segment(block.segment)
-            .map(|segment| segment.get_range());
-        if !served.is_empty() {
-            self.availability.handle_delivery(&block.positions);
-            if let (None, Some(segment)) = (leg.node, &segment) {
-                self.availability
-                    .handle_relay_delivery(now, segment.clone());
-            }
-        }
-        let Some(absence) = absence else {
-            if let Some(node) = leg.node {
-                self.availability.handle_service(node, &block.positions);
-            }
-            return;
-        };
-        let mut unserved = self.coverage.intersect_missing(&block.positions);
-        match (absence, leg.node, segment) {
-            (Absence::Unready, ..) => {
-                leg.add_shortfall(ShortfallCause::Unready, &unserved);
-                leg.abandon(ShortfallCause::Unready);
-                return;
-            }
-            // The holder has nothing of the segment.
-            (Absence::NotHeld, Some(node), Some(segment)) => {
-                unserved = unserved.union(&leg.take_pending(segment.clone()));
-                self.availability.handle_denial(
-                    now,
-                    node,
-                    &segment.into(),
-                    UnavailableReason::Missing,
-                );
-            }
-            // The leaves are missing only as long as the segment's other holders do not answer.
-            (Absence::NotPublished, Some(node), _) => {
-                self.availability.handle_denial(
-                    now,
-                    node,
-                    &unserved,
-                    UnavailableReason::Unreachable,
-                );
-            }
-            (Absence::Damaged, Some(node), _) => {
-                self.availability
-                    .handle_denial(now, node, &unserved, UnavailableReason::Corrupt);
-            }
-            _ => {}
-        }
-        assignment.pass_on(pull.leg_index, &unserved);
-    }
-
-    /// Removes pull `id` from every record.
-    fn end_pull(&mut self, id: u64) -> Option<OutstandingPull> {
-        let pull = self.pulls.remove(&id)?;
-        pull.blocks
-            .iter()
-            .for_each(|block| self.coverage.release(block));
-        if let Some(source) = self.sources.get_mut(pull.address) {
-            source.pull_count -= 1;
-            source.outstanding_bytes -= pull.byte_count;
-        }
-        if let Some(assignment) = self.assignments.get_mut(&pull.assignment) {
-            assignment.pull_count -= 1;
-        }
-        self.relay_revision += 1;
-        self.may_pull = true;
-        Some(pull)
-    }
-
-    /// The connection to `address` has failed or has carried an invalid response. Ends its pulls
-    /// and stops every assignment from using it.
-    pub fn handle_source_failure(&mut self, address: SocketAddr) {
-        let Some(source) = self.sources.remove(address) else {
-            return;
-        };
-        if source.is_idle() {
-            return;
-        }
-        self.availability.handle_failure(source.heard_at, address);
-        let pulls = self
-            .pulls
-            .iter()
-            .filter(|(_, pull)| pull.address == address);
-        for id in pulls.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let Some(pull) = self.end_pull(id) else {
-                continue;
-            };
-            let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
-                continue;
-            };
-            for block in &pull.blocks {
-                assignment.legs[pull.leg_index]
-                    .add_shortfall(ShortfallCause::Failed, &block.positions);
-            }
-        }
-        let legs = self
-            .assignments
-            .values_mut()
-            .flat_map(|assignment| &mut assignment.legs);
-        for leg in legs.filter(|leg| leg.address == address) {
-            leg.abandon(ShortfallCause::Failed);
-        }
-        self.may_pull = true;
     }
 }

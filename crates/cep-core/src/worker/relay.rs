@@ -77,12 +77,12 @@ impl Worker {
                 .values()
                 .filter(|assignment| assignment.precedes(rank));
             assignments
-                .flat_map(|assignment| &assignment.legs)
-                .any(|leg| {
+                .flat_map(|assignment| &assignment.sources)
+                .any(|assigned| {
                     unclaimed
                         .ranges()
                         .iter()
-                        .any(|range| clip(&leg.pending, range.clone()).next().is_some())
+                        .any(|range| clip(&assigned.pending, range.clone()).next().is_some())
                 })
         };
         if is_in_flight || is_queued() {

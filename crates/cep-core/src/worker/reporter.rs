@@ -68,7 +68,7 @@ impl Reporter {
 
     /// Returns the next report and its time. `is_starved` says that cells are missing and no
     /// assignment of the leader is active.
-    pub fn get_next(&self, has_news: bool, is_starved: bool) -> Option<(ReportKind, Duration)> {
+    pub fn get_next(&self, has_changes: bool, is_starved: bool) -> Option<(ReportKind, Duration)> {
         let snapshot_at = self.synchronized_at + self.snapshot_interval;
         let (kind, delay) = if !self.is_attached {
             return None;
@@ -78,10 +78,10 @@ impl Reporter {
             (ReportKind::Progress, URGENT_INTERVAL.min(self.interval))
         } else if is_starved
             && self.ended_assignments.is_empty()
-            && (!has_news || snapshot_at <= self.reported_at)
+            && (!has_changes || snapshot_at <= self.reported_at)
         {
             return Some((ReportKind::Snapshot, snapshot_at));
-        } else if has_news || !self.ended_assignments.is_empty() {
+        } else if has_changes || !self.ended_assignments.is_empty() {
             (ReportKind::Progress, self.interval)
         } else {
             return None;

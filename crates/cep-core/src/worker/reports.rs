@@ -31,12 +31,12 @@ impl Worker {
 
     /// Whether the unrequested part of the assignments may not last until the next regular report.
     fn is_low_on_work(&self) -> bool {
-        let legs = self
+        let sources = self
             .assignments
             .values()
-            .flat_map(|assignment| &assignment.legs);
-        let leaf_count: u64 = legs
-            .flat_map(|leg| leg.pending.iter())
+            .flat_map(|assignment| &assignment.sources);
+        let leaf_count: u64 = sources
+            .flat_map(|assigned| assigned.pending.iter())
             .map(|range| range.end - range.start)
             .sum();
         let interval_bytes =
@@ -45,14 +45,14 @@ impl Worker {
     }
 
     pub(super) fn get_next_report(&self) -> Option<(ReportKind, Duration)> {
-        let has_news = self.coverage.has_resolved()
+        let has_changes = self.coverage.has_resolved()
             || self.upload_load.sent_bytes != self.reporter.reported_sent_bytes;
         let is_starved = !self.coverage.is_complete()
             && self
                 .assignments
                 .values()
                 .all(|assignment| assignment.message.is_none());
-        self.reporter.get_next(has_news, is_starved)
+        self.reporter.get_next(has_changes, is_starved)
     }
 
     /// Queues a report if one is due.

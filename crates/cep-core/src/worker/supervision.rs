@@ -159,7 +159,7 @@ impl Worker {
             .map(ActiveAssignment::direct)
         {
             let identify =
-                |assignment: &ActiveAssignment| (assignment.legs[0].node, assignment.priority);
+                |assignment: &ActiveAssignment| (assignment.sources[0].node, assignment.priority);
             let mut active = self
                 .assignments
                 .values()
