@@ -135,7 +135,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     def cat_file(
         self, path: str, start: int | None = None, end: int | None = None, **options: Any
     ) -> bytes:
-        """Returns `content[start:end]` of `path`, without a detour through the event loop."""
+        """Returns `content[start:end]` of `path`, without using the event loop."""
         return self.client.read(path, start, end)
 
     async def _cat_ranges(

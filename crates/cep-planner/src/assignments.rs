@@ -4,7 +4,7 @@ use cep_messages::dispatch::{Assignment, AssignmentId, Rank, WorkerCommand};
 use slotmap::Key;
 use smallvec::SmallVec;
 
-use crate::cells::{self, CellMask};
+use crate::cells::CellMask;
 use crate::index::{EntryIndex, EntryRef};
 use crate::peer::{Peer, PeerKey};
 use crate::planner::{Output, Planner};
@@ -106,17 +106,16 @@ impl Planner {
             .copied()
             .filter_map(get_source)
             .collect();
-        let (term, sequence) = (self.term, self.next_sequence());
+        let (term, sequence) = (self.term, self.allocate_sequence_number());
         let id = AssignmentId { term, sequence };
         let order = if draft.is_replacement { 0 } else { sequence };
         let request = &mut self.requests[key];
-        let masks = (draft.pieces.iter())
-            .map(|piece| (request.entries[piece.entry as usize].region, piece.cells));
+        let cells = request.collect_cells(&draft.pieces);
         request.unsent_assignments.push(Assignment {
             id,
             rank: Rank { term, order },
             priority: draft.priority,
-            cells: cells::collect_cells(masks),
+            cells,
             source,
             fallbacks,
         });
@@ -164,7 +163,7 @@ impl Planner {
         }
         for piece in &assignment.pieces {
             self.update_entry(EntryRef::new(key, piece.entry), |entry| {
-                entry.assigned |= piece.cells
+                entry.assigned |= piece.cells;
             });
         }
         self.requests[key].assignments.push(assignment);
@@ -186,7 +185,8 @@ impl Planner {
         mut predicate: impl FnMut(&ActiveAssignment) -> bool,
     ) -> Vec<ActiveAssignment> {
         let request = &mut self.requests[key];
-        let removed: Vec<_> = (request.assignments)
+        let removed: Vec<_> = request
+            .assignments
             .extract_if(.., |assignment| predicate(assignment))
             .collect();
         for assignment in &removed {
@@ -197,7 +197,9 @@ impl Planner {
                 source.receivers.swap_remove(index);
             }
             for piece in &assignment.pieces {
-                let assigned = (self.requests[key].assignments.iter())
+                let assigned = self.requests[key]
+                    .assignments
+                    .iter()
                     .fold(0, |cells, other| cells | other.get_cells(piece.entry));
                 self.update_entry(EntryRef::new(key, piece.entry), |entry| {
                     entry.assigned = assigned;
@@ -256,7 +258,8 @@ impl Planner {
             revocations: std::mem::take(&mut request.unsent_revocations),
             report_interval_ms: (self.pace.round_s * 1000.0) as u32,
         };
-        (self.outputs).push_back((self.peers[key].id, Output::Worker(command)));
+        self.outputs
+            .push_back((self.peers[key].id, Output::Worker(command)));
     }
 
     fn add_load(&mut self, key: PeerKey, assignment: &ActiveAssignment) {

@@ -214,7 +214,8 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(1);
         for _ in 0..200 {
             let starts: Vec<u64> = (0..8).map(|_| rng.random_range(0..600)).collect();
-            let set: RangeSet = (starts.iter())
+            let set: RangeSet = starts
+                .iter()
                 .map(|&start| start..start + rng.random_range(1..140))
                 .collect();
             assert_eq!(collect_cells(iter_masks(set.iter())), set);

@@ -34,7 +34,10 @@ impl Planner {
     /// Removes a version and its receivers.
     pub fn remove_version(&mut self, id: VersionId) {
         self.stop_stages(|stage| stage.version == id);
-        let receivers = (self.requests.iter()).filter(|(_, request)| request.version == id);
+        let receivers = self
+            .requests
+            .iter()
+            .filter(|(_, request)| request.version == id);
         for key in receivers.map(|(key, _)| key).collect::<Vec<_>>() {
             self.remove_key(key);
         }
@@ -126,7 +129,9 @@ impl Planner {
 
     fn insert_peer(&mut self, now: Duration, id: PeerId, address: Option<SocketAddr>) -> PeerKey {
         self.remove_peer(now, id);
-        let key = (self.peers).insert_with_key(|key| Peer::new(key, id, address));
+        let key = self
+            .peers
+            .insert_with_key(|key| Peer::new(key, id, address));
         self.keys.insert(id, key);
         key
     }

@@ -72,9 +72,10 @@ impl Pace {
     /// and fewer assignments, so an overloaded leader loses precision and not throughput.
     fn update_overload_factor(&mut self) {
         let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / self.round_s;
-        let change = match delay_rounds > MAX_QUEUE_DELAY_ROUNDS {
-            true => OVERLOAD_GROWTH,
-            false => OVERLOAD_DECAY,
+        let change = if delay_rounds > MAX_QUEUE_DELAY_ROUNDS {
+            OVERLOAD_GROWTH
+        } else {
+            OVERLOAD_DECAY
         };
         self.overload_factor = (self.overload_factor * change).clamp(1.0, MAX_OVERLOAD_FACTOR);
     }
@@ -94,9 +95,10 @@ fn get_mean(values: impl Iterator<Item = f64>) -> Option<f64> {
 impl Planner {
     /// Returns the remaining download time of `request` over the job's. At 1 it has no slack.
     pub(crate) fn get_urgency(&self, request: &Request) -> f64 {
-        match self.settings.minimize_mean_wait {
-            true => self.get_shortness(request),
-            false => self.get_remaining_s(request) / self.pace.time_left_s,
+        if self.settings.minimize_mean_wait {
+            self.get_shortness(request)
+        } else {
+            self.get_remaining_s(request) / self.pace.time_left_s
         }
     }
 
@@ -117,7 +119,8 @@ impl Planner {
 
     /// Returns the bytes of first copies that `holder` has yet to be assigned, in all versions.
     pub(crate) fn get_first_copy_bytes(&self, holder: PeerKey) -> u64 {
-        (self.active_versions.iter())
+        self.active_versions
+            .iter()
             .filter_map(|version| self.versions[version].first_copies.get_load(holder))
             .sum()
     }
@@ -143,7 +146,10 @@ impl Planner {
         let missing_bytes = workers.iter().map(|request| request.get_missing_bytes());
         self.pace.max_missing_bytes = missing_bytes.fold(1.0, f64::max);
         let download_times = workers.iter().map(|request| self.get_remaining_s(request));
-        self.pace.time_left_s = (self.holders.values().map(|holder| holder.first_copy_s))
+        self.pace.time_left_s = self
+            .holders
+            .values()
+            .map(|holder| holder.first_copy_s)
             .chain(get_quantile(download_times, TIME_LEFT_QUANTILE))
             .fold(f64::MIN_POSITIVE, f64::max);
         let round_s =

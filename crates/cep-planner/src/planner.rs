@@ -148,7 +148,7 @@ impl Planner {
         self.now = now.as_secs_f64();
     }
 
-    pub(crate) fn next_sequence(&mut self) -> u64 {
+    pub(crate) fn allocate_sequence_number(&mut self) -> u64 {
         self.sequence += 1;
         self.sequence
     }
@@ -174,7 +174,9 @@ impl Planner {
     /// Returns a pseudo-random index below `length`, or 0 if `length` is 0.
     pub(crate) fn draw_index(&self, length: usize) -> usize {
         // Knuth's MMIX linear congruential generator. Only its high bits are used.
-        let state = (self.random_state.get())
+        let state = self
+            .random_state
+            .get()
             .wrapping_mul(6_364_136_223_846_793_005)
             .wrapping_add(1_442_695_040_888_963_407);
         self.random_state.set(state);

@@ -81,11 +81,10 @@ impl Default for Downlink {
 impl Planner {
     pub(crate) fn get_download_rate(&self, request: &Request) -> f64 {
         let downlink = &request.downlink;
-        (self
-            .typical
+        self.typical
             .worker_bytes_per_s
-            .min(downlink.max_bytes_per_s))
-        .max(downlink.peak_bytes_per_s)
+            .min(downlink.max_bytes_per_s)
+            .max(downlink.peak_bytes_per_s)
     }
 
     pub(crate) fn get_upload_rate(&self, source: PeerKey) -> f64 {
@@ -109,9 +108,10 @@ impl Planner {
 
     /// Returns the current throughput of `request`.
     pub(crate) fn get_throughput(&self, request: &Request) -> f64 {
-        match self.now - request.downlink.reported_at < 2.0 * self.pace.round_s {
-            true => request.downlink.recent_bytes_per_s,
-            false => 0.0,
+        if self.now - request.downlink.reported_at < 2.0 * self.pace.round_s {
+            request.downlink.recent_bytes_per_s
+        } else {
+            0.0
         }
     }
 
@@ -141,8 +141,9 @@ impl Planner {
             downlink.max_bytes_per_s = rate * LIMIT_DECAY.powf(weight);
             downlink.peak_bytes_per_s *= PEAK_DECAY.powf(weight);
         }
-        downlink.peak_bytes_per_s =
-            (downlink.peak_bytes_per_s).max(progress.download_bytes_per_s as f64);
+        downlink.peak_bytes_per_s = downlink
+            .peak_bytes_per_s
+            .max(progress.download_bytes_per_s as f64);
         downlink.recent_bytes_per_s =
             downlink.recent_bytes_per_s * (1.0 - weight) + new_bytes / window_s;
     }
@@ -177,8 +178,10 @@ impl Planner {
                     .clamp(MIN_ASSUMED_BYTES_PER_S, MAX_ASSUMED_BYTES_PER_S)
             }
         };
-        let holder_rates =
-            (self.holders.keys()).filter_map(|key| self.peers[key].uplink.get_measured_rate());
+        let holder_rates = self
+            .holders
+            .keys()
+            .filter_map(|key| self.peers[key].uplink.get_measured_rate());
         let holder_rate = get_quantile(holder_rates, TYPICAL_QUANTILE).unwrap_or(0.0);
         TypicalRates {
             worker_bytes_per_s,

@@ -11,7 +11,7 @@ use cep_messages::dispatch::{
 use rustc_hash::FxBuildHasher;
 
 use crate::assignments::{Piece, Pieces};
-use crate::cells::{self, CellMask, RegionId};
+use crate::cells::{CellMask, RegionId};
 use crate::peer::{Backoff, PeerKey};
 use crate::planner::Planner;
 use crate::request::Exclusion;
@@ -65,21 +65,19 @@ impl Planner {
         let is_unchanged = self.requests[key].snapshot_hash.replace(cells_hash) == Some(cells_hash);
         self.flush_commands(key);
         let previous = self.remove_assignments(key, |_| true);
-        let entries = &self.requests[key].entries;
-        let in_transit: Vec<_> = (previous.iter())
+        let request = &self.requests[key];
+        let in_transit: Vec<_> = previous
+            .iter()
             .filter(|assignment| Some(assignment.id) > snapshot.last_assignment)
             .filter(|assignment| self.now - assignment.issued_at < MAX_TRANSIT_S)
             .filter(|assignment| self.peers.contains_key(assignment.source))
-            .map(|assignment| {
-                let masks = (assignment.pieces.iter())
-                    .map(|piece| (entries[piece.entry as usize].region, piece.cells));
-                (assignment, cells::collect_cells(masks))
-            })
+            .map(|assignment| (assignment, request.collect_cells(&assignment.pieces)))
             .collect();
 
-        match is_unchanged {
-            true => self.queue_receiver(key),
-            false => self.start_indexing(key, snapshot),
+        if is_unchanged {
+            self.queue_receiver(key)
+        } else {
+            self.start_indexing(key, snapshot)
         }
         for (assignment, cells) in in_transit {
             let pieces = self.create_missing_pieces(key, &cells);
@@ -89,7 +87,11 @@ impl Planner {
                 restored.expect("it has just been added").issued_at = assignment.issued_at;
             }
         }
-        for assignment in (snapshot.assignments.iter()).take(MAX_ADOPTED_ASSIGNMENT_COUNT) {
+        for assignment in snapshot
+            .assignments
+            .iter()
+            .take(MAX_ADOPTED_ASSIGNMENT_COUNT)
+        {
             self.adopt_assignment(key, assignment);
         }
         if self.requests[key].is_stage {
@@ -178,7 +180,10 @@ impl Planner {
 
     fn record_result(&mut self, key: PeerKey, result: &AssignmentResult) {
         let request = &mut self.requests[key];
-        let assignment = (request.assignments.iter()).find(|active| active.id == result.id);
+        let assignment = request
+            .assignments
+            .iter()
+            .find(|active| active.id == result.id);
         let has_failed = |shortfall: &Shortfall| shortfall.cause == ShortfallCause::Failed;
         if let Some(source) = assignment.map(|assignment| assignment.source)
             && result.source_bytes > 0

@@ -9,8 +9,8 @@ use cep_messages::dispatch::{Assignment, Revocation};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::assignments::ActiveAssignment;
-use crate::cells::{CellCounts, CellMask, RegionId};
+use crate::assignments::{ActiveAssignment, Piece};
+use crate::cells::{self, CellCounts, CellMask, RegionId};
 use crate::index::{Entry, EntryIndex, Shape};
 use crate::peer::{Backoff, PeerKey};
 use crate::rates::Downlink;
@@ -134,6 +134,12 @@ impl Request {
         Some(&self.entries[*self.entry_indexes.get(&region)? as usize])
     }
 
+    /// Returns the IDs of the cells of `pieces`.
+    pub fn collect_cells(&self, pieces: &[Piece]) -> RangeSet {
+        let get_mask = |piece: &Piece| (self.entries[piece.entry as usize].region, piece.cells);
+        cells::collect_cells(pieces.iter().map(get_mask))
+    }
+
     /// Returns the estimated wire bytes of the missing cells.
     pub fn get_missing_bytes(&self) -> f64 {
         self.missing_cell_count as f64 * self.get_shape().cell_bytes
@@ -145,7 +151,10 @@ impl Request {
         if self.failures.get(&source).is_some_and(is_failing) {
             return CellMask::MAX;
         }
-        (self.exclusions.get(&region).into_iter().flatten())
+        self.exclusions
+            .get(&region)
+            .into_iter()
+            .flatten()
             .filter(|exclusion| exclusion.source == source && now < exclusion.until)
             .fold(0, |cells, exclusion| cells | exclusion.cells)
     }

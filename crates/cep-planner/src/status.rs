@@ -38,14 +38,24 @@ impl Planner {
         let Some((key, request)) = self.find_request(peer) else {
             return SourceCells::default();
         };
-        let entries = || (request.entries.iter().zip(0..)).filter(|(entry, _)| entry.missing != 0);
+        let entries = || {
+            request
+                .entries
+                .iter()
+                .zip(0..)
+                .filter(|(entry, _)| entry.missing != 0)
+        };
         let lost =
             entries().map(|(entry, _)| (entry.region, self.select_lost_cells(request, entry)));
-        let is_failing = (request.failures.keys()).any(|&source| self.holders.contains_key(source));
+        let is_failing = request
+            .failures
+            .keys()
+            .any(|&source| self.holders.contains_key(source));
         let get_relayed = |(entry, index): (&Entry, EntryIndex)| {
-            let cells = match is_failing {
-                true => entry.missing,
-                false => self.select_lost_cells(request, entry),
+            let cells = if is_failing {
+                entry.missing
+            } else {
+                self.select_lost_cells(request, entry)
             };
             let target = EntryRef::new(key, index);
             (cells != 0).then(|| (entry.region, self.select_relayed_cells(target, cells)))
@@ -100,7 +110,8 @@ impl Planner {
             let regions = masks.filter_map(|(id, cells)| Some((version.find_region(id)?, cells)));
             regions.fold(RegionDemand::default(), |demand, (region, cells)| {
                 RegionDemand {
-                    waiting_request_count: (demand.waiting_request_count)
+                    waiting_request_count: demand
+                        .waiting_request_count
                         .max(region.waiting.select_largest(cells).1),
                     relay_count: demand
                         .relay_count
@@ -135,7 +146,11 @@ impl Planner {
             Bottleneck::DownloadLink
         } else if request.open_entries.iter().any(has_no_source) {
             Bottleneck::NoSource
-        } else if (request.failures.keys()).any(|&source| self.peers.contains_key(source)) {
+        } else if request
+            .failures
+            .keys()
+            .any(|&source| self.peers.contains_key(source))
+        {
             Bottleneck::FailingSources
         } else {
             Bottleneck::BusySources

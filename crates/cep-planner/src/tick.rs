@@ -63,7 +63,10 @@ impl Planner {
     }
 
     fn update_active_versions(&mut self) {
-        let incomplete = (self.requests.values()).filter(|request| request.missing_cell_count > 0);
+        let incomplete = self
+            .requests
+            .values()
+            .filter(|request| request.missing_cell_count > 0);
         self.active_versions = incomplete.map(|request| request.version).collect();
         self.active_versions.sort_unstable();
         self.active_versions.dedup();

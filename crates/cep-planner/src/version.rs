@@ -85,7 +85,9 @@ impl Version {
         let segment_ids = 0..self.manifest.segment_count().into();
         for segments in holdings.segments.iter_within(segment_ids) {
             let first = self.manifest.get_segment_cells(segments.start as SegmentId);
-            let last = (self.manifest).get_segment_cells(segments.end as SegmentId - 1);
+            let last = self
+                .manifest
+                .get_segment_cells(segments.end as SegmentId - 1);
             stored.push(first.start.into()..last.end.into());
         }
         let share = Share {
@@ -139,11 +141,13 @@ impl Version {
 
     /// Iterates over the runs of `cells` within one segment, each as if it were one cell.
     pub fn iter_runs(&self, region: RegionId, cells: CellMask) -> impl Iterator<Item = Cell<'_>> {
-        (self.iter_segments(region, cells)).flat_map(move |(segment, part)| {
-            cells::iter_runs(region, part).map(move |run| {
-                (self.manifest).get_cell_range(segment, run.start as CellId..run.end as CellId)
+        self.iter_segments(region, cells)
+            .flat_map(move |(segment, part)| {
+                cells::iter_runs(region, part).map(move |run| {
+                    self.manifest
+                        .get_cell_range(segment, run.start as CellId..run.end as CellId)
+                })
             })
-        })
     }
 
     pub fn count_selected_bytes(

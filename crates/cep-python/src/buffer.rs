@@ -29,12 +29,13 @@ pub fn copy_to_python(py: Python<'_>, content: &[u8], is_mutable: bool) -> PyRes
         let (create, get_content): (
             unsafe extern "C" fn(_, _) -> _,
             unsafe extern "C" fn(_) -> _,
-        ) = match is_mutable {
-            true => (
+        ) = if is_mutable {
+            (
                 ffi::PyByteArray_FromStringAndSize,
                 ffi::PyByteArray_AsString,
-            ),
-            false => (ffi::PyBytes_FromStringAndSize, ffi::PyBytes_AsString),
+            )
+        } else {
+            (ffi::PyBytes_FromStringAndSize, ffi::PyBytes_AsString)
         };
         let object = create(std::ptr::null(), length as ffi::Py_ssize_t);
         let object = Bound::from_owned_ptr_or_err(py, object)?;

@@ -20,7 +20,8 @@ pub fn convert_error(error: &ClientError) -> PyErr {
         ClientError::PathNotFound { .. } => PathNotFoundError::new_err(message),
         ClientError::IsDirectory { .. } => PathIsDirectoryError::new_err(message),
         ClientError::Unavailable { ranges, .. } => {
-            let ranges: Vec<_> = (ranges.iter())
+            let ranges: Vec<_> = ranges
+                .iter()
                 .map(|range| {
                     (
                         range.file.to_string(),

@@ -59,12 +59,15 @@ pub(super) async fn fetch_files(
     files: &[FileSelection],
 ) -> Option<Vec<ReceivedFile>> {
     let blocks = plan_blocks(files)?;
-    let mut buffers: Vec<Vec<u8>> = (files.iter())
+    let mut buffers: Vec<Vec<u8>> = files
+        .iter()
         .map(|file| vec![0; file.extent.byte_count() as usize])
         .collect();
     // A block that does not finish in time counts as refused by a busy holder.
     let mut outcomes = vec![Err(Refusal::Busy); blocks.len()];
-    let mut fetches: FuturesUnordered<_> = (blocks.iter().enumerate())
+    let mut fetches: FuturesUnordered<_> = blocks
+        .iter()
+        .enumerate()
         .map(|(index, block)| async move {
             let file = &files[block.file_index];
             (index, fetch_block(holders, file, block, index).await)

@@ -166,9 +166,10 @@ impl SendQueue {
     /// Returns how long a packet of this process has recently waited in the device's queue.
     pub fn get_device_delay(&self) -> Duration {
         let state = self.state.lock();
-        match state.sample_start.0.elapsed() < DELAY_LIFETIME {
-            true => state.device_delay,
-            false => Duration::ZERO,
+        if state.sample_start.0.elapsed() < DELAY_LIFETIME {
+            state.device_delay
+        } else {
+            Duration::ZERO
         }
     }
 

@@ -21,10 +21,13 @@ impl Planner {
     /// Assigns about one assignment's worth of the cells of `pick`, and of the following entries.
     pub(super) fn assign_pick(&mut self, key: PeerKey, pick: Pick) {
         let request = &self.requests[key];
-        let rate = (self.get_download_rate(request)).min(self.get_upload_rate(pick.source));
-        let target_bytes = match self.is_small(request) {
-            true => request.get_shape().total_bytes * 2.0,
-            false => self.get_assignment_bytes(rate),
+        let rate = self
+            .get_download_rate(request)
+            .min(self.get_upload_rate(pick.source));
+        let target_bytes = if self.is_small(request) {
+            request.get_shape().total_bytes * 2.0
+        } else {
+            self.get_assignment_bytes(rate)
         };
         let cells = self.select_first_cells(request, &pick, target_bytes);
         let pick = Pick { cells, ..pick };
@@ -65,7 +68,9 @@ impl Planner {
                 relay.find_entry(region).map_or(0, |entry| entry.held)
                     & !request.select_remainders(region)
             }
-            None => (self.versions[&request.version].shares.get(&source))
+            None => self.versions[&request.version]
+                .shares
+                .get(&source)
                 .map_or(0, |share| share.intact.get_mask(region)),
         };
         held & !request.get_excluded_cells(source, region, self.now)
@@ -87,9 +92,10 @@ impl Planner {
         };
         let cell_count = count_cells(request, target_bytes);
         let preferred = pick.cells & (best | similar);
-        let cells = match 2 * preferred.count_ones() >= cell_count {
-            true => preferred,
-            false => pick.cells,
+        let cells = if 2 * preferred.count_ones() >= cell_count {
+            preferred
+        } else {
+            pick.cells
         };
         cells::take_cells(cells, best.trailing_zeros(), cell_count)
     }
@@ -118,11 +124,10 @@ impl Planner {
 
     /// Adds `cells` to `draft`, except those that would need one fallback too many.
     fn add_piece(&self, draft: &mut Draft, target: EntryRef, cells: CellMask) {
-        let cells = if cells == 0 {
-            0
-        } else {
-            self.add_fallbacks(draft, target, cells)
-        };
+        if cells == 0 {
+            return;
+        }
+        let cells = self.add_fallbacks(draft, target, cells);
         if cells != 0 {
             draft.pieces.push(self.create_piece(target, cells));
         }
@@ -204,9 +209,10 @@ impl Planner {
             self.record_origin(target, piece.cells);
         }
         let region = self.requests[key].entries[pieces[0].entry as usize].region;
-        match is_direct {
-            true => self.queue_holder(source),
-            false => self.offer_source(source, region),
+        if is_direct {
+            self.queue_holder(source)
+        } else {
+            self.offer_source(source, region)
         }
         if self.allows_cut_through() {
             self.offer_source(key, region);

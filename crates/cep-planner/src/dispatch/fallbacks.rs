@@ -13,7 +13,7 @@ use crate::request::Request;
 const MAX_FALLBACK_COUNT: usize = 3;
 /// The penalties, in rounds, of a holder without a connection and of one without slack.
 const CONNECTION_COST: f64 = 4.0;
-const TIGHT_COST: f64 = 8.0;
+const BOTTLENECK_COST: f64 = 8.0;
 
 impl Planner {
     /// Adds fallbacks for `cells` to `draft`, and returns the cells that it can take. Those are all
@@ -38,8 +38,10 @@ impl Planner {
             return cells;
         }
         let get_held_cells = |holder| self.get_held_cells(request, holder, region);
-        let mut uncovered =
-            (draft.fallbacks.iter()).fold(cells, |cells, &holder| cells & !get_held_cells(holder));
+        let mut uncovered = draft
+            .fallbacks
+            .iter()
+            .fold(cells, |cells, &holder| cells & !get_held_cells(holder));
         while uncovered != 0 && draft.fallbacks.len() < MAX_FALLBACK_COUNT {
             let Some(holder) = self.select_fallback(request, relay, region, uncovered) else {
                 return cells;
@@ -47,9 +49,10 @@ impl Planner {
             draft.fallbacks.push(holder);
             uncovered &= !get_held_cells(holder);
         }
-        match uncovered == 0 || self.get_coverage(request, draft.source, region, cells) >= 1.0 {
-            true => cells,
-            false => cells & !uncovered,
+        if uncovered == 0 || self.get_coverage(request, draft.source, region, cells) >= 1.0 {
+            cells
+        } else {
+            cells & !uncovered
         }
     }
 
@@ -68,15 +71,15 @@ impl Planner {
                 } else {
                     CONNECTION_COST
                 }
-                + if self.is_tight(holder) {
-                    TIGHT_COST
+                + if self.is_bottleneck(holder) {
+                    BOTTLENECK_COST
                 } else {
                     0.0
                 };
             cost / f64::from(cells.count_ones())
         };
         // The edges of thousands of slightly different ranges would saturate a hot holder.
-        (self.iter_holders(request, id, cells))
+        self.iter_holders(request, id, cells)
             .filter(|&(holder, _)| !self.peers[holder].is_suspended(self.now))
             .filter(|&(holder, _)| !relay.get_shape().is_dense() || !self.is_hot(holder, region))
             .min_by(|left, right| get_cost(left).total_cmp(&get_cost(right)))

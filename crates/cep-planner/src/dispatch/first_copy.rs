@@ -11,6 +11,8 @@ use crate::planner::Planner;
 use crate::request::Request;
 use crate::version::Version;
 
+/// The number of active versions that one search visits at most.
+const VERSION_SAMPLE_COUNT: usize = 4;
 /// The number of a holder's regions, and of their waiters, that one search visits at most.
 const REGION_SAMPLE_COUNT: usize = 256;
 const MAX_VISITED_WAITER_COUNT: usize = 48;
@@ -22,6 +24,8 @@ const KEPT_REGION_COUNT: usize = 16;
 const MAX_ASSIGNED_SHARE: f64 = 1.6;
 /// The difference in coverage from which one request is the better first receiver of a cell.
 const COVERAGE_MARGIN: f32 = 0.002;
+/// That difference if only one of the two requests has free capacity.
+const BUSY_COVERAGE_MARGIN: f32 = 0.2;
 /// The factor on the value of a first copy whose receiver is connected to the holder.
 const CONNECTED_FACTOR: f64 = 1.02;
 
@@ -47,14 +51,14 @@ struct Candidate {
 }
 
 #[derive(Default)]
-struct Findings {
+struct SearchResult {
     best: Option<Candidate>,
     /// An underfilled receiver of an extra copy, in case that there is no first copy to send.
     underfilled: Option<PeerKey>,
     visited_waiter_count: usize,
 }
 
-impl Findings {
+impl SearchResult {
     fn get_best_value(&self) -> f64 {
         self.best.map_or(f64::MIN, |best| best.value)
     }
@@ -70,11 +74,13 @@ impl Planner {
         {
             return;
         }
-        let versions = self.sample(&self.active_versions, 4).copied();
+        let versions = self
+            .sample(&self.active_versions, VERSION_SAMPLE_COUNT)
+            .copied();
         let mut underfilled = None;
-        for version in versions.collect::<SmallVec<[VersionId; 4]>>() {
-            let findings = self.search_first_copies(holder, version);
-            if let Some(candidate) = findings.best {
+        for version in versions.collect::<SmallVec<[VersionId; VERSION_SAMPLE_COUNT]>>() {
+            let result = self.search_first_copies(holder, version);
+            if let Some(candidate) = result.best {
                 self.holders[holder].miss_count = 0;
                 let pick = Pick {
                     source: holder,
@@ -87,7 +93,7 @@ impl Planner {
                 self.queue_flush(candidate.receiver.request);
                 return;
             }
-            underfilled = underfilled.or(findings.underfilled);
+            underfilled = underfilled.or(result.underfilled);
         }
         let state = &mut self.holders[holder];
         let pause_rounds = MAX_RETRY_ROUNDS.min(RETRY_ROUNDS * f64::from(state.miss_count));
@@ -102,37 +108,36 @@ impl Planner {
 
     /// Evaluates the next regions of the holder's share, and then those remembered regions whose
     /// last value exceeds the best one found.
-    fn search_first_copies(&mut self, holder: PeerKey, id: VersionId) -> Findings {
-        let mut findings = Findings::default();
+    fn search_first_copies(&mut self, holder: PeerKey, id: VersionId) -> SearchResult {
+        let mut result = SearchResult::default();
         let Some(share) = self.versions[&id].shares.get_mut(&holder) else {
-            return findings;
+            return result;
         };
         let (mut remembered, mut cursor) = (std::mem::take(&mut share.best_regions), share.cursor);
         let version = &self.versions[&id];
         let intact = &version.shares[&holder].intact;
         let mut evaluated = Vec::new();
-        let mut evaluate = |index: usize, findings: &mut Findings| {
+        let mut evaluate = |index: usize, result: &mut SearchResult| {
             let (region, cells) = intact.get(index);
-            if let Some(candidate) = self.evaluate_region(holder, version, region, cells, findings)
-            {
+            if let Some(candidate) = self.evaluate_region(holder, version, region, cells, result) {
                 evaluated.push((index, candidate.value));
-                if candidate.value > findings.get_best_value() {
-                    findings.best = Some(candidate);
+                if candidate.value > result.get_best_value() {
+                    result.best = Some(candidate);
                 }
             }
         };
         for _ in 0..REGION_SAMPLE_COUNT.min(intact.len()) {
             cursor = (cursor + 1) % intact.len();
             remembered.retain(|&(index, _)| index != cursor);
-            evaluate(cursor, &mut findings);
-            if findings.visited_waiter_count >= self.pace.scale_search(MAX_VISITED_WAITER_COUNT) {
+            evaluate(cursor, &mut result);
+            if result.visited_waiter_count >= self.pace.scale_search(MAX_VISITED_WAITER_COUNT) {
                 break;
             }
         }
         while let Some((index, _)) =
-            remembered.pop_if(|(_, value)| *value > findings.get_best_value())
+            remembered.pop_if(|(_, value)| *value > result.get_best_value())
         {
-            evaluate(index, &mut findings);
+            evaluate(index, &mut result);
         }
         remembered.extend(evaluated);
         remembered.sort_by(|left, right| left.1.total_cmp(&right.1));
@@ -140,7 +145,7 @@ impl Planner {
         if let Some(share) = self.versions[&id].shares.get_mut(&holder) {
             (share.best_regions, share.cursor) = (remembered, cursor);
         }
-        findings
+        result
     }
 
     fn evaluate_region(
@@ -149,21 +154,21 @@ impl Planner {
         version: &Version,
         id: RegionId,
         stored: CellMask,
-        findings: &mut Findings,
+        result: &mut SearchResult,
     ) -> Option<Candidate> {
         let region = version.find_region(id)?;
         let demanded = stored & region.waiting.select_positive();
         if demanded == 0 {
             return None;
         }
-        if findings.underfilled.is_none() {
+        if result.underfilled.is_none() {
             let spare = demanded & !self.select_hot_cells(holder, region);
             let is_waiting = |waiter: &&Waiter| {
                 waiter.needed & spare != 0
                     && self.requests[waiter.entry.request].dispatch.is_underfilled
             };
             let waiter = self.sample(&region.waiters, 2).find(is_waiting);
-            findings.underfilled = waiter.map(|waiter| waiter.entry.request);
+            result.underfilled = waiter.map(|waiter| waiter.entry.request);
         }
         let open = demanded & !region.dense_copies.select_positive();
         if open == 0 {
@@ -171,25 +176,28 @@ impl Planner {
         }
         let sample = self.sample(&region.waiters, WAITER_SAMPLE_COUNT).copied();
         let sample_count = region.waiters.len().clamp(1, WAITER_SAMPLE_COUNT);
-        findings.visited_waiter_count += sample_count;
-        let waiters: SmallVec<[Recipient; WAITER_SAMPLE_COUNT]> = (self
+        result.visited_waiter_count += sample_count;
+        let waiters: SmallVec<[Recipient; WAITER_SAMPLE_COUNT]> = self
             .sample(&region.stage_waiters, WAITER_SAMPLE_COUNT)
-            .copied())
-        .chain(sample)
-        .filter(|waiter| waiter.needed & open != 0)
-        .filter_map(|waiter| self.create_recipient(holder, version, waiter.entry, open))
-        .collect();
+            .copied()
+            .chain(sample)
+            .filter(|waiter| waiter.needed & open != 0)
+            .filter_map(|waiter| self.create_recipient(holder, version, waiter.entry, open))
+            .collect();
 
         let receiver = self.select_first_receiver(id, &waiters)?;
         let allowed = receiver.cells
             & !self.select_reserved_cells(holder, &self.requests[receiver.entry.request], region);
         let planned = version.select_planned(holder, id, allowed);
         let (cells, mut factor) = match planned {
-            0 if allowed == 0 || self.is_tight(holder) => return None,
+            0 if allowed == 0 || self.is_bottleneck(holder) => return None,
             0 => (allowed, self.settings.unplanned_factor),
             _ => (planned, 1.0),
         };
-        if (self.requests[receiver.entry.request].connections).contains(&holder) {
+        if self.requests[receiver.entry.request]
+            .connections
+            .contains(&holder)
+        {
             factor *= CONNECTED_FACTOR;
         }
         let most_demanded = region.waiting.select_largest(cells).0;
@@ -249,11 +257,15 @@ impl Planner {
                         - self.get_relayed_share(region, &best, &other)
                 }
             };
-            let is_better = match advantage.abs() > COVERAGE_MARGIN {
-                true if other.has_capacity == best.has_capacity || advantage.abs() > 0.2 => {
-                    advantage > 0.0
-                }
-                _ => self.get_fitness(&other) > self.get_fitness(&best),
+            let margin = if other.has_capacity == best.has_capacity {
+                COVERAGE_MARGIN
+            } else {
+                BUSY_COVERAGE_MARGIN
+            };
+            let is_better = if advantage.abs() > margin {
+                advantage > 0.0
+            } else {
+                self.get_fitness(&other) > self.get_fitness(&best)
             };
             if is_better { other } else { best }
         })?;

@@ -15,7 +15,7 @@ const HOLDER_SAMPLE_COUNT: usize = 8;
 const EXTRA_COPY_COST: f64 = 2.0;
 const UNPLANNED_COST: f64 = 1.0;
 /// The share of the job's remaining time from which a holder's first copies leave it no slack.
-const TIGHT_SHARE: f64 = 0.85;
+const BOTTLENECK_SHARE: f64 = 0.85;
 /// The demand for a region, in multiples of a holder's rate, from which it is hot.
 const HOT_DEMAND_FACTOR: f64 = 100.0;
 /// The number of assignments from which a holder takes no more of a hot region.
@@ -29,7 +29,8 @@ impl Planner {
         region: RegionId,
         cells: CellMask,
     ) -> impl Iterator<Item = (PeerKey, &'a Share)> {
-        (version.iter_segments(region, cells))
+        version
+            .iter_segments(region, cells)
             .flat_map(|(segment, _)| version.placement.get_holders(segment))
             .filter_map(|node| {
                 let holder = *self.nodes.get(node)?;
@@ -47,7 +48,7 @@ impl Planner {
     ) -> impl Iterator<Item = (PeerKey, CellMask)> {
         let version = &self.versions[&request.version];
         let stored = cells & version.get_stored_cells(region);
-        (self.iter_shares(version, region, stored))
+        self.iter_shares(version, region, stored)
             .map(move |(holder, share)| {
                 let excluded = request.get_excluded_cells(holder, region, self.now);
                 (holder, cells & share.intact.get_mask(region) & !excluded)
@@ -58,8 +59,8 @@ impl Planner {
 
     /// Returns whether the first copies of `holder` take about as long as the whole job, so that
     /// any other work would delay it.
-    pub(super) fn is_tight(&self, holder: PeerKey) -> bool {
-        self.holders[holder].first_copy_s >= TIGHT_SHARE * self.pace.time_left_s
+    pub(super) fn is_bottleneck(&self, holder: PeerKey) -> bool {
+        self.holders[holder].first_copy_s >= BOTTLENECK_SHARE * self.pace.time_left_s
     }
 
     /// Returns the cells that `holder` does not send to a sparse `request`, because it cannot afford
@@ -70,9 +71,11 @@ impl Planner {
         request: &Request,
         region: &Region,
     ) -> CellMask {
-        match self.is_tight(holder) && !request.get_shape().is_dense() && !self.is_small(request) {
-            true => region.dense_waiting.select_positive() & !region.dense_copies.select_positive(),
-            false => 0,
+        if self.is_bottleneck(holder) && !request.get_shape().is_dense() && !self.is_small(request)
+        {
+            region.dense_waiting.select_positive() & !region.dense_copies.select_positive()
+        } else {
+            0
         }
     }
 
@@ -94,9 +97,10 @@ impl Planner {
 
     /// Returns the cells of a hot region that the holders have sent twice, and leave to the relays.
     pub(super) fn select_hot_cells(&self, holder: PeerKey, region: &Region) -> CellMask {
-        match self.is_hot(holder, region) {
-            true => region.holder_copies.select_at_least(1),
-            false => 0,
+        if self.is_hot(holder, region) {
+            region.holder_copies.select_at_least(1)
+        } else {
+            0
         }
     }
 
@@ -110,14 +114,13 @@ impl Planner {
         );
         select_cheapest(entries.flat_map(|&index| {
             let entry = &request.entries[index as usize];
-            (self.iter_holders(request, entry.region, entry.get_needed())).filter_map(
-                move |(holder, cells)| {
+            self.iter_holders(request, entry.region, entry.get_needed())
+                .filter_map(move |(holder, cells)| {
                     let backlog_rounds = self.get_admitted_rounds(holder, limit_rounds)?;
                     let mut pick = self.classify_holder_pick(request, index, holder, cells)?;
                     pick.cost += backlog_rounds + self.get_connection_cost(request, holder);
                     Some(pick)
-                },
-            )
+                })
         }))
     }
 
@@ -138,10 +141,10 @@ impl Planner {
         let cells = cells & !self.select_reserved_cells(holder, request, region);
         let uncopied = cells & !self.select_copied(request, entry, region);
         let planned = version.select_planned(holder, entry.region, uncopied);
-        let is_tight = self.is_tight(holder) && !self.is_small(request);
+        let is_bottleneck = self.is_bottleneck(holder) && !self.is_small(request);
         let (cells, kind, cost) = if planned != 0 {
             (planned, PickKind::FirstCopy, 0.0)
-        } else if is_tight {
+        } else if is_bottleneck {
             return None;
         } else if uncopied != 0 {
             (uncopied, PickKind::FirstCopy, UNPLANNED_COST)

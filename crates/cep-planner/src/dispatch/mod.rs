@@ -57,7 +57,9 @@ enum PickKind {
 }
 
 fn select_cheapest(picks: impl IntoIterator<Item = Pick>) -> Option<Pick> {
-    (picks.into_iter()).min_by(|left, right| left.cost.total_cmp(&right.cost))
+    picks
+        .into_iter()
+        .min_by(|left, right| left.cost.total_cmp(&right.cost))
 }
 
 impl Planner {
@@ -102,7 +104,10 @@ impl Planner {
         if self.active_versions.is_empty() {
             return;
         }
-        let due = (self.holders.iter()).filter(|(_, holder)| self.now >= holder.retry_at);
+        let due = self
+            .holders
+            .iter()
+            .filter(|(_, holder)| self.now >= holder.retry_at);
         for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
             self.queue_holder(key);
         }
@@ -160,13 +165,14 @@ impl Planner {
         if !self.has_free_capacity(request) {
             return false;
         }
-        let pick = match self.is_small(request) {
-            true => select_cheapest(
+        let pick = if self.is_small(request) {
+            select_cheapest(
                 [self.search_holders(key), self.search_relays(key)]
                     .into_iter()
                     .flatten(),
-            ),
-            false => (self.search_relays(key)).or_else(|| self.search_holders(key)),
+            )
+        } else {
+            self.search_relays(key).or_else(|| self.search_holders(key))
         };
         let Some(pick) = pick else {
             return false;
@@ -225,7 +231,10 @@ impl Planner {
         if !request.connections.contains(&source) {
             return self.settings.connection_cost;
         }
-        let parallel = (request.assignments.iter()).filter(|active| active.source == source);
+        let parallel = request
+            .assignments
+            .iter()
+            .filter(|active| active.source == source);
         self.settings.parallel_cost * parallel.count() as f64
     }
 }

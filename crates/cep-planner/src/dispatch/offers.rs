@@ -44,7 +44,9 @@ impl Planner {
                 ) >= MIN_COVERAGE
         });
         let get_urgency = |key: &PeerKey| self.get_urgency(&self.requests[*key]);
-        (candidates.map(|waiter| waiter.entry.request).take(2))
+        candidates
+            .map(|waiter| waiter.entry.request)
+            .take(2)
             .max_by(|left, right| get_urgency(left).total_cmp(&get_urgency(right)))
     }
 }

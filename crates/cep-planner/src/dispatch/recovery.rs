@@ -6,7 +6,7 @@ use cep_messages::dispatch::Revocation;
 
 use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind, select_cheapest};
 use crate::assignments::{ActiveAssignment, Piece, Pieces};
-use crate::cells::{self, CellMask, RegionId};
+use crate::cells::{CellMask, RegionId};
 use crate::index::{EntryRef, MIN_COVERAGE, Relay};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
@@ -27,7 +27,7 @@ const MAX_EXHAUSTED_RELAY_EXPONENT: usize = 3;
 const IDLE_ROUNDS: f64 = 8.0;
 const IDLE_S: f64 = 4.0;
 /// The backlog from which a source is too busy even for that. It exceeds every other limit.
-const MAX_RESCUE_BACKLOG_ROUNDS: f64 = 8.0;
+const MAX_BUSY_SOURCE_ROUNDS: f64 = 8.0;
 const IDLE_ENTRY_SAMPLE_COUNT: usize = 4096;
 
 impl Planner {
@@ -38,18 +38,22 @@ impl Planner {
         };
         let is_orphan =
             |assignment: &&ActiveAssignment| !self.peers.contains_key(assignment.source);
-        let ids: Vec<_> = (request.assignments.iter().filter(is_orphan))
+        let ids: Vec<_> = request
+            .assignments
+            .iter()
+            .filter(is_orphan)
             .map(|assignment| assignment.id)
             .collect();
         let orphans = self.remove_assignments(key, |assignment| ids.contains(&assignment.id));
         let request = &mut self.requests[key];
-        (request.unsent_assignments).retain(|assignment| !ids.contains(&assignment.id));
+        request
+            .unsent_assignments
+            .retain(|assignment| !ids.contains(&assignment.id));
         for orphan in &orphans {
-            let masks = (orphan.pieces.iter())
-                .map(|piece| (request.entries[piece.entry as usize].region, piece.cells));
+            let cells = request.collect_cells(&orphan.pieces);
             request.unsent_revocations.push(Revocation {
                 id: orphan.id,
-                cells: cells::collect_cells(masks),
+                cells,
             });
         }
         self.reassign(key, &orphans, f64::INFINITY);
@@ -114,25 +118,25 @@ impl Planner {
         let timeout_s = IDLE_S.max(IDLE_ROUNDS * self.pace.round_s);
         let is_overdue = self.now - request.dispatch.last_active_at >= timeout_s;
         let version = &self.versions[&request.version];
-        let takes_busy_holders = is_overdue || !request.failures.is_empty();
+        let allows_busy_holders = is_overdue || !request.failures.is_empty();
         let mut is_waiting_for_holder = false;
-        let pick =
-            (self.sample(&request.open_entries, IDLE_ENTRY_SAMPLE_COUNT)).find_map(|&index| {
+        let pick = self
+            .sample(&request.open_entries, IDLE_ENTRY_SAMPLE_COUNT)
+            .find_map(|&index| {
                 let entry = &request.entries[index as usize];
-                let skipped = match takes_busy_holders {
-                    true => 0,
-                    false => {
-                        entry.get_needed()
-                            & version.get_stored_cells(entry.region)
-                            & !request.select_remainders(entry.region)
-                    }
+                let skipped = if allows_busy_holders {
+                    0
+                } else {
+                    entry.get_needed()
+                        & version.get_stored_cells(entry.region)
+                        & !request.select_remainders(entry.region)
                 };
                 is_waiting_for_holder |= skipped != 0;
                 let cells = entry.get_needed() & !skipped;
                 (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
             });
         match pick {
-            Some(pick) if self.can_take_more(key, &pick, MAX_RESCUE_BACKLOG_ROUNDS) => {
+            Some(pick) if self.can_take_more(key, &pick, MAX_BUSY_SOURCE_ROUNDS) => {
                 self.assign_pick(key, pick);
             }
             // No indexed cell has a source, but a later one may.
@@ -173,7 +177,7 @@ impl Planner {
                 let is_hot = cells & !self.select_hot_cells(holder, region) == 0;
                 let penalty = if is_hot {
                     HOT_HOLDER_COST
-                } else if self.is_tight(holder) {
+                } else if self.is_bottleneck(holder) {
                     4.0 * HOLDER_COST
                 } else {
                     HOLDER_COST
@@ -181,12 +185,12 @@ impl Planner {
                 self.create_pick(target, holder, cells, penalty)
             });
         let is_remainder = cells & request.count_exhausted_relays(id).select_positive() != 0;
-        let connected = (request
+        let connected = request
             .connections
             .iter()
             .rev()
-            .take(RELAY_SAMPLE_COUNT / 2))
-        .filter_map(move |&source| self.find_relay(request, source, id));
+            .take(RELAY_SAMPLE_COUNT / 2)
+            .filter_map(move |&source| self.find_relay(request, source, id));
         let relays = [&region.stages, &region.relays]
             .into_iter()
             .flat_map(|relays| self.sample(relays, RELAY_SAMPLE_COUNT).copied())
@@ -227,7 +231,9 @@ impl Planner {
             .select_at_least(MAX_EXHAUSTED_RELAY_EXPONENT);
         let offered = cells & region.copies.select_positive() & !abandoned;
         let lists = [&region.stages, &region.relays].into_iter();
-        (lists.filter(move |_| offered != 0).flatten())
+        lists
+            .filter(move |_| offered != 0)
+            .flatten()
             .filter_map(move |&relay| self.evaluate_holding_relay(target, offered, relay, 0.0))
     }
 
@@ -295,9 +301,10 @@ impl Planner {
         } else {
             0.0
         };
-        let kind = match self.holders.contains_key(source) {
-            true => PickKind::FirstCopy,
-            false => PickKind::Relay,
+        let kind = if self.holders.contains_key(source) {
+            PickKind::FirstCopy
+        } else {
+            PickKind::Relay
         };
         Pick {
             source,

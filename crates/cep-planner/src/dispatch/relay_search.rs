@@ -84,6 +84,11 @@ impl<'a> Search<'a> {
         let limit_rounds = planner.settings.relay_rounds * overbooking;
         let max_wait_s =
             MAX_WAIT_S.min((limit_rounds + MAX_EXTRA_WAIT_ROUNDS) * planner.pace.round_s);
+        let min_urgency = if request.is_stage {
+            0.0
+        } else {
+            planner.settings.cut_through_urgency
+        };
         Self {
             planner,
             request,
@@ -92,9 +97,7 @@ impl<'a> Search<'a> {
             latest_due_at: planner.now + max_wait_s,
             free_at: planner.now + assigned_rounds * planner.pace.round_s,
             allows_cut_through: planner.allows_cut_through()
-                && planner.get_urgency(request)
-                    >= planner.settings.cut_through_urgency
-                        * f64::from(u8::from(!request.is_stage))
+                && planner.get_urgency(request) >= min_urgency
                 && planner.get_assigned_share(request) < MAX_CUT_THROUGH_SHARE,
             assignment_cell_count: count_cells(
                 request,
@@ -230,7 +233,10 @@ impl<'a> Search<'a> {
         let (kind, cells) = if (allowed & relay.held).count_ones() >= demand.min_count {
             (PickKind::Relay, allowed & relay.held)
         } else {
-            cost = Some(cost + settings.cut_through_cost).filter(can_be_best)?;
+            cost += settings.cut_through_cost;
+            if !can_be_best(&cost) {
+                return None;
+            }
             let (index, parent) = self.find_parent(relay.entry, allowed)?;
             let bytes = parent.count_bytes() as f64;
             let due_at = planner.estimate_forwarded_at(source, parent.due_at, bytes);
@@ -245,9 +251,10 @@ impl<'a> Search<'a> {
         };
         let full_share = f64::from(cells.count_ones()) / f64::from(demand.full_count);
         cost += FRAGMENT_COST * (1.0 - full_share).max(0.0);
-        cost = Some(cost)
-            .filter(|cost| cells.count_ones() >= demand.min_count && can_be_best(cost))?
-            + self.get_rarity_cost(demand.region, cells);
+        if cells.count_ones() < demand.min_count || !can_be_best(&cost) {
+            return None;
+        }
+        cost += self.get_rarity_cost(demand.region, cells);
         let coverage = planner.get_coverage(
             self.request,
             source,

@@ -24,14 +24,19 @@ impl Planner {
         {
             return false;
         }
-        let candidate = (request.assignments.iter().enumerate())
+        let candidate = request
+            .assignments
+            .iter()
+            .enumerate()
             .filter(|(_, assignment)| self.now >= assignment.share_at)
             .find_map(|(index, assignment)| {
                 Some((index, self.get_sharing_limit(request, assignment)?))
             });
-        candidate
-            .map(|(index, max_rounds)| self.share_assignment(key, index, max_rounds))
-            .is_some()
+        let Some((index, max_rounds)) = candidate else {
+            return false;
+        };
+        self.share_assignment(key, index, max_rounds);
+        true
     }
 
     /// Adds a second source with less than `max_rounds` of work to the assignment at `index`.
@@ -75,7 +80,7 @@ impl Planner {
 fn collect_unshared_pieces(request: &Request, index: usize) -> Pieces {
     let later = &request.assignments[index + 1..];
     let pieces = request.assignments[index].pieces.iter().map(|piece| {
-        let cells = (later.iter()).fold(piece.cells, |cells, other| {
+        let cells = later.iter().fold(piece.cells, |cells, other| {
             cells & !other.get_cells(piece.entry)
         });
         Piece { cells, ..*piece }

@@ -49,7 +49,7 @@ fn take_slice(masks: &mut Masks, mut cell_count: u64) -> Masks {
     slice
 }
 
-fn count_cells(masks: &[(RegionId, CellMask)]) -> u64 {
+fn count_mask_cells(masks: &[(RegionId, CellMask)]) -> u64 {
     let counts = masks.iter().map(|(_, cells)| cells.count_ones());
     counts.map(u64::from).sum()
 }
@@ -60,7 +60,9 @@ impl Planner {
         if self.pace.time_left_s < MIN_TIME_LEFT_ROUNDS * self.pace.round_s {
             return;
         }
-        let spare_holders: Vec<_> = (self.holders.keys())
+        let spare_holders: Vec<_> = self
+            .holders
+            .keys()
             .filter_map(|holder| Some((holder, self.get_spare_bytes(holder)?)))
             .collect();
         if spare_holders.is_empty() {
@@ -75,16 +77,19 @@ impl Planner {
             let share = version.shares.get(holder);
             share.is_some_and(|share| share.intact.get_mask(hot_region) & hot_mask != 0)
         };
-        let holders: Vec<_> = (spare_holders.into_iter())
+        let holders: Vec<_> = spare_holders
+            .into_iter()
             .filter(|(holder, _)| !stores_hot_cells(holder))
             .collect();
         let cell_bytes = (1u64 << version.manifest.cell_shift()) as f64;
-        let hot_count = count_cells(&hot_cells) as f64;
+        let hot_count = count_mask_cells(&hot_cells) as f64;
         let total_spare_bytes: f64 = holders.iter().map(|&(_, bytes)| bytes).sum();
         let mut pending = hot_cells.repeat(copy_count as usize);
         for (holder, spare_bytes) in holders {
             let fair_count = hot_count * f64::from(copy_count) * spare_bytes / total_spare_bytes;
-            let cell_count = (fair_count.ceil().min(hot_count))
+            let cell_count = fair_count
+                .ceil()
+                .min(hot_count)
                 .min(spare_bytes / MIN_SEND_COUNT / cell_bytes) as u64;
             let free_count = self.count_free_stage_cells(holder, id);
             self.start_stage(
@@ -107,12 +112,11 @@ impl Planner {
     fn count_free_stage_cells(&self, holder: PeerKey, version: VersionId) -> u64 {
         let stages = &self.holders[holder].stages;
         let staged_bytes = stages.iter().map(|stage| stage.byte_count).sum();
-        match stages.len() < MAX_STAGE_COUNT {
-            true => {
-                MAX_STAGED_BYTES.saturating_sub(staged_bytes)
-                    >> self.versions[&version].manifest.cell_shift()
-            }
-            false => 0,
+        if stages.len() < MAX_STAGE_COUNT {
+            MAX_STAGED_BYTES.saturating_sub(staged_bytes)
+                >> self.versions[&version].manifest.cell_shift()
+        } else {
+            0
         }
     }
 
@@ -121,9 +125,10 @@ impl Planner {
     fn find_hot_cells(&self, id: VersionId) -> (Masks, u32) {
         let version = &self.versions[&id];
         let region_count = version.regions.len();
-        let start = match region_count > REGION_SAMPLE_COUNT {
-            true => self.draw_index(region_count),
-            false => 0,
+        let start = if region_count > REGION_SAMPLE_COUNT {
+            self.draw_index(region_count)
+        } else {
+            0
         };
         let mut copy_count = MIN_COPY_COUNT;
         let hot_cells = (0..region_count.min(REGION_SAMPLE_COUNT))
@@ -170,26 +175,33 @@ impl Planner {
         let (request, entry) = (&self.requests[target.request], self.get_entry(target));
         let (id, version) = (request.version, &self.versions[&request.version]);
         let is_unreachable = |holder: &PeerKey| {
-            (request.failures.get(holder))
+            request
+                .failures
+                .get(holder)
                 .is_some_and(|backoff| backoff.count >= ROUTING_FAILURE_COUNT)
         };
-        let Some((_, share)) = (self.iter_shares(version, entry.region, entry.get_needed()))
+        let Some((_, share)) = self
+            .iter_shares(version, entry.region, entry.get_needed())
             .find(|(holder, _)| is_unreachable(holder))
         else {
             return;
         };
-        let reachable: Vec<_> = (self.holders.keys())
+        let reachable: Vec<_> = self
+            .holders
+            .keys()
             .filter(|holder| !is_unreachable(holder))
             .collect();
         let is_failing = |stage: &Stage| stage.peer.is_some_and(|peer| is_unreachable(&peer));
-        let staged: Vec<_> = (reachable
+        let staged: Vec<_> = reachable
             .iter()
-            .flat_map(|&holder| &self.holders[holder].stages))
-        .filter(|stage| stage.version == id && !is_failing(stage))
-        .flat_map(|stage| stage.cells.iter().copied())
-        .collect();
+            .flat_map(|&holder| &self.holders[holder].stages)
+            .filter(|stage| stage.version == id && !is_failing(stage))
+            .flat_map(|stage| stage.cells.iter().copied())
+            .collect();
         let staged = cells::collect_cells(staged.into_iter());
-        let mut masks: Masks = (request.open_entries.iter())
+        let mut masks: Masks = request
+            .open_entries
+            .iter()
             .map(|&index| &request.entries[index as usize])
             .map(|entry| {
                 (
@@ -212,7 +224,8 @@ impl Planner {
     fn start_stage(&mut self, holder: PeerKey, id: VersionId, masks: Masks) {
         let cells = cells::collect_cells(masks.into_iter());
         let version = &self.versions[&id];
-        let runs = (version.iter_masks(&cells))
+        let runs = version
+            .iter_masks(&cells)
             .flat_map(|(region, cells)| version.iter_runs(region, cells));
         let items = runs.map(|run| {
             let extent = version.manifest.get_segment_extent(run.segment);
@@ -222,7 +235,8 @@ impl Planner {
         let Ok(selection) = Selection::new(items) else {
             return;
         };
-        let stage_id = self.term << u32::BITS | self.next_sequence() & u64::from(u32::MAX);
+        let stage_id =
+            self.term << u32::BITS | self.allocate_sequence_number() & u64::from(u32::MAX);
         self.holders[holder]
             .stages
             .push(Stage::new(stage_id, id, self.now));
@@ -232,14 +246,15 @@ impl Planner {
             version: id,
             selection,
         };
-        (self.outputs).push_back((self.peers[holder].id, Output::Holder(command)));
+        self.outputs
+            .push_back((self.peers[holder].id, Output::Holder(command)));
     }
 
     fn set_stage_cells(&mut self, holder: PeerKey, index: usize, cells: &RangeSet) {
         let stage = &mut self.holders[holder].stages[index];
         let version = &mut self.versions[&stage.version];
         stage.cells = version.iter_masks(cells).collect();
-        stage.byte_count = count_cells(&stage.cells) << version.manifest.cell_shift();
+        stage.byte_count = count_mask_cells(&stage.cells) << version.manifest.cell_shift();
         for &(region, cells) in &stage.cells {
             version.get_region_mut(region).staged_copies.add(cells);
         }
@@ -302,7 +317,8 @@ impl Planner {
         }
         for (holder, stage) in stopped {
             let command = StageCommand::Stop { stage_id: stage.id };
-            (self.outputs).push_back((self.peers[holder].id, Output::Holder(command)));
+            self.outputs
+                .push_back((self.peers[holder].id, Output::Holder(command)));
             self.discard_stage(stage);
         }
     }

@@ -62,7 +62,7 @@ impl Version {
             return cells;
         };
         let get_flow = |segment| plan.network.get_flow(self.get_class(segment)?, index);
-        (self.iter_segments(region, cells))
+        self.iter_segments(region, cells)
             .filter(|&(segment, _)| get_flow(segment) != Some(0))
             .fold(0, |planned, (_, part)| planned | part)
     }
@@ -131,7 +131,8 @@ impl Solve {
     fn add_class(&mut self, version: &Version, nodes: &FxHashMap<NodeId, PeerKey>) -> usize {
         let class = self.plan.network.class_count();
         let byte_count = self.class_bytes[class];
-        let holders = (version.placement.classes()[class].iter())
+        let holders = version.placement.classes()[class]
+            .iter()
             .filter(|_| byte_count > 0)
             .filter_map(|node| self.plan.holder_indexes.get(nodes.get(node)?).copied());
         self.plan.network.add_class(byte_count, holders);

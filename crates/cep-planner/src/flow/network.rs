@@ -83,7 +83,9 @@ impl Network {
     pub fn add_class(&mut self, byte_count: u64, holders: impl IntoIterator<Item = u32>) {
         let class = self.class_count() as u32;
         for holder in holders {
-            (self.holders[holder as usize].edges).push(self.edges.len() as u32);
+            self.holders[holder as usize]
+                .edges
+                .push(self.edges.len() as u32);
             let flow = 0;
             self.edges.push(Edge {
                 class,
@@ -96,7 +98,8 @@ impl Network {
             let holder = &self.holders[self.edges[edge].holder as usize];
             (holder.load + byte_count) as f64 / holder.rate
         };
-        let best_edge = (self.get_class_edges(class))
+        let best_edge = self
+            .get_class_edges(class)
             .min_by(|left, right| get_finish_time(left).total_cmp(&get_finish_time(right)));
         if let Some(edge) = best_edge {
             self.edges[edge].flow = byte_count;
@@ -113,7 +116,10 @@ impl Network {
     pub fn get_flow(&self, class: u32, holder: u32) -> Option<u64> {
         let edges = &self.edges[self.get_class_edges(class)];
         let flows = edges.iter().filter(|edge| edge.holder == holder);
-        (edges.iter().any(|edge| edge.flow > 0)).then(|| flows.map(|edge| edge.flow).sum())
+        edges
+            .iter()
+            .any(|edge| edge.flow > 0)
+            .then(|| flows.map(|edge| edge.flow).sum())
     }
 
     /// Removes up to `byte_count` bytes of `class` that `holder` has been assigned.
@@ -205,7 +211,10 @@ impl Network {
 
     /// Augments if an excess can reach free capacity. Otherwise the labeled holders are a cut.
     fn finish_labeling(&mut self, group: Range<usize>) -> usize {
-        let mut nodes = (self.labeled.iter()).map(|&holder| &self.holders[holder as usize]);
+        let mut nodes = self
+            .labeled
+            .iter()
+            .map(|&holder| &self.holders[holder as usize]);
         if nodes.any(|node| node.load < node.capacity) {
             self.phase = Phase::Augment { next: 0 };
             return group.len();

@@ -74,9 +74,10 @@ impl Planner {
         cells: CellMask,
     ) -> f32 {
         let request = &self.requests[relay];
-        match request.get_shape().is_dense() {
-            true => 1.0,
-            false => self.get_sparse_coverage(receiver, (relay, &request.selection), region, cells),
+        if request.get_shape().is_dense() {
+            1.0
+        } else {
+            self.get_sparse_coverage(receiver, (relay, &request.selection), region, cells)
         }
     }
 
@@ -149,7 +150,9 @@ fn sample_coverage(
             return 0.0;
         }
         let skipped = cells::take_cells(cells, 0, sample * cells.count_ones() / SAMPLE_COUNT);
-        let cell = (version.manifest).get_cell(cells::get_first_cell(region, cells & !skipped));
+        let cell = version
+            .manifest
+            .get_cell(cells::get_first_cell(region, cells & !skipped));
         let Some(extent) = receiver.get_extent(cell.file) else {
             continue;
         };
@@ -175,7 +178,9 @@ fn measure_few_runs(cell: &Cell<'_>, [receiver, relay]: [&Selection; 2]) -> Opti
         selected_bytes += run.end - run.start;
         covered_bytes += relay_extent.count_bytes(run);
     }
-    (runs.next().is_none()).then(|| covered_bytes as f32 / selected_bytes.max(1) as f32)
+    runs.next()
+        .is_none()
+        .then(|| covered_bytes as f32 / selected_bytes.max(1) as f32)
 }
 
 /// Returns the offset of the byte of `extent` in `window` at which `sample` starts.

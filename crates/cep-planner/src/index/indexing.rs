@@ -14,7 +14,8 @@ const MIN_STEP_ENTRY_COUNT: usize = 32;
 /// The number of entries with needed cells that all requests share, and the bounds of one request's
 /// share. Its further regions are indexed as it progresses.
 const TOTAL_OPEN_ENTRY_COUNT: usize = 1_500_000;
-const OPEN_ENTRY_COUNTS: (usize, usize) = (192, 4096);
+const MIN_OPEN_ENTRY_COUNT: usize = 192;
+const MAX_OPEN_ENTRY_COUNT: usize = 4096;
 /// The multiple of that share from which a request's oldest complete entries are reused. It is then
 /// no longer a relay of their cells.
 const MAX_ENTRY_FACTOR: usize = 4;
@@ -95,7 +96,7 @@ impl Planner {
 
     fn get_open_entry_limit(&self) -> usize {
         (TOTAL_OPEN_ENTRY_COUNT / self.requests.len().max(1))
-            .clamp(OPEN_ENTRY_COUNTS.0, OPEN_ENTRY_COUNTS.1)
+            .clamp(MIN_OPEN_ENTRY_COUNT, MAX_OPEN_ENTRY_COUNT)
     }
 
     /// Frees the entry of a request that was completed first, unless indexing has yet to pass it.

@@ -128,16 +128,18 @@ impl Region {
     }
 
     fn get_waiter_list(&mut self, is_stage: bool) -> &mut Vec<Waiter> {
-        match is_stage {
-            true => &mut self.stage_waiters,
-            false => &mut self.waiters,
+        if is_stage {
+            &mut self.stage_waiters
+        } else {
+            &mut self.waiters
         }
     }
 
     fn get_relay_list(&mut self, is_stage: bool) -> &mut Vec<Relay> {
-        match is_stage {
-            true => &mut self.stages,
-            false => &mut self.relays,
+        if is_stage {
+            &mut self.stages
+        } else {
+            &mut self.relays
         }
     }
 }

@@ -74,7 +74,9 @@ fn sample_cells(cells: &RangeSet) -> impl Iterator<Item = CellId> {
 
 /// Returns the length of the longest of the first runs at `cell`, since the very first may be cut.
 fn estimate_run_bytes(cell: &Cell<'_>, selection: &Selection) -> f64 {
-    let runs = (selection.get_extent(cell.file).into_iter())
+    let runs = selection
+        .get_extent(cell.file)
+        .into_iter()
         .flat_map(|extent| extent.iter_runs(cell.offsets.start..extent.bounds().end));
     let lengths = runs.take(SAMPLE_RUN_COUNT).map(|run| run.end - run.start);
     lengths.max().unwrap_or(0).max(LEAF_BYTES) as f64

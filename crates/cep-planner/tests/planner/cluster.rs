@@ -75,7 +75,9 @@ impl Cluster {
         let mut builder = ManifestBuilder::new();
         let length = SEGMENT_BYTES * holder_sets.len() as u64;
         builder.add_file("data", length, segments).unwrap();
-        let nodes = (holder_sets.iter()).map(|holders| holders.iter().copied().map(NodeId));
+        let nodes = holder_sets
+            .iter()
+            .map(|holders| holders.iter().copied().map(NodeId));
         let mut cluster = Self {
             planner: Planner::new(0),
             now: Duration::ZERO,
@@ -104,11 +106,13 @@ impl Cluster {
         self.term += 1;
         self.planner = Planner::new(self.term);
         for version in VERSIONS {
-            (self.planner).set_version(version, self.manifest.clone(), self.placement.clone());
+            self.planner
+                .set_version(version, self.manifest.clone(), self.placement.clone());
         }
         for peer in self.holders.keys().copied().collect::<Vec<_>>() {
             let address = self.get_address(peer);
-            (self.planner).add_holder(self.now, peer, NodeId(peer.0), address);
+            self.planner
+                .add_holder(self.now, peer, NodeId(peer.0), address);
             self.announce_holdings(peer);
         }
         for peer in self.receivers.keys().copied().collect::<Vec<_>>() {

@@ -115,8 +115,13 @@ fn the_assignments_of_a_dead_holder_move_without_delay() {
     cluster.remove_peer(orphan.source.peer);
     cluster.run_planner();
     let assignments = cluster.get_assignments(worker);
-    assert!((assignments.iter()).all(|assignment| assignment.source != orphan.source));
-    let cells: RangeSet = (assignments.iter())
+    assert!(
+        assignments
+            .iter()
+            .all(|assignment| assignment.source != orphan.source)
+    );
+    let cells: RangeSet = assignments
+        .iter()
         .flat_map(|assignment| assignment.cells.iter())
         .collect();
     assert_eq!(orphan.cells.subtract(&cells), RangeSet::new());

@@ -180,7 +180,7 @@ fn split_by_file(file_starts: &[u64], extent: &Extent) -> Result<Vec<SelectionIt
                     if last.files.first + last.files.count == item.files.first
                         && last.extent == item.extent =>
                 {
-                    last.files.count += 1
+                    last.files.count += 1;
                 }
                 _ => items.push(item),
             }

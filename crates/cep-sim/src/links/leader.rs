@@ -63,7 +63,7 @@ impl Simulation<'_> {
             self.dataset.placement.clone(),
         );
         self.call_planner(&mut leader, "set_version", |planner, _| {
-            planner.set_version(VERSION, manifest, placement)
+            planner.set_version(VERSION, manifest, placement);
         });
         self.leader = Some(leader);
         peers
@@ -161,12 +161,12 @@ impl Simulation<'_> {
             LeaderInput::UploadLoad(peer, load) => {
                 self.call_planner(leader, "handle_upload_load", |planner, now| {
                     planner.handle_upload_load(now, PeerId(peer as u64), load);
-                })
+                });
             }
             LeaderInput::Remove(peer) => {
                 self.record_orphans(leader.busy_until, peer);
                 self.call_planner(leader, "remove_peer", |planner, now| {
-                    planner.remove_peer(now, PeerId(peer as u64))
+                    planner.remove_peer(now, PeerId(peer as u64));
                 });
             }
         }
@@ -196,7 +196,7 @@ impl Simulation<'_> {
             Role::Worker { selection } => {
                 self.call_planner(leader, "add_worker", |planner, now| {
                     planner.add_worker(now, id, Some(address), VERSION, selection);
-                })
+                });
             }
             Role::Stage {
                 selection,
@@ -223,7 +223,7 @@ impl Simulation<'_> {
             WorkerReport::Progress(_) => "handle_report (progress)",
         };
         self.call_planner(leader, name, |planner, now| {
-            planner.handle_report(now, PeerId(peer as u64), report)
+            planner.handle_report(now, PeerId(peer as u64), report);
         });
     }
 

@@ -10,6 +10,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
+use cep_core::worker::{MAX_DEFERRAL, UNASSIGNED_GRACE};
 use cep_layout::CellId;
 use cep_messages::dispatch::{Rank, UploadLoad};
 
@@ -21,9 +22,6 @@ use super::pull::{Outcome, Pull, Response};
 const HANDSHAKE_BYTES: u64 = 2000;
 /// The one-way trips of a TCP and a TLS handshake.
 const HANDSHAKE_TRIP_COUNT: u32 = 4;
-/// How long a relay without a suitable assignment lets a pull wait, and how long it waits in all.
-const UNASSIGNED_GRACE: Duration = Duration::from_millis(500);
-const MAX_DEFERRAL: Duration = Duration::from_secs(8);
 
 /// The two links of one machine.
 #[derive(Default)]

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::leader::LEASE_TIMEOUT;
 use cep_layout::{CellId, Extent, RangeSet, Selection};
 use cep_messages::dispatch::StageCommand;
 use cep_planner::Output;
@@ -15,10 +16,8 @@ use super::pull::Response;
 use super::receiver::{Coverage, PullContext, Receiver};
 use super::{Dataset, FaultAction, Node, Simulation};
 
-/// The time after which a receiver gives up on a silent source.
+/// The time after which a receiver declares a silent source failed.
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
-/// The time after which the leader removes a silent peer.
-const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The time from the failure of a leader until the peers have found the next one.
 const ELECTION_TIME: Duration = Duration::from_secs(1);
 
@@ -152,7 +151,12 @@ impl Simulation<'_> {
             Output::Holder(StageCommand::Stop {
                 stage_id: stopped_id,
             }) => {
-                let is_stopped = |peer: &Peer| matches!(peer.role, Role::Stage { holder, stage_id, .. } if (holder, stage_id) == (index, stopped_id));
+                let is_stopped = |peer: &Peer| match peer.role {
+                    Role::Stage {
+                        holder, stage_id, ..
+                    } => (holder, stage_id) == (index, stopped_id),
+                    _ => false,
+                };
                 self.stop_peers(is_stopped, Duration::ZERO);
             }
         }

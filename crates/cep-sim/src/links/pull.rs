@@ -67,9 +67,10 @@ impl Pull {
         let byte_count = self.needed.byte_count() - remainder.byte_count();
         // Rounding a run out to leaves adds one leaf on average.
         let run_overhead = PROOF_BYTES_PER_RUN + if self.is_remainder { 0 } else { LEAF_BYTES };
-        let overhead = match byte_count == 0 || self.needed.is_contiguous() {
-            true => 0,
-            false => estimate_run_count(&self.needed) * run_overhead,
+        let overhead = if byte_count == 0 || self.needed.is_contiguous() {
+            0
+        } else {
+            estimate_run_count(&self.needed) * run_overhead
         };
         (
             Outcome::Served {

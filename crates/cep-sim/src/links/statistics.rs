@@ -143,6 +143,20 @@ impl Statistics {
     pub fn record_rebuild(&mut self, duration: Duration) {
         self.max_rebuild_time = self.max_rebuild_time.max(Some(duration));
     }
+
+    /// Returns [`Summary::upload_timeline`] for the holders and the workers in `groups`.
+    fn build_upload_timeline(&self, groups: [&[Host]; 2]) -> Vec<[u32; 2]> {
+        let capacities = groups.map(|hosts| {
+            let rates = hosts
+                .iter()
+                .map(|host| host.node.upload_bytes_per_s.get() as f64);
+            rates.sum::<f64>() * self.interval_s
+        });
+        let get_percentages = |bytes: &[u64; 2]| {
+            [0, 1].map(|column| (100.0 * bytes[column] as f64 / capacities[column]).round() as u32)
+        };
+        self.interval_bytes.iter().map(get_percentages).collect()
+    }
 }
 
 fn to_milliseconds(duration: Duration) -> f64 {
@@ -161,12 +175,7 @@ fn compute_percentile(values: impl Iterator<Item = f64>, percent: usize) -> f64 
 impl Simulation<'_> {
     pub(super) fn summarize(self, bound: Bound) -> Summary {
         let (holders, workers) = self.hosts.split_at(self.workload.holders.len());
-        let capacities = [holders, workers].map(|hosts| {
-            let rates = hosts
-                .iter()
-                .map(|host| host.node.upload_bytes_per_s.get() as f64);
-            rates.sum::<f64>() * self.statistics.interval_s
-        });
+        let upload_timeline = self.statistics.build_upload_timeline([holders, workers]);
         let get_end = |worker: &Host| worker.completed_at.unwrap_or(self.queue.now());
         let get_wait_s = |worker: &Host| {
             get_end(worker)
@@ -187,6 +196,7 @@ impl Simulation<'_> {
             .map(|worker| get_wait_s(worker) / worker.node.get_download_s());
         let per_request = |count: u64| count as f64 / workers.len() as f64;
         let statistics = &self.statistics;
+        let calls = || statistics.calls.values();
         Summary {
             name: self.workload.name.clone(),
             ratio: makespan_s / bound.get_max_s(),
@@ -207,21 +217,14 @@ impl Simulation<'_> {
             assignments_per_request: per_request(statistics.assignment_count),
             connections_per_worker: per_request(statistics.connection_count),
             refused_pull_count: statistics.refused_pull_count,
-            planner_cpu_s: statistics
-                .calls
-                .values()
-                .map(|times| times.total_ms)
-                .sum::<f64>()
-                / 1e3,
-            max_stall_ms: statistics
-                .calls
-                .values()
-                .map(|times| times.max_ms)
-                .fold(0.0, f64::max),
+            planner_cpu_s: calls().map(|times| times.total_ms).sum::<f64>() / 1e3,
+            max_stall_ms: calls().map(|times| times.max_ms).fold(0.0, f64::max),
             reassign_ms: statistics.max_reassign_time.map(to_milliseconds),
             rebuild_ms: statistics.max_rebuild_time.map(to_milliseconds),
             planner_calls: statistics.calls.clone(),
-            slowest_workers: (workers.iter().take(SLOWEST_WORKER_COUNT))
+            slowest_workers: workers
+                .iter()
+                .take(SLOWEST_WORKER_COUNT)
                 .map(|worker| {
                     (
                         worker.node.id.clone(),
@@ -230,13 +233,7 @@ impl Simulation<'_> {
                     )
                 })
                 .collect(),
-            upload_timeline: (statistics.interval_bytes.iter())
-                .map(|bytes| {
-                    [0, 1].map(|column| {
-                        (100.0 * bytes[column] as f64 / capacities[column]).round() as u32
-                    })
-                })
-                .collect(),
+            upload_timeline,
         }
     }
 }

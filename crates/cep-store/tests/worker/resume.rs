@@ -118,9 +118,9 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_bytes() {
             let mut body = body.to_vec();
             let position = random.random_range(0..body.len()) >> random.random_range(0..12);
             if random.random_bool(0.8) {
-                body[position] = random.random()
+                body[position] = random.random();
             } else {
-                body.truncate(position)
+                body.truncate(position);
             }
             cep_store::files::append_record(&mut journal, &[&body]);
         })

@@ -88,7 +88,7 @@ impl Receiver {
             let revoked = self
                 .assignments
                 .iter_mut()
-                .filter(|a| a.message.id == revocation.id);
+                .filter(|active| active.message.id == revocation.id);
             revoked.for_each(|assignment| assignment.revoke(&revocation.cells));
         }
         for message in assignments {
@@ -109,7 +109,7 @@ impl Receiver {
         self.coverage.missing.range(cells.clone()).any(|cell| {
             match self.pulls.iter().find(|pull| pull.cells.contains(&cell)) {
                 Some(pull) => pull.rank < rank,
-                None => (self.assignments.iter()).any(|assignment| {
+                None => self.assignments.iter().any(|assignment| {
                     assignment.message.rank < rank && assignment.is_pending(cell)
                 }),
             }
@@ -119,12 +119,15 @@ impl Receiver {
     /// Iterates over the assignments whose first source is `source`, and yields their missing cells
     /// that no other source has been assigned.
     pub fn list_orphaned_cells(&self, source: PeerIndex) -> impl Iterator<Item = RangeSet> {
-        let (orphans, others): (Vec<_>, Vec<_>) =
-            (self.assignments.iter()).partition(|assignment| assignment.sources[0].peer == source);
-        let shared: RangeSet = (others.iter())
+        let (orphans, others): (Vec<_>, Vec<_>) = self
+            .assignments
+            .iter()
+            .partition(|assignment| assignment.sources[0].peer == source);
+        let shared: RangeSet = others
+            .iter()
             .flat_map(|other| other.message.cells.iter())
             .collect();
-        (orphans.into_iter()).map(move |orphan| {
+        orphans.into_iter().map(move |orphan| {
             self.coverage
                 .filter_missing(&orphan.message.cells.subtract(&shared))
         })
@@ -143,17 +146,17 @@ impl Coverage {
 fn list_ranges(bitmap: &RoaringBitmap) -> RangeSet {
     let mut cells = bitmap.iter();
     std::iter::from_fn(|| cells.next_range())
-        .map(|run| widen(&(*run.start()..run.end() + 1)))
+        .map(|run| widen_range(&(*run.start()..run.end() + 1)))
         .collect()
 }
 
 /// Collects ascending cells.
 fn collect_cells(cells: impl Iterator<Item = CellId>) -> RangeSet {
     let mut set = RangeSet::new();
-    cells.for_each(|cell| set.push(widen(&(cell..cell + 1))));
+    cells.for_each(|cell| set.push(widen_range(&(cell..cell + 1))));
     set
 }
 
-fn widen(cells: &Range<CellId>) -> Range<u64> {
+fn widen_range(cells: &Range<CellId>) -> Range<u64> {
     cells.start.into()..cells.end.into()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cep_layout::{CellId, Extent, RangeSet};
 use cep_messages::dispatch::{AssignmentId, Rank, ShortfallCause};
 
-use super::{Coverage, PeerIndex, Receiver, widen};
+use super::{Coverage, PeerIndex, Receiver, widen_range};
 use crate::links::Dataset;
 use crate::links::pull::{Granularity, Outcome, Pull, Response};
 
@@ -191,7 +191,7 @@ impl Receiver {
         let assignment = self
             .assignments
             .iter_mut()
-            .find(|a| a.message.id == pull.assignment);
+            .find(|active| active.message.id == pull.assignment);
         let assignment = assignment.expect("an assignment outlives its pulls");
         assignment.pull_count -= 1;
         let assigned = &mut assignment.sources[pull.source_index];
@@ -201,9 +201,11 @@ impl Receiver {
                 remainder,
             } => (byte_count, remainder),
             Outcome::Unready => {
-                return assigned.abandon(ShortfallCause::Unready, widen(&pull.cells));
+                return assigned.abandon(ShortfallCause::Unready, widen_range(&pull.cells));
             }
-            Outcome::Failed => return assigned.abandon(ShortfallCause::Failed, widen(&pull.cells)),
+            Outcome::Failed => {
+                return assigned.abandon(ShortfallCause::Failed, widen_range(&pull.cells));
+            }
         };
         assigned.received_bytes += byte_count;
         self.coverage.held_bytes += byte_count;
@@ -211,14 +213,14 @@ impl Receiver {
         if !remainder.is_empty() {
             let cells = pull.cells.clone().map(|cell| cell..cell + 1);
             let cells = cells.filter(|cell| remainder.overlaps(&context.dataset.get_offsets(cell)));
-            cells.for_each(|cell| incomplete.push(widen(&cell)));
+            cells.for_each(|cell| incomplete.push(widen_range(&cell)));
         }
         let was_partial = self.coverage.remainders.overlaps(&pull.cells);
         if was_partial {
             self.coverage.remainders.remove(pull.cells.clone());
         }
         let is_partial = was_partial || byte_count > 0;
-        for cells in RangeSet::from(widen(&pull.cells)).subtract(&incomplete) {
+        for cells in RangeSet::from(widen_range(&pull.cells)).subtract(&incomplete) {
             self.coverage
                 .missing
                 .remove_range(cells.start as CellId..cells.end as CellId);
@@ -270,7 +272,7 @@ impl Coverage {
         match self.remainders.overlapping(&cells).next() {
             Some((partial, _)) if partial.start > cells.start => cells.end = partial.start,
             Some((partial, extent)) => {
-                (cells.end, remainder) = (cells.end.min(partial.end), Some(extent))
+                (cells.end, remainder) = (cells.end.min(partial.end), Some(extent));
             }
             None => {}
         }
@@ -286,7 +288,7 @@ impl Coverage {
             + missing
                 .take_while(|(actual, expected)| actual == expected)
                 .count() as CellId;
-        pending.remove(widen(&cells));
+        pending.remove(widen_range(&cells));
         let mut needed = extent.clip(context.dataset.get_offsets(&cells));
         if let Some(sparse) = &region.sparse_extent {
             needed = needed.intersect_approximately(sparse);
@@ -316,7 +318,7 @@ impl Coverage {
             match later_pulls.min_by_key(|cells| cells.start) {
                 _ if first == end => pending.remove(run),
                 Some(in_flight) if in_flight.start <= first => {
-                    pending.remove(0..in_flight.end.into())
+                    pending.remove(0..in_flight.end.into());
                 }
                 in_flight => {
                     pending.remove(0..first.into());

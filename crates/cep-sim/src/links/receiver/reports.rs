@@ -7,7 +7,7 @@ use cep_messages::dispatch::{
     Assignment, AssignmentResult, Progress, ShortfallCause, Snapshot, UploadLoad, WorkerReport,
 };
 
-use super::{ActiveAssignment, Receiver, list_ranges, widen};
+use super::{ActiveAssignment, Receiver, list_ranges, widen_range};
 
 /// The report interval until the leader sets one.
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(500);
@@ -67,7 +67,7 @@ impl Receiver {
                 && !self
                     .pulls
                     .iter()
-                    .any(|pull| cells.overlaps(&widen(&pull.cells)))
+                    .any(|pull| cells.overlaps(&widen_range(&pull.cells)))
         };
         let ended: Vec<_> = self.assignments.extract_if(.., has_ended).collect();
         let reporter = &mut self.reporter;
