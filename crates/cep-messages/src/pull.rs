@@ -81,7 +81,7 @@ pub struct Pull {
     pub rank: Option<Rank>,
     /// Lower values are served first.
     pub priority: u8,
-    /// Whether a source with a backlog answers [`FromSource::Busy`] instead of queueing the pull.
+    /// Whether a source that other receivers saturate answers [`FromSource::Busy`] instead.
     pub is_optional: bool,
     pub blocks: Vec<BlockRequest>,
 }
