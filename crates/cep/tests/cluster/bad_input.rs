@@ -40,8 +40,7 @@ fn invalid_requests_exit_with_status_2_and_a_summary_line() {
         assert!(!cluster.get_path("output").exists(), "{arguments}");
     }
 
-    cluster.cep("get ocean@v1 --output output").expect_success();
-    assert_content(&cluster.get_path("output"), &content);
+    cluster.assert_download(&content);
 }
 
 #[test]
@@ -98,8 +97,7 @@ fn failed_seal_names_the_ranges_and_leaves_the_version_open() {
         .expect_failure(2, &["100001", "100000"]);
     cluster.cep("seal ocean@v1").expect_success();
 
-    cluster.cep("get ocean@v1 --output output").expect_success();
-    assert_content(&cluster.get_path("output"), &content);
+    cluster.assert_download(&content);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Sources whose bytes have changed since publication.
 
+use cep_layout::GROUP_BYTES;
+
 use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes, get_unavailable_ranges};
 
 const FILE_BYTES: usize = 1_000_003;
-const GROUP_BYTES: u64 = 16 * 1024;
 
 #[test]
 fn flipped_bytes_on_holders_are_fetched_from_the_other_replica() {
@@ -17,9 +18,7 @@ fn flipped_bytes_on_holders_are_fetched_from_the_other_replica() {
         );
     }
 
-    cluster.cep("get ocean@v1 --output output").expect_success();
-
-    assert_content(&cluster.get_path("output"), &content);
+    cluster.assert_download(&content);
 }
 
 #[test]

@@ -79,9 +79,7 @@ fn worker_resumes_after_its_state_is_overwritten_with_zeros() {
         std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
     }
 
-    cluster.cep("get ocean@v1 --output output").expect_success();
-
-    assert_content(&cluster.get_path("output"), &content);
+    cluster.assert_download(&content);
 }
 
 #[test]

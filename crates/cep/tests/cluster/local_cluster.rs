@@ -22,8 +22,7 @@ fn up_starts_only_missing_processes_and_data_survives_down() {
     assert!(!cluster.is_running("node-1") && !cluster.is_running("scheduler-2"));
 
     cluster.restart_missing();
-    cluster.cep("get ocean@v1 --output output").expect_success();
-    assert_content(&cluster.get_path("output"), b"content");
+    cluster.assert_download(b"content");
     assert!(!cluster.get_path("cluster/node-2").exists());
 }
 

@@ -2,12 +2,13 @@
 
 use std::fs;
 
+use cep_layout::GROUP_BYTES;
+
 use crate::harness::{
     Cluster, assert_content, flip_byte, generate_bytes, get_unavailable_ranges, wait_until,
 };
 
 const FILE_BYTES: usize = 1_000_003;
-const GROUP_BYTES: u64 = 16 * 1024;
 const PUBLISHED_PATH: &str = "parts/0/ocean@v1/a.0";
 
 /// Runs `script` while `node-0` is down.
@@ -83,8 +84,7 @@ fn old_disk_catches_up_with_seals_and_removals() {
 
     restore_disk(&cluster);
 
-    cluster.cep("get ocean@v1 --output output").expect_success();
-    assert_content(&cluster.get_path("output"), &content);
+    cluster.assert_download(&content);
     let versions = cluster.get_path("cluster/node-0/versions");
     wait_until("removal of the old version", || {
         versions.read_dir().unwrap().count() == 1

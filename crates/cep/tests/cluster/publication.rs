@@ -1,17 +1,11 @@
 //! `cep publish` and `cep seal`: layouts of parts, replicas, and faults before and during a seal.
 
+use cep_layout::GROUP_BYTES;
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes, get_unavailable_ranges};
 
 const FILE_BYTES: usize = 1_000_003;
-
-/// Checks that the single file of `ocean@v1` is `expected`.
-#[track_caller]
-fn assert_version(cluster: &Cluster, expected: &[u8]) {
-    cluster.cep("get ocean@v1 --output output").expect_success();
-    assert_content(&cluster.get_path("output"), expected);
-}
 
 #[test]
 fn strided_tiles_overlap_a_range_and_each_other() {
@@ -38,7 +32,7 @@ fn strided_tiles_overlap_a_range_and_each_other() {
         .cep("seal ocean@v1 --expect-files 1 --expect-bytes 999000")
         .expect_success();
 
-    assert_version(&cluster, &content);
+    cluster.assert_download(&content);
     for node_index in 0..3 {
         cluster.kill(&format!("node-{node_index}"));
     }
@@ -62,7 +56,7 @@ fn seal_refuses_data_that_changed_after_its_publication() {
     content[40_000] ^= 0xff;
     cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
     cluster.cep("seal ocean@v1").expect_success();
-    assert_version(&cluster, &content);
+    cluster.assert_download(&content);
 }
 
 #[test]
@@ -90,12 +84,11 @@ fn sealed_version_accepts_identical_bytes_as_a_replica_and_nothing_else() {
     assert_eq!(cluster.cep("seal ocean@v1").expect_success().stdout, sealed);
     cluster.kill("node-0");
     cluster.kill("node-1");
-    assert_version(&cluster, &content);
+    cluster.assert_download(&content);
 }
 
 #[test]
 fn replicas_with_other_boundaries_serve_their_bytes_without_the_first_holder() {
-    const GROUP_BYTES: u64 = 16 << 10;
     let content = generate_bytes(7, FILE_BYTES);
     let cluster = Cluster::start(3);
     cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
@@ -103,7 +96,7 @@ fn replicas_with_other_boundaries_serve_their_bytes_without_the_first_holder() {
     cluster.publish_part("ocean@v1", "a", 1, &content, 100_001..300_003);
     cluster.publish_part("ocean@v1", "a", 1, &content, 300_003..500_005);
     cluster.publish_part("ocean@v1", "a", 2, &content, 500_005..FILE_BYTES);
-    assert_version(&cluster, &content);
+    cluster.assert_download(&content);
 
     cluster.kill("node-0");
 
@@ -148,7 +141,7 @@ fn removed_name_is_reused_only_for_the_same_content() {
     cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
     cluster.cep("seal ocean@v1").expect_success();
 
-    assert_version(&cluster, b"content");
+    cluster.assert_download(b"content");
 }
 
 #[test]
@@ -166,7 +159,7 @@ fn seal_names_an_unreachable_node_and_omits_it_only_on_request() {
         .cep("seal ocean@v1 --ignore-lost-parts --expect-files 1")
         .expect_success();
 
-    assert_version(&cluster, &content);
+    cluster.assert_download(&content);
 }
 
 #[test]
@@ -183,7 +176,7 @@ fn seal_completes_after_its_leader_is_killed() {
     cluster.send_signal("node-1", Signal::CONT);
 
     seal.wait().expect_status(0);
-    assert_version(&cluster, &content);
+    cluster.assert_download(&content);
 }
 
 #[test]
@@ -211,7 +204,7 @@ fn concurrent_publications_survive_a_crash_of_every_process() {
     cluster.restart_missing();
 
     cluster.cep("seal ocean@v1").expect_success();
-    assert_version(&cluster, &content);
+    cluster.assert_download(&content);
 }
 
 #[test]
@@ -246,5 +239,5 @@ fn seal_omits_the_parts_of_a_version_that_the_schedulers_have_lost() {
     cluster
         .cep("seal ocean@v1 --expect-files 1")
         .expect_success();
-    assert_version(&cluster, b"content");
+    cluster.assert_download(b"content");
 }

@@ -7,7 +7,7 @@ use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes};
 const FILE_BYTES: usize = 3_000_001;
 
 /// Returns the concatenation of `length` bytes at each of `offsets`.
-fn gather(content: &[u8], offsets: impl Iterator<Item = usize>, length: usize) -> Vec<u8> {
+fn gather_runs(content: &[u8], offsets: impl Iterator<Item = usize>, length: usize) -> Vec<u8> {
     offsets
         .flat_map(|offset| &content[offset..offset + length])
         .copied()
@@ -36,7 +36,10 @@ fn ranges_are_merged_and_packed_in_ascending_order() {
     assert_content(&cluster.get_path("merged"), &merged);
     let offsets =
         (0..29).flat_map(|plane| (0..9).map(move |row| 13 + plane * 100_003 + row * 1001));
-    assert_content(&cluster.get_path("nested"), &gather(&content, offsets, 77));
+    assert_content(
+        &cluster.get_path("nested"),
+        &gather_runs(&content, offsets, 77),
+    );
 }
 
 #[test]
@@ -53,7 +56,7 @@ fn selection_files_may_list_any_number_of_ranges() {
 
         assert_content(
             &cluster.get_path(range_count.to_string()),
-            &gather(&content, offsets, 7),
+            &gather_runs(&content, offsets, 7),
         );
     }
 }
@@ -74,7 +77,7 @@ fn csv_saved_by_a_spreadsheet_equals_clean_csv_on_stdin() {
         .run_with_input(b"5,10\n100,3,50,4\n")
         .expect_status(0);
 
-    let strided = gather(&content, (100..300).step_by(50), 3);
+    let strided = gather_runs(&content, (100..300).step_by(50), 3);
     let expected = [&content[5..15], &strided].concat();
     assert_content(&cluster.get_path("spreadsheet"), &expected);
     assert_content(&cluster.get_path("clean"), &expected);

@@ -40,7 +40,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         Ok(Err(error)) => summarize_error(exit::convert_error(&error)),
         Err(interruption) => tokio::select! {
             summary = interrupt(transfer.take(), interruption.clone()) => summary,
-            // A further signal gives up on a disk that does not complete the fsync.
+            // A further signal stops waiting for a disk that does not complete the fsync.
             _ = termination.wait() => summarize_error(interruption),
         },
     };

@@ -108,6 +108,13 @@ impl Cluster {
         .expect_success();
     }
 
+    /// Downloads the single file of `ocean@v1` to `output`, and checks that it is `expected`.
+    #[track_caller]
+    pub fn assert_download(&self, expected: &[u8]) {
+        self.cep("get ocean@v1 --output output").expect_success();
+        super::assert_content(&self.get_path("output"), expected);
+    }
+
     /// Returns the output of `cep status --json`.
     pub fn get_status(&self) -> Value {
         self.cep("status --json").run().parse_last_line()
