@@ -167,7 +167,7 @@ impl Planner {
         } else {
             REASSIGNMENT_LIMIT_ROUNDS
         };
-        self.reassign(key, &incomplete, limit_rounds);
+        self.reassign(key, &incomplete, Some(limit_rounds));
         if has_failure {
             self.flush_commands(key);
         }

@@ -31,7 +31,7 @@ pub struct ModelArguments {
     latency: Duration,
     /// End the run at this virtual time, to examine its start.
     #[arg(long, value_parser = cep_layout::parse_duration)]
-    time_limit: Option<Duration>,
+    pub time_limit: Option<Duration>,
     /// Override a setting of the planner.
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,

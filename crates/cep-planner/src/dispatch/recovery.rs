@@ -28,6 +28,7 @@ const IDLE_ROUNDS: f64 = 8.0;
 const IDLE_S: f64 = 4.0;
 /// The backlog from which a source is too busy even for that. It exceeds every other limit.
 const MAX_BUSY_SOURCE_ROUNDS: f64 = 8.0;
+const MAX_LAST_ENTRY_COUNT: usize = 4;
 const IDLE_ENTRY_SAMPLE_COUNT: usize = 4096;
 
 impl Planner {
@@ -56,14 +57,19 @@ impl Planner {
                 cells,
             });
         }
-        self.reassign(key, &orphans, f64::INFINITY);
+        self.reassign(key, &orphans, None);
         self.flush_commands(key);
         self.queue_receiver(key);
     }
 
     /// Assigns the needed cells of assignments that have `ended` at once, since children may be
-    /// waiting for them, unless the best source has `limit_rounds` of work.
-    pub(crate) fn reassign(&mut self, key: PeerKey, ended: &[ActiveAssignment], limit_rounds: f64) {
+    /// waiting for them, unless there is a `limit_rounds` and the best source cannot take more.
+    pub(crate) fn reassign(
+        &mut self,
+        key: PeerKey,
+        ended: &[ActiveAssignment],
+        limit_rounds: Option<f64>,
+    ) {
         for assignment in ended {
             let mut is_first = true;
             for piece in &assignment.pieces {
@@ -74,9 +80,9 @@ impl Planner {
                     else {
                         break;
                     };
-                    let Some(pick) =
-                        pick.filter(|pick| self.can_take_more(key, pick, limit_rounds))
-                    else {
+                    let Some(pick) = pick.filter(|pick| {
+                        limit_rounds.is_none_or(|limit| self.can_take_more(key, pick, limit))
+                    }) else {
                         self.route_through_stage(target);
                         break;
                     };
@@ -115,6 +121,9 @@ impl Planner {
         if !request.assignments.is_empty() || request.missing_cell_count == 0 {
             return;
         }
+        if let Some(pick) = self.search_last_cells(key) {
+            return self.assign_pick(key, pick);
+        }
         let timeout_s = IDLE_S.max(IDLE_ROUNDS * self.pace.round_s);
         let is_overdue = self.now - request.dispatch.last_active_at >= timeout_s;
         let version = &self.versions[&request.version];
@@ -145,6 +154,23 @@ impl Planner {
             }
             _ => {}
         }
+    }
+
+    /// Returns a source with free capacity for one of the last regions of an idle receiver. The
+    /// normal searches can refuse such cells, for example those that the flow gives to a busy holder.
+    fn search_last_cells(&self, key: PeerKey) -> Option<Pick> {
+        let request = &self.requests[key];
+        if request.held_bytes == 0 || request.open_entries.len() > MAX_LAST_ENTRY_COUNT {
+            return None;
+        }
+        let picks = request.open_entries.iter().flat_map(|&index| {
+            let needed = request.entries[index as usize].get_needed();
+            self.iter_holding_sources(EntryRef::new(key, index), needed)
+        });
+        let max_rounds = self.settings.holder_rounds / 2.0;
+        select_cheapest(picks.filter(|pick| {
+            pick.cost < SUSPENDED_COST && self.get_upload_rounds(pick.source) < max_rounds
+        }))
     }
 
     /// Returns the best source of some of `cells`, or else any source that may have some bytes.

@@ -41,10 +41,17 @@ impl Planner {
         let version = &self.versions[&request.version];
         let missing = snapshot.missing_cells.clip(version.get_cells());
         let held = snapshot.held_cells.clip(version.get_cells());
-        request.shape.get_or_insert_with(|| {
-            Shape::estimate(&version.manifest, &request.selection, &missing.union(&held))
-        });
         request.missing_cell_count = missing.count();
+        request.shape.get_or_insert_with(|| {
+            let held_count = held.count();
+            let sampled = if held_count > request.missing_cell_count {
+                &held
+            } else {
+                &missing
+            };
+            let cell_count = held_count + request.missing_cell_count;
+            Shape::estimate(&version.manifest, &request.selection, sampled, cell_count)
+        });
         let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
         request.entries.reserve(entry_count);
         request.entry_indexes.reserve(entry_count);

@@ -25,8 +25,13 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Estimates the shape of `selection`, which touches `cells`.
-    pub fn estimate(manifest: &Manifest, selection: &Selection, cells: &RangeSet) -> Self {
+    /// Estimates the shape of `selection`, which touches `cell_count` cells, from some of them.
+    pub fn estimate(
+        manifest: &Manifest,
+        selection: &Selection,
+        cells: &RangeSet,
+        cell_count: u64,
+    ) -> Self {
         let (mut sample_count, mut stored_bytes, mut selected_bytes, mut run_count) =
             (0.0, 0.0, 0.0, 0.0);
         for cell in sample_cells(cells).map(|cell| manifest.get_cell(cell)) {
@@ -38,7 +43,7 @@ impl Shape {
                 run_count += byte_count / estimate_run_bytes(&cell, selection);
             }
         }
-        let cell_count = cells.count().max(1) as f64;
+        let cell_count = cell_count.max(1) as f64;
         let has_few_files = selection.iter_files().nth(MAX_COUNTED_FILE_COUNT).is_none();
         let counted_bytes = has_few_files.then(|| manifest.check_selection(selection).ok());
         let requested_bytes = counted_bytes.flatten().map_or_else(
@@ -65,10 +70,16 @@ fn sample_cells(cells: &RangeSet) -> impl Iterator<Item = CellId> {
     let spacing = cells.count().div_ceil(SAMPLE_CELL_COUNT).max(1) | 1;
     let mut skipped_count = spacing / 2;
     cells.iter().flat_map(move |range| {
-        let samples = (range.start + skipped_count..range.end).step_by(spacing as usize);
-        let length = range.end - range.start;
-        skipped_count = (skipped_count + spacing - length % spacing) % spacing;
-        samples.map(|cell| cell as CellId)
+        let mut next = range.start + skipped_count;
+        let first = next;
+        while next < range.end {
+            next += spacing;
+        }
+        skipped_count = next - range.end;
+        let samples = std::iter::successors(Some(first), move |cell| Some(cell + spacing));
+        samples
+            .take_while(move |&cell| cell < range.end)
+            .map(|cell| cell as CellId)
     })
 }
 

@@ -17,24 +17,42 @@ use workloads::Variant;
 use super::schedule::ModelArguments;
 use crate::usage::{read_peak_rss_bytes, read_thread_cpu_time};
 
-/// The cases of a complete run: the variant, the size, and whether the naive map is measured.
-const CASES: [(Variant, f64, bool); 11] = [
-    (Variant::Mixed, 1.0, false),
-    (Variant::Files, 1.0, false),
-    (Variant::Basins, 1.0, false),
-    (Variant::Irregular, 1.0, false),
-    (Variant::Mixed, 0.1, false),
-    (Variant::Mixed, 4.0, false),
-    (Variant::Mixed, 0.1, true),
-    (Variant::Mixed, 1.0, true),
-    (Variant::Mixed, 4.0, true),
-    (Variant::Basins, 1.0, true),
-    (Variant::Irregular, 1.0, true),
+/// A variant, a size, and how it is run.
+type Case = (Variant, f64, Scope);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Scope {
+    Complete,
+    /// Until after the faults, since these cases take long to complete.
+    Faults,
+    SealOnly,
+    Naive,
+}
+
+/// The cases of the headline figures, and those that `--all` adds.
+const HEADLINE_CASES: [Case; 2] = [
+    (Variant::Mixed, 1.0, Scope::Complete),
+    (Variant::Files, 1.0, Scope::SealOnly),
+];
+const FURTHER_CASES: [Case; 10] = [
+    (Variant::Files, 1.0, Scope::Faults),
+    (Variant::Basins, 1.0, Scope::Faults),
+    (Variant::Irregular, 1.0, Scope::Faults),
+    (Variant::Mixed, 0.1, Scope::Complete),
+    (Variant::Mixed, 4.0, Scope::Faults),
+    (Variant::Mixed, 0.1, Scope::Naive),
+    (Variant::Mixed, 1.0, Scope::Naive),
+    (Variant::Mixed, 4.0, Scope::Naive),
+    (Variant::Basins, 1.0, Scope::Naive),
+    (Variant::Irregular, 1.0, Scope::Naive),
 ];
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Run only this variant. Without it, all cases run concurrently.
+    /// Also run the other variants and sizes, and the naive map, all concurrently.
+    #[arg(long, conflicts_with = "variant")]
+    all: bool,
+    /// Run only this variant. Without it, `mixed` runs and a million files are sealed.
     #[arg(long)]
     variant: Option<Variant>,
     /// Multiply the numbers of holders, workers and dataset bytes by this.
@@ -53,7 +71,7 @@ pub struct Arguments {
 pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
     let result = match arguments.variant {
         Some(variant) => run_case(variant, arguments)?,
-        None => run_all_cases()?,
+        None => run_cases(arguments)?,
     };
     println!("{result}");
     Ok(())
@@ -87,23 +105,41 @@ fn run_case(variant: Variant, arguments: &Arguments) -> anyhow::Result<Value> {
 }
 
 /// Prints each case's line, and returns the headline figures.
-fn run_all_cases() -> anyhow::Result<Value> {
-    let spawn_case = |(variant, size, is_naive): (Variant, f64, bool)| {
+fn run_cases(arguments: &Arguments) -> anyhow::Result<Value> {
+    let spawn_case = |&(variant, size, scope): &Case| {
+        let scope_arguments: &[&str] = match scope {
+            Scope::Naive => &["--naive"],
+            _ if arguments.model.time_limit.is_some() => &[],
+            Scope::Complete => &[],
+            Scope::Faults => &["--time-limit", "45s"],
+            Scope::SealOnly => &["--time-limit", "1ms"],
+        };
         Command::new(std::env::current_exe()?)
-            .args(std::env::args_os().skip(1))
+            .args(
+                std::env::args_os()
+                    .skip(1)
+                    .filter(|argument| argument != "--all"),
+            )
             .args([
                 "--variant",
                 &get_variant_name(variant),
                 "--size",
                 &size.to_string(),
             ])
-            .args(is_naive.then_some("--naive"))
+            .args(scope_arguments)
             .stdout(Stdio::piped())
             .spawn()
     };
-    let outputs = CASES.map(spawn_case).map(|child| child?.wait_with_output());
+    let further_cases = FURTHER_CASES.iter().filter(|_| arguments.all);
+    let cases: Vec<_> = HEADLINE_CASES.iter().chain(further_cases).collect();
+    let children: Vec<_> = cases.iter().copied().map(spawn_case).collect();
+    eprintln!("simulating 120 TB takes several minutes");
+    let outputs: Vec<_> = children
+        .into_iter()
+        .map(|child| child?.wait_with_output())
+        .collect();
     let mut results = Vec::new();
-    for (case, output) in CASES.iter().zip(outputs) {
+    for (case, output) in cases.iter().zip(outputs) {
         let output = output?;
         ensure!(
             output.status.success(),
