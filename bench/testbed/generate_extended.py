@@ -6,14 +6,11 @@ Each workload is the `mixed` workload of `generate.py` with one property changed
 
 from __future__ import annotations
 
-import argparse
 import itertools
-import json
 import math
 import random
-import sys
 from collections.abc import Callable
-from dataclasses import asdict, replace
+from dataclasses import replace
 
 import generate
 from generate import HEADER_BYTES, ROW_BYTES, SCALES, Scale, Selection, sample_zipf
@@ -240,9 +237,4 @@ def build_workload(kind: str, scale_name: str, seed: int) -> Workload:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kind", choices=KINDS)
-    parser.add_argument("--scale", choices=SCALES, default="small")
-    parser.add_argument("--seed", type=int, default=1)
-    arguments = parser.parse_args()
-    json.dump(asdict(build_workload(arguments.kind, arguments.scale, arguments.seed)), sys.stdout)
+    generate.print_workload(__doc__, KINDS, build_workload)
