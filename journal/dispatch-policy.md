@@ -79,11 +79,19 @@ assignments. That variant was run with one pair of limits only.
   is now used from six blocks per assignment on, and newly held cells are offered at once instead.
 - **An idle receiver should get work after 10 s.** At 120 TB that is one round, and 2,000 workers
   were all sent to the two hot holders. The timeout is now in rounds, and the source has a limit.
+- **A replacement needs no load limit.** On the real testbed at scale `wide`, `hotspot` did not finish:
+  the two hot holders sent 16 times the region. The model, which loses no packets, did not show it.
+  Failed cells went to those holders whatever their backlog, and a suspended relay ranked below them.
+  A hot holder now takes at most 32 assignments, except for those of a source known to be dead.
+  Applying the limit to those too raised the time of reassignment from 0.12 s to 16 s.
+- **The start at 120 TB is slow because urgent receivers refuse small assignments.** Allowing 48 of
+  them in place of 12 gained nothing. Without cut-through, each doubling waits for a report.
 
 ## The leader's CPU time
 
 With its CPU time on the virtual clock, the first version reached 4.8 on `mixed` at scale `wide`,
-using 99 s of CPU. The final one reaches 1.12 with 16 s. These changes were measured together:
+using 99 s of CPU. The final one reaches 1.11 on that kind of input with seed 11 and about 1.3 with
+seed 21, using 12 to 18 s. These changes were measured together:
 
 - A holder remembers its best regions and re-evaluates only those that could still be best.
 - Each pair of a request and a sparse first copy is compared once, not at every search.
