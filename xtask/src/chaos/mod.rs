@@ -83,7 +83,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
             &log_directory,
             arguments.duration,
         )
-        .and_then(|cluster| run_cluster(&cluster, seed))
+        .map(|cluster| run_cluster(&cluster, seed))
         .with_context(|| format!("running {name}; logs are in {}", log_directory.display()))?;
         History::new(read_cluster_records(&[log_directory])?)
     };
@@ -127,7 +127,7 @@ fn build_binary() -> anyhow::Result<PathBuf> {
 }
 
 /// Runs the load and the faults of schedulers, holders and workers concurrently.
-fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) -> anyhow::Result<()> {
+fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) {
     let mut seeds = StdRng::seed_from_u64(seed);
     thread::scope(|scope| {
         let mut spawn_loop = |step: Box<Step<'a>>| {
@@ -160,13 +160,16 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) -> anyhow::Result<()> {
             .cli
             .audit_requests(&cluster.operator, &cluster.recorder)
     };
-    retry_operation(Duration::from_secs(20), audit)?;
+    if let Err(error) = retry_operation(Duration::from_secs(20), audit) {
+        cluster.recorder.record(Event::Malfunction(format!(
+            "the final audit failed: {error:#}"
+        )));
+    }
     cluster
         .schedulers
         .iter()
         .chain(&cluster.holders)
         .for_each(|service| service.kill());
-    Ok(())
 }
 
 /// Calls `step` until the run ends, and records its errors.
