@@ -41,7 +41,16 @@ pub struct Process(pub Child);
 impl Process {
     /// Starts `command` on `host`.
     pub fn spawn(host: &Host, command: &mut Command) -> anyhow::Result<Self> {
-        command.stdin(Stdio::null());
+        Self::spawn_with_stdin(host, command, Stdio::null())
+    }
+
+    /// Starts `command` on `host`, with `stdin` as its standard input.
+    pub fn spawn_with_stdin(
+        host: &Host,
+        command: &mut Command,
+        stdin: Stdio,
+    ) -> anyhow::Result<Self> {
+        command.stdin(stdin);
         host.enter(|| {
             Ok(Self(
                 command

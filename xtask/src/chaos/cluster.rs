@@ -46,6 +46,8 @@ pub struct Cluster<'a> {
     pub small_worker: Host,
     /// Runs the requests for versions that were changed before their seal.
     pub scratch_worker: Host,
+    /// Runs the reads through the Python package.
+    pub python_worker: Host,
     /// Runs `cep status` and the like. It is the target of no fault.
     pub operator: Host,
     pub versions: Vec<Arc<Version>>,
@@ -110,6 +112,7 @@ impl<'a> Cluster<'a> {
             workers: create_hosts("worker", WORKER_COUNT)?,
             small_worker: create_host("small-worker")?,
             scratch_worker: create_host("scratch-worker")?,
+            python_worker: create_host("python-worker")?,
             operator: create_host("operator")?,
             versions: build_versions(&mut StdRng::seed_from_u64(seed), &holder_names)
                 .map(Arc::new)

@@ -10,11 +10,12 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::cluster::{Cluster, Disruption};
+use super::cluster::{Cluster, Disruption, OPERATION_TIMEOUT};
 use super::damage::Damage;
 use super::environment::block_reads;
 use super::placement::HOT_REGION;
 use super::{Episode, choose_weighted, load, scheduler_faults};
+use crate::blackbox::cli::retry_operation;
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version, flip_byte};
 use crate::blackbox::record::{ActiveFault, Effect, Event};
 use crate::blackbox::service::Service;
@@ -29,7 +30,7 @@ const DISRUPTIONS: [(u32, Disruption); 4] = [
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 11] = [
+const EPISODES: [(u32, Episode); 12] = [
     (12, disrupt_holder),
     (3, disrupt_hot_holders),
     (2, kill_during_election),
@@ -40,6 +41,7 @@ const EPISODES: [(u32, Episode); 11] = [
     (2, block_disk),
     (1, slow_down_holder),
     (2, change_before_seal),
+    (2, move_sealed_version),
     (1, jump_clock),
 ];
 
@@ -286,6 +288,39 @@ fn change_before_seal(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()>
         load::request_whole_version(cluster, Arc::new(version))?;
     }
     Ok(())
+}
+
+/// Two holders add replicas of parts of a sealed version, and its first holder then dies.
+fn move_sealed_version(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let holders: Vec<&Service> = cluster.holders.choose_multiple(rng, 3).collect();
+    let extents = [
+        vec![vec![0, 900_001]],
+        vec![vec![0, 500_003]],
+        vec![vec![400_007, 499_994]],
+    ];
+    let placement = holders
+        .iter()
+        .map(|holder| holder.host.name.clone())
+        .zip(extents)
+        .collect();
+    let name = format!("moved@{}", cluster.recorder.create_id("v"));
+    let version = Version::with_single_file(&name, rng.random(), 900_001, placement);
+    cluster.restore_part(&version, holders[0])?;
+    retry_operation(OPERATION_TIMEOUT, || {
+        cluster.cli.seal_version(&version, &cluster.operator)
+    })?;
+    // A replica of a part of a segment may be refused, but one that is accepted must be served.
+    let mut accepted = version.clone();
+    for holder in &holders[1..] {
+        version.write_holder_files(&holder.host.name, &holder.directory)?;
+        if cluster.cli.publish_part(&version, holder).is_err() {
+            accepted.holders.remove(&holder.host.name);
+        }
+    }
+    cluster.recorder.record(Event::Version(accepted.clone()));
+    cluster.disrupt_service(holders[0], "holder", Disruption::Kill, || {
+        load::request_whole_version(cluster, Arc::new(accepted))
+    })
 }
 
 fn jump_clock(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {

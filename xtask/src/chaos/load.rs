@@ -81,7 +81,8 @@ pub fn request_whole_version(cluster: &Cluster, version: Arc<Version>) -> anyhow
     )
 }
 
-fn repeat_attempt(
+/// Calls `run_attempt` with the attempt's index until it returns true, up to a limit.
+pub fn repeat_attempt(
     mut run_attempt: impl FnMut(usize) -> anyhow::Result<bool>,
 ) -> anyhow::Result<()> {
     for attempt_index in 0..MAX_ATTEMPT_COUNT {
@@ -93,7 +94,7 @@ fn repeat_attempt(
 }
 
 /// Calls `run` with a new download, and then deletes its files.
-fn run_download(
+pub fn run_download(
     cluster: &Cluster,
     host: &Host,
     version: Arc<Version>,
@@ -174,7 +175,7 @@ fn select_box(rng: &mut StdRng) -> Selection {
 }
 
 /// Returns `count` ranges, in random order and possibly overlapping.
-fn select_ranges(rng: &mut StdRng, count: usize, max_length: u64) -> Selection {
+pub fn select_ranges(rng: &mut StdRng, count: usize, max_length: u64) -> Selection {
     (0..count)
         .map(|_| {
             vec![

@@ -6,11 +6,12 @@ mod environment;
 mod holder_faults;
 mod load;
 mod placement;
+mod python;
 mod scheduler_faults;
 mod worker_faults;
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -44,6 +45,9 @@ pub struct Arguments {
     /// The executable to test. By default, the release binary is built.
     #[arg(long)]
     binary: Option<PathBuf>,
+    /// An interpreter that has the `cep` package. If given, its clients are checked too.
+    #[arg(long)]
+    python: Option<PathBuf>,
     /// The parent of the temporary directory for datasets and outputs.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     data_directory: PathBuf,
@@ -83,7 +87,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
             &log_directory,
             arguments.duration,
         )
-        .map(|cluster| run_cluster(&cluster, seed))
+        .map(|cluster| run_cluster(&cluster, seed, arguments.python.as_deref()))
         .with_context(|| format!("running {name}; logs are in {}", log_directory.display()))?;
         History::new(read_cluster_records(&[log_directory])?)
     };
@@ -127,7 +131,7 @@ fn build_binary() -> anyhow::Result<PathBuf> {
 }
 
 /// Runs the load and the faults of schedulers, holders and workers concurrently.
-fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) {
+fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, interpreter: Option<&'a Path>) {
     let mut seeds = StdRng::seed_from_u64(seed);
     thread::scope(|scope| {
         let mut spawn_loop = |step: Box<Step<'a>>| {
@@ -138,6 +142,9 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) {
         spawn_loop(Box::new(|rng| holder_faults::run_episode(cluster, rng)));
         spawn_loop(Box::new(|rng| worker_faults::preempt_half(cluster, rng)));
         spawn_loop(Box::new(|rng| load::run_small_request(cluster, rng)));
+        if let Some(interpreter) = interpreter {
+            spawn_loop(Box::new(|rng| python::run_reads(cluster, interpreter, rng)));
+        }
         for index in 0..cluster.workers.len() {
             spawn_loop(Box::new(move |rng| {
                 load::run_bulk_request(cluster, index, rng)

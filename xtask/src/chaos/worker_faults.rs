@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, ensure};
 use nix::sys::signal::Signal;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -300,6 +301,8 @@ impl<'a> FaultyWorker<'a> {
             return attempt.finish(EXIT_TIMEOUT);
         }
         self.download.check_output()?;
+        self.verify_output()
+            .context("`cep verify` rejected a complete output")?;
         let fault = self.begin_request_fault("relay_wrong_bytes", Effect::OutputDamaged);
         for path in list_files(&self.download.output_path)? {
             let length = fs::metadata(&path)?.len();
@@ -310,7 +313,21 @@ impl<'a> FaultyWorker<'a> {
         }
         attempt.finish(EXIT_TIMEOUT)?;
         drop(fault);
+        ensure!(
+            self.verify_output().is_err(),
+            "`cep verify` accepted the damaged {}",
+            self.download.output_path.display()
+        );
         self.start_attempt()?.finish(ANSWER_TIMEOUT).map(|_| true)
+    }
+
+    fn verify_output(&self) -> anyhow::Result<()> {
+        let mut command = self.cluster.cli.build_command("reader", &["verify"]);
+        run_command(
+            &self.cluster.operator,
+            command.arg(&self.download.output_path),
+        )
+        .map(drop)
     }
 
     /// Runs the first attempt on a file system that is too small, and later ones with enough space.

@@ -1,0 +1,121 @@
+//! Reads through the Python package, recorded like attempts of `cep get`.
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+
+use anyhow::Context;
+use rand::Rng;
+use rand::rngs::StdRng;
+use serde_json::json;
+
+use super::cluster::Cluster;
+use super::load::{ANSWER_TIMEOUT, repeat_attempt, run_download, select_ranges};
+use crate::blackbox::attempt::Download;
+use crate::blackbox::dataset::SINGLE_FILE_NAME;
+use crate::blackbox::record::{Event, Exit, Line};
+use crate::blackbox::service::{Process, open_log};
+
+const SCRIPT: &str = include_str!("python_reader.py");
+
+/// Runs reads in one process of `interpreter` until the run ends.
+pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> anyhow::Result<()> {
+    let mut reader = Reader::start(cluster, interpreter)?;
+    while !cluster.has_ended() {
+        cluster.sleep_randomly(rng, 0.0..0.4);
+        let range_count = rng.random_range(1..12);
+        let selection = select_ranges(rng, range_count, 100_000);
+        let version = cluster.versions[rng.random_range(0..2)].clone();
+        run_download(
+            cluster,
+            &cluster.python_worker,
+            version,
+            selection,
+            |download| repeat_attempt(|_| reader.run_attempt(cluster, download, rng.random())),
+        )?;
+    }
+    Ok(())
+}
+
+struct Reader {
+    process: Process,
+    answers: Receiver<String>,
+}
+
+impl Reader {
+    fn start(cluster: &Cluster, interpreter: &Path) -> anyhow::Result<Self> {
+        let mut command = Command::new(interpreter);
+        command
+            .args(["-c", SCRIPT])
+            .arg(cluster.cli.config_directory.join("reader.toml"));
+        command
+            .stdout(Stdio::piped())
+            .stderr(open_log(&cluster.log_directory.join("python.log"))?);
+        let mut process =
+            Process::spawn_with_stdin(&cluster.python_worker, &mut command, Stdio::piped())?;
+        let stdout = BufReader::new(process.0.stdout.take().context("no pipe from Python")?);
+        let (sender, answers) = mpsc::channel();
+        thread::spawn(move || {
+            stdout
+                .lines()
+                .map_while(Result::ok)
+                .try_for_each(|line| sender.send(line))
+        });
+        Ok(Self { process, answers })
+    }
+
+    /// Returns whether the read completed.
+    fn run_attempt(
+        &mut self,
+        cluster: &Cluster,
+        download: &Download,
+        uses_fsspec: bool,
+    ) -> anyhow::Result<bool> {
+        let (recorder, request) = (&cluster.recorder, &download.request);
+        let attempt = recorder.create_id("python-attempt");
+        recorder.record(Event::AttemptStarted {
+            attempt: attempt.clone(),
+            request: request.name.clone(),
+            is_duplicate: false,
+        });
+        let ranges: Vec<_> = download
+            .requested
+            .iter()
+            .map(|range| [range.start, range.end])
+            .collect();
+        let message = json!({
+            "path": format!("{}/{SINGLE_FILE_NAME}", request.version),
+            "selection": request.selection,
+            "ranges": ranges,
+            "output": download.output_path,
+            "uses_fsspec": uses_fsspec,
+        });
+        writeln!(
+            self.process.0.stdin.as_mut().context("no pipe to Python")?,
+            "{message}"
+        )?;
+        let answer = self
+            .answers
+            .recv_timeout(ANSWER_TIMEOUT)
+            .context("no answer from Python; see python.log")?;
+        let line: Line = serde_json::from_str(&answer)?;
+        let status = match line.state.as_deref() {
+            Some("complete") => 0,
+            Some("unavailable") => 3,
+            Some("retry") => 4,
+            _ => 1,
+        };
+        recorder.record(Event::Line {
+            attempt: attempt.clone(),
+            line,
+        });
+        recorder.record(Event::AttemptEnded {
+            attempt,
+            exit: Exit::Status(status),
+        });
+        download.check_output()?;
+        Ok(status == 0)
+    }
+}

@@ -1,0 +1,56 @@
+"""Serves the chaos checker's reads with one long-lived client, whose caches outlive the faults.
+
+Each line of standard input is a request. Its answer has the form of the last line of
+`cep get --json`. The argument is the path of the configuration.
+"""
+
+import json
+import sys
+import traceback
+from pathlib import Path
+from typing import Any
+
+import fsspec
+
+import cep
+
+
+def read_bytes(client: cep.Client, filesystem: Any, request: dict[str, Any]) -> bytes:
+    path = request["path"]
+    if request["uses_fsspec"]:
+        starts, ends = zip(*request["ranges"], strict=True)
+        paths = [path] * len(starts)
+        return b"".join(filesystem.cat_ranges(paths, list(starts), list(ends), on_error="raise"))
+    return bytes(client.read_patterns(path, request["selection"]))
+
+
+def answer_request(client: cep.Client, filesystem: Any, request: dict[str, Any]) -> dict[str, Any]:
+    requested_bytes = sum(end - start for start, end in request["ranges"])
+    state, unavailable = "complete", []
+    try:
+        content = read_bytes(client, filesystem, request)
+        Path(request["output"]).write_bytes(content)
+    except cep.UnavailableError as error:
+        state, unavailable = "unavailable", error.ranges
+    except cep.RetryError:
+        state = "retry"
+    except OSError:  # Notably FileNotFoundError, which Zarr would turn into fill values.
+        traceback.print_exc()
+        state = "error"
+    return {
+        "state": state,
+        "requested_bytes": requested_bytes,
+        # The client has no such count. The checker compares the length of the output instead.
+        "received_bytes": requested_bytes - sum(entry.length for entry in unavailable),
+        "unavailable": [entry._asdict() for entry in unavailable],
+    }
+
+
+def main() -> None:
+    client, filesystem = cep.Client(sys.argv[1]), fsspec.filesystem("cep", config=sys.argv[1])
+    for line in sys.stdin:
+        print(json.dumps(answer_request(client, filesystem, json.loads(line))), flush=True)
+
+
+if __name__ == "__main__":
+    main()
