@@ -309,17 +309,12 @@ fn move_sealed_version(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()
     retry_operation(OPERATION_TIMEOUT, || {
         cluster.cli.seal_version(&version, &cluster.operator)
     })?;
-    // A replica of a part of a segment may be refused, but one that is accepted must be served.
-    let mut accepted = version.clone();
-    for holder in &holders[1..] {
-        version.write_holder_files(&holder.host.name, &holder.directory)?;
-        if cluster.cli.publish_part(&version, holder).is_err() {
-            accepted.holders.remove(&holder.host.name);
-        }
-    }
-    cluster.recorder.record(Event::Version(accepted.clone()));
+    holders[1..]
+        .iter()
+        .try_for_each(|holder| cluster.restore_part(&version, holder))?;
+    cluster.recorder.record(Event::Version(version.clone()));
     cluster.disrupt_service(holders[0], "holder", Disruption::Kill, || {
-        load::request_whole_version(cluster, Arc::new(accepted))
+        load::request_whole_version(cluster, Arc::new(version))
     })
 }
 

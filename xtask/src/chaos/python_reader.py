@@ -10,12 +10,11 @@ import traceback
 from pathlib import Path
 from typing import Any
 
-import fsspec
-
 import cep
+from cep.filesystem import CepFileSystem
 
 
-def read_bytes(client: cep.Client, filesystem: Any, request: dict[str, Any]) -> bytes:
+def read_bytes(client: cep.Client, filesystem: CepFileSystem, request: dict[str, Any]) -> bytes:
     path = request["path"]
     if request["uses_fsspec"]:
         starts, ends = zip(*request["ranges"], strict=True)
@@ -24,7 +23,9 @@ def read_bytes(client: cep.Client, filesystem: Any, request: dict[str, Any]) -> 
     return bytes(client.read_patterns(path, request["selection"]))
 
 
-def answer_request(client: cep.Client, filesystem: Any, request: dict[str, Any]) -> dict[str, Any]:
+def answer_request(
+    client: cep.Client, filesystem: CepFileSystem, request: dict[str, Any]
+) -> dict[str, Any]:
     requested_bytes = sum(end - start for start, end in request["ranges"])
     state, unavailable = "complete", []
     try:
@@ -47,7 +48,7 @@ def answer_request(client: cep.Client, filesystem: Any, request: dict[str, Any])
 
 
 def main() -> None:
-    client, filesystem = cep.Client(sys.argv[1]), fsspec.filesystem("cep", config=sys.argv[1])
+    client, filesystem = cep.Client(sys.argv[1]), CepFileSystem(config=sys.argv[1])
     for line in sys.stdin:
         print(json.dumps(answer_request(client, filesystem, json.loads(line))), flush=True)
 

@@ -1,0 +1,47 @@
+# From 15 to 1,000 machines
+
+## Set-up
+
+One launcher per machine derives its share from the host list and the workload, and all agree only on
+a start time. There is no coordinator to scale, and restarting a launcher after a power loss is the
+same command. The price is a fixed duration: no launcher knows when the last worker has finished.
+
+The machines were virtual, with one core each, and their traffic went through tunnels on that core.
+Among 15 of them, each sent and received 94 to 112 MB/s at once, and 20 MB/s took a third of the core.
+Six workers at 2 MB/s therefore looked safe. That guess was wrong: the test used 64 kB writes on 14
+connections, but cep sends small pulls on 1,000 to 3,000 connections per machine, and these machines
+charge by the packet and by the peer.
+
+## What broke at each step
+
+The code changed between the steps, so the rows do not isolate the effect of scale.
+
+| Machines, workers | Workload, worker rate | Ratio | Observation |
+|---|---|---|---|
+| 15, 192 | mixed, 0.8 MB/s; 20 ms and 0.5% loss between two sites | 1.44 | The first dispatch policy; a tail of 20 s |
+| 100, 600 | mixed, 2 MB/s | 1.65 | Each worker took 6 to 9% of a core. The total stayed at 820 of 1,200 MB/s |
+| 100, 600 | hotspot, 2 MB/s | 1.25 | |
+| 100, 600 | mixed, 1 MB/s | 1.22 | Half the rate, so the 1.65 was probably CPU. One request starved for 32 s |
+| 300, 1,800 | mixed, 1 MB/s | 1.44 | p99 wait 1.17 times the bound. The last workers were on machines without idle time, of which the hypervisor took 17 to 27% |
+| 300, 1,800 | mixed, 1 MB/s, leader killed | 1.33 | Bounded planner work. New leader after 1.4 s, no visible dip. 19 reports of unavailable ranges, all to or from one machine |
+| 1,000, 6,000 | hotspot, 1 MB/s | 1.20 | 5.8 of 6 GB/s; machines 40% idle |
+| 1,000, 6,000 | mixed, 1 MB/s | 1.81 | Machines 8% idle (median), a tenth of them under 1%. It took 18 s to reach 4.5 GB/s |
+| 1,000, 6,000 | mixed, 1 MB/s, leader killed and 20 machines lose power | 1.93 | Throughput fell to a quarter 15 s after the faults, and took 35 s to recover |
+
+## What we learned
+
+- The leader was expected to be the limit: 0.78 cores at the peak with 600 workers. With 6,000 its
+  planning thread was 70% busy on `mixed` and 41% on `hotspot`, so it was close but not saturated.
+- `mixed` is limited by the worker machines. It has 2,900 open connections per machine where
+  `hotspot` has 1,800, and this network sets up a tunnel for each new pair of machines, which can take
+  seconds. Fewer distinct sources per worker is the next thing to try.
+- The election is not the cost of a failover at this size: the new leader served after about 1 s. The
+  dip that followed was not diagnosed. A new leader that does not know which connections are open, and
+  so chooses new pairs, would explain it, and so would the simultaneous loss of 120 relays.
+- The judge flagged reports of unavailable ranges in three of these runs (19, 6 and 157), because no
+  fault was recorded that justified them; heartbeats between all pairs do not suit this size. They
+  cluster on a few machines. For some, the infrastructure itself listed missing links, and 57 concern
+  machines that lost power. The others are unexplained. Every one of these requests completed.
+- The records of the 20 machines that lost power exceeded a size limit when they were collected, and
+  the machines were released before that was noticed. So 120 of the 6,000 outputs of the last run are
+  unverified, and its makespan covers only the other 5,880.
