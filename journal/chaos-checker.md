@@ -11,7 +11,7 @@ product first ran. It has to judge local clusters and real machines alike.
 - **Injection, recording and judging are separate.** A fault is recorded with its *effect*: what it
   entitles the product to do. The judge reads only effects, so faults may overlap at random, and no
   scenario needs its own expected result. Scripted scenarios, one at a time, would give about two
-  faults per minute, because an outage must last 30 s. Concurrent loops give 70 per cluster.
+  faults per minute, because an outage must last 30 s. Concurrent loops give 70 per minute and cluster.
 - **On real machines the launchers observe the faults**, by UDP heartbeats and by their own restarts.
   The alternative, importing the log of whatever injects them, would tie the repository to one tool.
 - **Small requests that exit at once** are the probe for lost log entries. A running worker registers
