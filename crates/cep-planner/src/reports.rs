@@ -167,7 +167,11 @@ impl Planner {
         } else {
             REASSIGNMENT_LIMIT_ROUNDS
         };
-        self.reassign(key, &incomplete, Some(limit_rounds));
+        // The report of a failure can arrive between a source's removal and its orphans' turn.
+        let has_orphan = incomplete
+            .iter()
+            .any(|assignment| !self.peers.contains_key(assignment.source));
+        self.reassign(key, &incomplete, (!has_orphan).then_some(limit_rounds));
         if has_failure {
             self.flush_commands(key);
         }

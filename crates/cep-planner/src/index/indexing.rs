@@ -13,7 +13,7 @@ const MAX_STEP_ENTRY_COUNT: usize = 1024;
 const MIN_STEP_ENTRY_COUNT: usize = 32;
 /// The number of entries with needed cells that all requests share, and the bounds of one request's
 /// share. Its further regions are indexed as it progresses.
-const TOTAL_OPEN_ENTRY_COUNT: usize = 1_500_000;
+const TOTAL_OPEN_ENTRY_COUNT: usize = 1_200_000;
 const MIN_OPEN_ENTRY_COUNT: usize = 192;
 const MAX_OPEN_ENTRY_COUNT: usize = 4096;
 /// The multiple of that share from which a request's oldest complete entries are reused. It is then
