@@ -72,6 +72,7 @@ def main() -> None:
         draw_plot(axes, runs)
         axes.axhline(1, color="black", linewidth=0.8, label="lower bound")
         axes.set_ylabel("Makespan / lower bound")
+        axes.minorticks_off()
         axes.legend()
         figure.savefig(IMAGE_DIRECTORY / f"{name}.png", dpi=110)
 
