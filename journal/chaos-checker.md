@@ -44,6 +44,8 @@ defects were put into a copy of the product. Each was detected in one run of at 
 | A range was reported as corrupt 15 s after its holder had been repaired. The retry waited behind the worker's backlog | Only after requests longer than 30 s were added to the load | A denial must be repeated, and retries go first |
 | A permanent outage: a replica lost its identity file, kept its snapshot, won an election and never served | Only with both damage to single files and continual compaction; then in 4 of 16 clusters | The identity is restored from the snapshot |
 | A request at 95% received nothing for 32 s, without any fault | 100 machines. Its last bytes had a demand of one, on a holder without slack | None in particular; see below |
+| A report of 32 kB after 32.9 s, from a holder whose reads blocked; its other ranges after 26 s | The final run: 1 of 583 reports. Seeds 11 and 12, on earlier commits, had been clean over 5,606 faults | Open. A relay claim postpones a report for 25 s after the last relayed byte of the segment, which would fit |
+| A Python read failed after 40.7 s: holder paused, leader killed at 8 s, all schedulers down from 13.6 s | The same run | Open, and not diagnosed |
 
 ## Mistakes and limits
 
