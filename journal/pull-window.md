@@ -68,6 +68,14 @@ connections were dropped as stalled while they waited for a retransmission. Both
 the mean round trip. With 720 workers and one-frame pulls, that took the loss from 3.0% to 0.2% and
 the ratio from 1.23 to 1.19.
 
+## Added delay
+
+With `--delay-ms 5`, `hotspot` at scale `small` gave 1.37 to 1.84 in five runs on a loaded machine,
+and 1.09 with `--slowdown 2`. The testbed's eight forwarding processes were 60% busy and competed
+with the workers for cores, so the guess was that their jitter shrank the window. Keeping the window
+at the peak rate times the horizon should have cured that, and did not: 1.57 against 1.49. It was
+not kept. The windows per source, which follow the same rule, are the next thing to try.
+
 ## Left open
 
 A relay with a 20 kB/s uplink delays its own requests and acknowledgements by 450 ms per frame. It
