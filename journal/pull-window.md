@@ -74,7 +74,8 @@ With `--delay-ms 5`, `hotspot` at scale `small` gave 1.37 to 1.84 in five runs o
 and 1.09 with `--slowdown 2`. The testbed's eight forwarding processes were 60% busy and competed
 with the workers for cores, so the guess was that their jitter shrank the window. Keeping the window
 at the peak rate times the horizon should have cured that, and did not: 1.57 against 1.49. It was
-not kept. The windows per source, which follow the same rule, are the next thing to try.
+not kept. On an otherwise idle machine the same runs gave 1.49, 1.28 and 1.19, falling with the
+load of its host. The windows per source, which follow the same rule, are the next thing to try.
 
 ## Left open
 
