@@ -125,9 +125,7 @@ impl Network {
     pub fn new() -> anyhow::Result<Self> {
         let router = Host::with_namespace("router", GATEWAY_ADDRESS)?;
         router.enter(|| Ok(fs::write("/proc/sys/net/ipv4/ip_forward", "1")?))?;
-        router.run_ip_commands(&format!(
-            "link set lo up\naddress add {GATEWAY_ADDRESS}/32 dev lo"
-        ))?;
+        router.run_ip_commands("link set lo up")?;
         Ok(Self {
             router,
             host_count: AtomicU32::new(0),
@@ -145,9 +143,11 @@ impl Network {
             .as_ref()
             .context("host has no namespace")?
             .as_raw_fd();
+        // Each link has the gateway's address, since a namespace can inherit `arp_ignore=1`.
         self.router.run_ip_commands(&format!(
             "link add name v{index} up {LINK_OPTIONS} type veth \
              peer name eth0 {LINK_OPTIONS} netns /proc/{}/fd/{descriptor}\n\
+             address add {GATEWAY_ADDRESS}/32 dev v{index}\n\
              route add {address}/32 dev v{index}",
             process::id()
         ))?;
