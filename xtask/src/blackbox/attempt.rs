@@ -1,24 +1,37 @@
 //! One run of `cep get`, with every line, the exit status and the output recorded.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{ChildStdout, Command, Stdio};
-use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Context;
 use nix::sys::signal::Signal;
 use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::unix::pipe;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
 
 use super::cli::{Cli, write_json};
 use super::dataset::Version;
 use super::network::{Host, Traffic};
+use super::output::check_output;
 use super::ranges::{Ranges, expand_selection};
 use super::record::{Event, Exit, Line, Recorder, Request, get_time};
 use super::service::{Process, open_log, wait_until};
+
+/// Reads the lines of all attempts: a thread for each of 6,000 would exhaust the process IDs.
+static READER_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_io()
+        .build();
+    runtime.expect("a thread can be started")
+});
 
 /// A request, with everything that is needed to run it repeatedly.
 pub struct Download {
@@ -72,15 +85,14 @@ impl Download {
         } else {
             command.arg("--selection").arg(&self.selection_path);
         }
+        command.args(self.request.allows_partial.then_some("--allow-partial"));
         command.arg("--json").arg("--output").arg(&self.output_path);
         command
     }
 
     /// Compares the output with the requested bytes and records the result.
     pub fn check_output(&self) -> anyhow::Result<()> {
-        let status = self
-            .version
-            .check_output(&self.requested, &self.output_path)?;
+        let status = check_output(&self.version, &self.requested, &self.output_path)?;
         self.recorder.record(Event::OutputChecked {
             request: self.request.name.clone(),
             status,
@@ -109,10 +121,14 @@ impl Download {
         let mut process = Process::spawn(&self.host, command.stdout(Stdio::piped()).stderr(log))?;
         let stdout = process.0.stdout.take().context("no pipe from `cep get`")?;
         let progress = Arc::<Mutex<Progress>>::default();
-        let reader = thread::spawn({
-            let (id, progress, recorder) = (id.clone(), progress.clone(), self.recorder.clone());
-            move || record_lines(stdout, &id, &progress, &recorder)
-        });
+        let _context = READER_RUNTIME.enter();
+        let stdout = pipe::Receiver::from_owned_fd(stdout.into())?;
+        let reader = tokio::spawn(record_lines(
+            stdout,
+            id.clone(),
+            progress.clone(),
+            self.recorder.clone(),
+        ));
         Ok(Attempt {
             download: self,
             id,
@@ -134,19 +150,19 @@ pub struct Progress {
     pub state: Option<String>,
 }
 
-fn record_lines(
-    stdout: ChildStdout,
-    attempt: &str,
-    progress: &Mutex<Progress>,
-    recorder: &Recorder,
+async fn record_lines(
+    stdout: pipe::Receiver,
+    attempt: String,
+    progress: Arc<Mutex<Progress>>,
+    recorder: Recorder,
 ) {
     let (mut reader, mut text) = (BufReader::new(stdout), String::new());
     // A line without a newline was interrupted by a kill.
-    while reader.read_line(&mut text).is_ok() && text.ends_with('\n') {
+    while reader.read_line(&mut text).await.is_ok() && text.ends_with('\n') {
         match serde_json::from_str::<Line>(&text) {
             Ok(line) => {
                 recorder.record(Event::Line {
-                    attempt: attempt.to_owned(),
+                    attempt: attempt.clone(),
                     line: line.clone(),
                 });
                 let mut progress = progress.lock();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{Read, Seek};
+use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
@@ -42,6 +42,15 @@ pub fn retry_operation<T>(
 
 /// Runs `command` on `host` and returns its standard output. A nonzero exit status is an error.
 pub fn run_command(host: &Host, command: &mut Command) -> anyhow::Result<String> {
+    run_with_statuses(host, command, &[0])
+}
+
+/// Like `run_command`, but succeeds with any of `expected_statuses`.
+pub fn run_with_statuses(
+    host: &Host,
+    command: &mut Command,
+    expected_statuses: &[i32],
+) -> anyhow::Result<String> {
     let (stdout, stderr) = (tempfile::tempfile()?, tempfile::tempfile()?);
     command
         .stdout(stdout.try_clone()?)
@@ -52,8 +61,10 @@ pub fn run_command(host: &Host, command: &mut Command) -> anyhow::Result<String>
         bail!("{command:?} did not exit within {COMMAND_TIMEOUT:?}");
     };
     ensure!(
-        status.success(),
-        "{command:?} failed ({status}): {}",
+        status
+            .code()
+            .is_some_and(|code| expected_statuses.contains(&code)),
+        "{command:?} ended with {status}, expected {expected_statuses:?}: {}",
         read_text(stderr)?.trim()
     );
     read_text(stdout)
@@ -87,6 +98,31 @@ impl Cli {
                 .flat_map(|scheduler| ["--scheduler", scheduler]),
         );
         run_command(host, &mut command).map(drop)
+    }
+
+    /// Replaces `old_address` of a scheduler with `new_address` in every configuration file.
+    pub fn replace_address(&self, old_address: &str, new_address: &str) -> anyhow::Result<()> {
+        for role in ["scheduler", "node", "publisher", "reader"] {
+            let path = self.config_directory.join(format!("{role}.toml"));
+            let text = fs::read_to_string(&path)?
+                .replace(&format!("{old_address}\""), &format!("{new_address}\""));
+            let mut file = tempfile::NamedTempFile::new_in(&self.config_directory)?;
+            file.write_all(text.as_bytes())?;
+            file.persist(path)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the address that `cep status` shows for the scheduler `name`.
+    pub fn get_scheduler_address(&self, host: &Host, name: &str) -> anyhow::Result<String> {
+        let status = self.get_status(host)?;
+        let mut schedulers = status["schedulers"].as_array().into_iter().flatten();
+        let address = schedulers
+            .find(|scheduler| scheduler["name"] == name)
+            .and_then(|scheduler| scheduler["address"].as_str());
+        Ok(address
+            .with_context(|| format!("no address of {name} in {status}"))?
+            .to_owned())
     }
 
     /// Returns the stopped scheduler replica that has the name of `host`.
@@ -146,15 +182,13 @@ impl Cli {
         Ok(leader.to_owned())
     }
 
-    /// Records how many stages `cep status` shows.
-    pub fn record_stage_count(&self, host: &Host, recorder: &Recorder) -> anyhow::Result<()> {
-        let status = self.get_status(host)?;
-        let nodes = status["nodes"].as_array().into_iter().flatten();
-        let stage_count = nodes
-            .filter_map(|node| node["load"]["stage_count"].as_u64())
-            .sum();
-        recorder.record(Event::Stages { stage_count });
-        Ok(())
+    /// Records how long `cep status` takes, whether or not there is a leader.
+    pub fn record_status_duration(&self, host: &Host, recorder: &Recorder) {
+        let start = Instant::now();
+        let _ = self.get_status(host);
+        recorder.record(Event::Status {
+            duration_s: start.elapsed().as_secs_f64(),
+        });
     }
 
     /// Records the request IDs that `cep requests` lists.

@@ -7,6 +7,7 @@ pub mod attempt;
 pub mod cli;
 pub mod dataset;
 pub mod network;
+pub mod output;
 pub mod ranges;
 pub mod record;
 pub mod service;

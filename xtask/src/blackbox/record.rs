@@ -11,8 +11,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use super::dataset::{OutputStatus, Version};
+use super::dataset::Version;
 use super::network::Traffic;
+use super::output::OutputStatus;
 use super::ranges::Selection;
 
 /// An event and its time in seconds since the Unix epoch.
@@ -78,9 +79,9 @@ pub enum Event {
         start_s: f64,
         request_ids: BTreeSet<String>,
     },
-    /// The number of hot ranges that holders were staging, according to `cep status`.
-    Stages {
-        stage_count: u64,
+    /// The time that a `cep status` took.
+    Status {
+        duration_s: f64,
     },
     /// A process crashed, printed a malformed line, or failed an operation that had to succeed.
     Malfunction(String),
@@ -103,6 +104,9 @@ pub struct Request {
     pub host: String,
     pub version: String,
     pub selection: Selection,
+    /// Whether `--allow-partial` is passed.
+    #[serde(default)]
+    pub allows_partial: bool,
 }
 
 /// The documented fields of a line of `cep get --json`.
@@ -158,7 +162,7 @@ pub struct Fault {
     pub id: String,
     /// The name under which the fault is counted.
     pub kind: String,
-    /// A host, a machine or a request.
+    /// A host, a machine, a request or a version.
     pub target: String,
     pub effect: Effect,
 }
@@ -188,6 +192,8 @@ pub enum Effect {
     DiskFull,
     /// The request is cancelled with `cep cancel`.
     Cancelled,
+    /// The version is removed with `cep rm`.
+    Removed,
     /// Nothing may change.
     Harmless,
 }

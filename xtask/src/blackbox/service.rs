@@ -154,6 +154,11 @@ impl Service {
     /// Kills the process, if it is running.
     pub fn kill(&self) {
         self.detect_crash();
+        self.discard_process();
+    }
+
+    /// Like `kill`, for a process that was entitled to exit by itself.
+    pub fn discard_process(&self) {
         self.process.lock().take();
     }
 

@@ -1,5 +1,6 @@
 //! One local cluster: its hosts, processes and published versions.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::ops::Range;
@@ -11,9 +12,10 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::environment::Environment;
+use super::environment::{Environment, SmallDisk};
 use super::placement::build_versions;
 use crate::blackbox::cli::{Cli, retry_operation};
 use crate::blackbox::dataset::Version;
@@ -24,6 +26,10 @@ use crate::judge::RECORD_FILE_NAME;
 
 const HOLDER_COUNT: usize = 6;
 const WORKER_COUNT: usize = 12;
+/// Holders stage a range only if at least 16 requests wait for it.
+const BURST_WORKER_COUNT: usize = 24;
+/// The usual size of the file systems that faults fill. It is only a limit, and uses no memory.
+const DISK_BYTES: u64 = 1 << 30;
 /// The limit for electing a leader, publishing or sealing while the schedulers have a quorum.
 pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A holder's usual `--upload-limit`. Two holders cannot serve the hot region without relays.
@@ -42,9 +48,12 @@ pub struct Cluster<'a> {
     pub holders: Vec<Service>,
     /// Each of these hosts runs one request at a time, so that its counters belong to it.
     pub workers: Vec<Host>,
+    /// These all start a request for the same range when `has_pending_burst` is set.
+    pub burst_workers: Vec<Host>,
+    pub has_pending_burst: AtomicBool,
     /// Runs the small requests.
     pub small_worker: Host,
-    /// Runs the requests for versions that were changed before their seal.
+    /// Runs the requests for the versions of single episodes.
     pub scratch_worker: Host,
     /// Runs the reads through the Python package.
     pub python_worker: Host,
@@ -57,6 +66,8 @@ pub struct Cluster<'a> {
     pub scheduler_lock: Mutex<()>,
     /// Per worker host: whether its process is to be preempted now.
     pub preemptions: Vec<AtomicBool>,
+    /// By host name: the file systems of every second service, which can be filled.
+    disks: BTreeMap<String, SmallDisk>,
     deadline: Instant,
 }
 
@@ -98,6 +109,17 @@ impl<'a> Cluster<'a> {
         let scheduler_hosts = create_hosts("scheduler", if seed & 1 == 0 { 3 } else { 5 })?;
         let holder_hosts = create_hosts("holder", HOLDER_COUNT)?;
         let holder_names: Vec<String> = holder_hosts.iter().map(|host| host.name.clone()).collect();
+        let mut disks = BTreeMap::new();
+        for host in scheduler_hosts
+            .iter()
+            .step_by(2)
+            .chain(holder_hosts.iter().step_by(2))
+            .filter(|_| network.is_some())
+        {
+            let path = directory.join(&host.name);
+            fs::create_dir(&path)?;
+            disks.insert(host.name.clone(), SmallDisk::mount(&path, DISK_BYTES)?);
+        }
         let mut cluster = Self {
             environment,
             cli: Cli {
@@ -110,6 +132,8 @@ impl<'a> Cluster<'a> {
             schedulers: Vec::new(),
             holders: Vec::new(),
             workers: create_hosts("worker", WORKER_COUNT)?,
+            burst_workers: create_hosts("burst-worker", BURST_WORKER_COUNT)?,
+            has_pending_burst: AtomicBool::new(false),
             small_worker: create_host("small-worker")?,
             scratch_worker: create_host("scratch-worker")?,
             python_worker: create_host("python-worker")?,
@@ -121,6 +145,7 @@ impl<'a> Cluster<'a> {
             scheduler_lock: Mutex::new(()),
             preemptions: (0..WORKER_COUNT).map(|_| AtomicBool::new(false)).collect(),
             deadline: Instant::now(),
+            disks,
             network,
         };
         let options: &[&str] = if seed & 4 == 0 {
@@ -265,6 +290,33 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// Returns one of `services` whose disk can be filled. Without namespaces there is none.
+    pub fn choose_fillable<'s>(
+        &self,
+        services: &'s [Service],
+        rng: &mut StdRng,
+    ) -> Option<&'s Service> {
+        services
+            .iter()
+            .filter(|service| self.disks.contains_key(&service.host.name))
+            .choose(rng)
+    }
+
+    /// Leaves `service`, a result of `choose_fillable`, little or no space while `action` runs.
+    pub fn fill_disk<T>(
+        &self,
+        service: &Service,
+        rng: &mut StdRng,
+        action: impl FnOnce(&mut StdRng) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let disk = &self.disks[&service.host.name];
+        let free_bytes = [0, rng.random_range(0..20_000)][rng.random_range(0..2)];
+        // This fails if the content grows meanwhile.
+        retry_operation(OPERATION_TIMEOUT, || disk.shrink(free_bytes))?;
+        let result = action(rng);
+        disk.resize(DISK_BYTES).and(result)
+    }
+
     /// Restarts `service` with a wall clock that then jumps, if the machine supports it.
     pub fn jump_clock(
         &self,
@@ -320,7 +372,8 @@ impl<'a> Cluster<'a> {
     }
 }
 
-fn find_free_address(host: &Host) -> anyhow::Result<String> {
+/// Returns an address of `host` with a port that is not in use.
+pub fn find_free_address(host: &Host) -> anyhow::Result<String> {
     host.enter(|| {
         Ok(TcpListener::bind((host.address, 0))?
             .local_addr()?

@@ -11,6 +11,7 @@ use nix::fcntl::AT_FDCWD;
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
+use nix::sys::statvfs::statvfs;
 use rand::Rng;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -154,6 +155,12 @@ impl SmallDisk {
     /// Changes the size to `size_bytes` and keeps the content.
     pub fn resize(&self, size_bytes: u64) -> anyhow::Result<()> {
         self.mount_with_flags(MsFlags::MS_REMOUNT, size_bytes)
+    }
+
+    /// Shrinks the file system to its content and `free_bytes`.
+    pub fn shrink(&self, free_bytes: u64) -> anyhow::Result<()> {
+        let usage = statvfs(&self.directory)?;
+        self.resize((usage.blocks() - usage.blocks_free()) * usage.block_size() + free_bytes)
     }
 
     fn mount_with_flags(&self, flags: MsFlags, size_bytes: u64) -> anyhow::Result<()> {

@@ -1,36 +1,37 @@
 //! Faults of holders and of their disks.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::cluster::{Cluster, Disruption, OPERATION_TIMEOUT};
+use super::cluster::{Cluster, Disruption};
 use super::damage::Damage;
 use super::environment::block_reads;
 use super::placement::HOT_REGION;
-use super::{Episode, choose_weighted, load, scheduler_faults};
-use crate::blackbox::cli::retry_operation;
+use super::{Episode, choose_weighted, scheduler_faults, version_faults};
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version, flip_byte};
-use crate::blackbox::record::{ActiveFault, Effect, Event};
-use crate::blackbox::service::Service;
+use crate::blackbox::record::{ActiveFault, Effect};
+use crate::blackbox::service::{Service, wait_until};
 
 /// A damaged byte may make its aligned group of this size unavailable, and nothing else.
 const GROUP_BYTES: u64 = 16_384;
 const LONG_PROBABILITY: f64 = 0.2;
 const SLOW_UPLOAD_LIMIT: &str = "60kB";
+/// Control traffic alone stays far below this within seconds.
+const MIN_STAGED_BYTES: f64 = 300_000.0;
 const DISRUPTIONS: [(u32, Disruption); 4] = [
     (4, Disruption::Kill),
     (3, Disruption::Pause),
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 12] = [
+const EPISODES: [(u32, Episode); 15] = [
     (12, disrupt_holder),
     (3, disrupt_hot_holders),
     (2, kill_during_election),
@@ -40,8 +41,11 @@ const EPISODES: [(u32, Episode); 12] = [
     (4, damage_state),
     (2, block_disk),
     (1, slow_down_holder),
-    (2, change_before_seal),
-    (2, move_sealed_version),
+    (6, disrupt_stage),
+    (2, version_faults::change_before_seal),
+    (2, version_faults::move_sealed_version),
+    (3, version_faults::remove_version),
+    (2, version_faults::publish_on_full_disk),
     (1, jump_clock),
 ];
 
@@ -82,14 +86,15 @@ fn choose_extent<'a>(
     (holder, version, extent[0]..extent[0] + extent[1])
 }
 
-fn get_file_path(version: &Version, holder: &Service) -> PathBuf {
+/// Returns the path of the only file of `version` on `holder`.
+pub fn get_file_path(version: &Version, holder: &Service) -> PathBuf {
     version
         .get_holder_directory(&holder.directory)
         .join(SINGLE_FILE_NAME)
 }
 
 /// Records that the groups which `range` overlaps are damaged on `holder`.
-fn begin_damage(
+pub fn begin_damage(
     cluster: &Cluster,
     kind: &str,
     holder: &Service,
@@ -256,65 +261,31 @@ fn slow_down_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     cluster.restart_holder(holder, None)
 }
 
-/// Either the seal fails, or the version has the content that was published.
-fn change_before_seal(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
-    let holders: Vec<&Service> = cluster.holders.choose_multiple(rng, 2).collect();
-    let extents = [vec![vec![0, 60_001]], vec![vec![40_003, 59_997]]];
-    let placement: BTreeMap<_, _> = holders
+/// Starts a burst of requests, and disrupts the first holder that stages their range: one that
+/// does not store it, but whose interface receives payload.
+fn disrupt_stage(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    // The share of sent bytes allows for the pulls and acknowledgements of the holder's receivers.
+    let measure_payload = |holder: &Service| {
+        let traffic = holder.host.read_traffic().ok()??;
+        Some(traffic.received_bytes as f64 - traffic.sent_bytes as f64 * 0.05)
+    };
+    let candidates: Vec<_> = cluster.holders[2..]
         .iter()
-        .map(|holder| holder.host.name.clone())
-        .zip(extents)
+        .filter_map(|holder| Some((holder, measure_payload(holder)? + MIN_STAGED_BYTES)))
         .collect();
-    let name = format!("scratch@{}", cluster.recorder.create_id("v"));
-    let version = Version::with_single_file(&name, rng.random(), 100_000, placement);
-    holders
-        .iter()
-        .try_for_each(|holder| cluster.restore_part(&version, holder))?;
-    let offset = rng.random_range(0..60_001);
-    let _fault = begin_damage(
-        cluster,
-        "holder_changed_before_seal",
-        holders[0],
-        &version,
-        offset..offset + 1,
-    );
-    flip_byte(&get_file_path(&version, holders[0]), offset)?;
-    if cluster
-        .cli
-        .seal_version(&version, &cluster.operator)
-        .is_ok()
-    {
-        cluster.recorder.record(Event::Version(version.clone()));
-        load::request_whole_version(cluster, Arc::new(version))?;
-    }
-    Ok(())
-}
-
-/// Two holders add replicas of parts of a sealed version, and its first holder then dies.
-fn move_sealed_version(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
-    let holders: Vec<&Service> = cluster.holders.choose_multiple(rng, 3).collect();
-    let extents = [
-        vec![vec![0, 900_001]],
-        vec![vec![0, 500_003]],
-        vec![vec![400_007, 499_994]],
-    ];
-    let placement = holders
-        .iter()
-        .map(|holder| holder.host.name.clone())
-        .zip(extents)
-        .collect();
-    let name = format!("moved@{}", cluster.recorder.create_id("v"));
-    let version = Version::with_single_file(&name, rng.random(), 900_001, placement);
-    cluster.restore_part(&version, holders[0])?;
-    retry_operation(OPERATION_TIMEOUT, || {
-        cluster.cli.seal_version(&version, &cluster.operator)
-    })?;
-    holders[1..]
-        .iter()
-        .try_for_each(|holder| cluster.restore_part(&version, holder))?;
-    cluster.recorder.record(Event::Version(version.clone()));
-    cluster.disrupt_service(holders[0], "holder", Disruption::Kill, || {
-        load::request_whole_version(cluster, Arc::new(version))
+    let find_stage = || {
+        candidates
+            .iter()
+            .find(|(holder, limit)| measure_payload(holder) > Some(*limit))
+    };
+    cluster.has_pending_burst.store(true, Ordering::Relaxed);
+    wait_until(Duration::from_secs(5), || find_stage().is_some());
+    let Some((holder, _)) = find_stage() else {
+        return Ok(());
+    };
+    cluster.sleep_randomly(rng, 0.0..1.0);
+    cluster.disrupt_service(holder, "stage", choose_weighted(rng, &DISRUPTIONS), || {
+        cluster.wait_during_fault(rng, LONG_PROBABILITY)
     })
 }
 

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Duration;
 
-use rand::Rng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::cluster::Cluster;
 use super::placement::{DATASET_BYTES, HOT_REGION};
@@ -19,19 +21,69 @@ use crate::blackbox::record::Request;
 /// Exceeds the longest sequence of faults that can delay one attempt.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(150);
 const MAX_ATTEMPT_COUNT: usize = 12;
+const BURST_BYTES: u64 = 5_000_000;
 const ROW_BYTES: u64 = 14_400;
 
 /// Runs one request of several megabytes on worker `index`, with faults of that worker.
 pub fn run_bulk_request(cluster: &Cluster, index: usize, rng: &mut StdRng) -> anyhow::Result<()> {
     cluster.sleep_randomly(rng, 0.0..1.0);
     let (version, selection) = choose_bulk_request(cluster, rng);
-    run_download(
+    run_faulty_request(
         cluster,
         &cluster.workers[index],
+        &cluster.preemptions[index],
         version,
         selection,
+        rng,
+    )
+}
+
+/// If a burst is pending, all its workers request the same part of the hot region at once.
+pub fn run_burst(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    if !cluster.has_pending_burst.swap(false, Ordering::Relaxed) {
+        cluster.sleep(Duration::from_millis(50));
+        return Ok(());
+    }
+    let offset = rng.random_range(HOT_REGION.start..HOT_REGION.end - BURST_BYTES);
+    let run_request = |host, mut rng: StdRng| {
+        let (version, selection) = (cluster.versions[1].clone(), vec![vec![offset, BURST_BYTES]]);
+        run_faulty_request(
+            cluster,
+            host,
+            &AtomicBool::new(false),
+            version,
+            selection,
+            &mut rng,
+        )
+    };
+    thread::scope(|scope| {
+        let start_request = |host| {
+            let rng = StdRng::from_rng(rng);
+            scope.spawn(move || run_request(host, rng))
+        };
+        let threads: Vec<_> = cluster.burst_workers.iter().map(start_request).collect();
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("a request panicked"))
+    })
+}
+
+fn run_faulty_request(
+    cluster: &Cluster,
+    host: &Host,
+    preemption: &AtomicBool,
+    version: Arc<Version>,
+    selection: Selection,
+    rng: &mut StdRng,
+) -> anyhow::Result<()> {
+    run_download(
+        cluster,
+        host,
+        version,
+        selection,
+        rng.random_bool(0.25),
         |download| {
-            let mut worker = FaultyWorker::new(cluster, index, download, rng);
+            let mut worker = FaultyWorker::new(cluster, preemption, download, rng);
             repeat_attempt(|attempt_index| worker.run_attempt(attempt_index))
         },
     )
@@ -51,14 +103,18 @@ pub fn run_small_request(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<
         &cluster.small_worker,
         version,
         selection,
-        |download| {
-            repeat_attempt(|_| {
-                download
-                    .start_attempt(download.build_command(&cluster.cli), false)?
-                    .finish(ANSWER_TIMEOUT)
-            })
-        },
+        false,
+        |download| complete_download(cluster, download),
     )
+}
+
+/// Runs `download` without faults of its own until it completes.
+pub fn complete_download(cluster: &Cluster, download: &Download) -> anyhow::Result<()> {
+    repeat_attempt(|_| {
+        download
+            .start_attempt(download.build_command(&cluster.cli), false)?
+            .finish(ANSWER_TIMEOUT)
+    })
 }
 
 /// Requests all of `version`, until it is complete or reported as unavailable.
@@ -69,6 +125,7 @@ pub fn request_whole_version(cluster: &Cluster, version: Arc<Version>) -> anyhow
         &cluster.scratch_worker,
         version,
         selection,
+        false,
         |download| {
             repeat_attempt(|_| {
                 let mut attempt =
@@ -99,6 +156,7 @@ pub fn run_download(
     host: &Host,
     version: Arc<Version>,
     selection: Selection,
+    allows_partial: bool,
     run: impl FnOnce(&Download) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let name = cluster.recorder.create_id("request");
@@ -108,6 +166,7 @@ pub fn run_download(
         host: host.name.clone(),
         version: version.name.clone(),
         selection,
+        allows_partial,
     };
     run(&Download::new(
         request,

@@ -8,6 +8,7 @@ mod load;
 mod placement;
 mod python;
 mod scheduler_faults;
+mod version_faults;
 mod worker_faults;
 
 use std::fs;
@@ -142,6 +143,7 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, interpreter: Option<&'a Path
         spawn_loop(Box::new(|rng| holder_faults::run_episode(cluster, rng)));
         spawn_loop(Box::new(|rng| worker_faults::preempt_half(cluster, rng)));
         spawn_loop(Box::new(|rng| load::run_small_request(cluster, rng)));
+        spawn_loop(Box::new(|rng| load::run_burst(cluster, rng)));
         if let Some(interpreter) = interpreter {
             spawn_loop(Box::new(|rng| python::run_reads(cluster, interpreter, rng)));
         }
@@ -153,9 +155,9 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, interpreter: Option<&'a Path
         // An audit may fail while there is no quorum. Only the last one has to succeed.
         repeat_step(cluster, || {
             cluster.sleep(AUDIT_INTERVAL);
-            let _ = cluster
+            cluster
                 .cli
-                .record_stage_count(&cluster.operator, &cluster.recorder);
+                .record_status_duration(&cluster.operator, &cluster.recorder);
             let _ = cluster
                 .cli
                 .audit_requests(&cluster.operator, &cluster.recorder);

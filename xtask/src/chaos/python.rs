@@ -19,6 +19,7 @@ use crate::blackbox::record::{Event, Exit, Line};
 use crate::blackbox::service::{Process, open_log};
 
 const SCRIPT: &str = include_str!("python_reader.py");
+const METHODS: [&str; 3] = ["cat_ranges", "read_patterns", "download"];
 
 /// Runs reads in one process of `interpreter` until the run ends.
 pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> anyhow::Result<()> {
@@ -33,7 +34,16 @@ pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> any
             &cluster.python_worker,
             version,
             selection,
-            |download| repeat_attempt(|_| reader.run_attempt(cluster, download, rng.random())),
+            false,
+            |download| {
+                repeat_attempt(|_| {
+                    reader.run_attempt(
+                        cluster,
+                        download,
+                        METHODS[rng.random_range(0..METHODS.len())],
+                    )
+                })
+            },
         )?;
     }
     Ok(())
@@ -71,7 +81,7 @@ impl Reader {
         &mut self,
         cluster: &Cluster,
         download: &Download,
-        uses_fsspec: bool,
+        method: &str,
     ) -> anyhow::Result<bool> {
         let (recorder, request) = (&cluster.recorder, &download.request);
         let attempt = recorder.create_id("python-attempt");
@@ -90,7 +100,7 @@ impl Reader {
             "selection": request.selection,
             "ranges": ranges,
             "output": download.output_path,
-            "uses_fsspec": uses_fsspec,
+            "method": method,
         });
         writeln!(
             self.process.0.stdin.as_mut().context("no pipe to Python")?,

@@ -14,13 +14,17 @@ import cep
 from cep.filesystem import CepFileSystem
 
 
-def read_bytes(client: cep.Client, filesystem: CepFileSystem, request: dict[str, Any]) -> bytes:
-    path = request["path"]
-    if request["uses_fsspec"]:
+def write_output(client: cep.Client, filesystem: CepFileSystem, request: dict[str, Any]) -> None:
+    path, output = request["path"], Path(request["output"])
+    if request["method"] == "cat_ranges":
         starts, ends = zip(*request["ranges"], strict=True)
         paths = [path] * len(starts)
-        return b"".join(filesystem.cat_ranges(paths, list(starts), list(ends), on_error="raise"))
-    return bytes(client.read_patterns(path, request["selection"]))
+        parts = filesystem.cat_ranges(paths, list(starts), list(ends), on_error="raise")
+        output.write_bytes(b"".join(parts))
+    elif request["method"] == "read_patterns":
+        output.write_bytes(client.read_patterns(path, request["selection"]))
+    else:
+        client.download(path, output, patterns=request["selection"])
 
 
 def answer_request(
@@ -29,8 +33,7 @@ def answer_request(
     requested_bytes = sum(end - start for start, end in request["ranges"])
     state, unavailable = "complete", []
     try:
-        content = read_bytes(client, filesystem, request)
-        Path(request["output"]).write_bytes(content)
+        write_output(client, filesystem, request)
     except cep.UnavailableError as error:
         state, unavailable = "unavailable", error.ranges
     except cep.RetryError:

@@ -8,10 +8,10 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use super::cluster::{Cluster, Disruption};
+use super::cluster::{Cluster, Disruption, find_free_address};
 use super::damage::Damage;
 use super::{Episode, choose_weighted};
-use crate::blackbox::cli::retry_operation;
+use crate::blackbox::cli::{retry_operation, run_command};
 use crate::blackbox::record::Effect;
 use crate::blackbox::service::Service;
 
@@ -23,7 +23,7 @@ const DISRUPTIONS: [(u32, Disruption); 4] = [
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 8] = [
+const EPISODES: [(u32, Episode); 11] = [
     (12, disrupt_leader),
     (4, disrupt_minority),
     (4, replace_disk),
@@ -32,6 +32,9 @@ const EPISODES: [(u32, Episode); 8] = [
     (3, restart_all),
     (1, cut_leader_from_replicas),
     (1, jump_clock),
+    (2, fill_disk),
+    (1, move_replica),
+    (1, override_recovery),
 ];
 
 /// Runs one random episode, then requires a leader and lets restarted replicas recover.
@@ -188,6 +191,78 @@ fn damage_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
 
 fn jump_clock(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     cluster.jump_clock(list_replicas(cluster, rng)?[0], "scheduler", rng)
+}
+
+/// The replica is documented to exit, and to continue from its files once there is space again.
+fn fill_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let Some(replica) = cluster.choose_fillable(&cluster.schedulers, rng) else {
+        return Ok(());
+    };
+    let _fault = cluster.begin_fault("scheduler_disk_full", &replica.host, Effect::Down);
+    cluster.fill_disk(replica, rng, |rng| {
+        cluster.sleep_randomly(rng, 3.0..8.0);
+        replica.discard_process();
+        Ok(())
+    })?;
+    replica.start()
+}
+
+/// Replaces any replica by an empty one at a new address. No other process is restarted.
+fn move_replica(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let replica = &cluster.schedulers[rng.random_range(0..cluster.schedulers.len())];
+    let (cli, name) = (&cluster.cli, &replica.host.name);
+    let old_address = cli.get_scheduler_address(&cluster.operator, name)?;
+    let new_address = find_free_address(&replica.host)?;
+    let _fault = cluster.begin_fault("scheduler_replaced", &replica.host, Effect::Down);
+    replica.kill();
+    fs::remove_dir_all(replica.get_data_directory())?;
+    run_procedure(
+        cluster,
+        &["replace-scheduler", &format!("{name}={new_address}")],
+    )
+    .and_then(|()| cli.replace_address(&old_address, &new_address))
+    .and(replica.start())
+}
+
+/// All replicas stop, and a minority loses its disks. The others are intact, so that the override
+/// is documented to lose nothing.
+fn override_recovery(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let mut replicas: Vec<&Service> = cluster.schedulers.iter().collect();
+    replicas.shuffle(rng);
+    let (lost, survivors) = replicas.split_at(replicas.len() / 2);
+    let mut arguments = vec!["recover", "--accept-data-loss"];
+    arguments.extend(
+        lost.iter()
+            .flat_map(|replica| ["--without", &replica.host.name]),
+    );
+    disrupt_all(cluster, lost, Disruption::Kill, &mut || {
+        let begin_wait = |replica: &&Service| {
+            cluster.begin_fault("scheduler_awaits_override", &replica.host, Effect::Down)
+        };
+        let faults: Vec<_> = survivors.iter().map(begin_wait).collect();
+        survivors.iter().for_each(|replica| replica.kill());
+        survivors.iter().try_for_each(|replica| replica.start())?;
+        cluster.sleep_randomly(rng, 0.5..3.0);
+        run_procedure(cluster, &arguments)?;
+        drop(faults);
+        cluster
+            .find_leader(ELECTION_TIMEOUT)
+            .context("no leader after the override")?;
+        cluster.sleep_randomly(rng, 1.0..4.0);
+        lost.iter()
+            .try_for_each(|replica| Ok(fs::remove_dir_all(replica.get_data_directory())?))
+    })
+}
+
+/// Runs an operator's command with the scheduler credential until it succeeds.
+fn run_procedure(cluster: &Cluster, arguments: &[&str]) -> anyhow::Result<()> {
+    let run = || {
+        run_command(
+            &cluster.operator,
+            &mut cluster.cli.build_command("scheduler", arguments),
+        )
+    };
+    retry_operation(ELECTION_TIMEOUT, run).map(drop)
 }
 
 /// Replaces the disk of the stopped `replica` with nothing, or with its state before the last call.

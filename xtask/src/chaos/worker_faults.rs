@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -48,7 +48,8 @@ pub fn preempt_half(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
 /// The attempts of one request.
 pub struct FaultyWorker<'a> {
     cluster: &'a Cluster<'a>,
-    index: usize,
+    /// Set when the process is to be preempted.
+    preemption: &'a AtomicBool,
     download: &'a Download,
     rng: &'a mut StdRng,
     attempt_index: usize,
@@ -72,16 +73,16 @@ impl<'a> FaultyWorker<'a> {
         (2, Self::jump_clock),
     ];
 
-    /// Returns a runner for `download` on worker `index`.
+    /// Returns a runner for `download`.
     pub fn new(
         cluster: &'a Cluster,
-        index: usize,
+        preemption: &'a AtomicBool,
         download: &'a Download,
         rng: &'a mut StdRng,
     ) -> Self {
         Self {
             cluster,
-            index,
+            preemption,
             download,
             rng,
             attempt_index: 0,
@@ -92,7 +93,7 @@ impl<'a> FaultyWorker<'a> {
     /// Runs an attempt with a random fault, and returns whether the request is finished.
     pub fn run_attempt(&mut self, attempt_index: usize) -> anyhow::Result<bool> {
         self.attempt_index = attempt_index;
-        self.cluster.preemptions[self.index].store(false, Ordering::Relaxed);
+        self.preemption.store(false, Ordering::Relaxed);
         if attempt_index >= MAX_FAULTY_ATTEMPT_COUNT || self.cluster.has_ended() {
             return self.start_attempt()?.finish(ANSWER_TIMEOUT);
         }
@@ -158,9 +159,8 @@ impl<'a> FaultyWorker<'a> {
 
     /// Lets `attempt` end by itself, unless it is preempted.
     fn finish_attempt(&self, mut attempt: Attempt) -> anyhow::Result<bool> {
-        let preemption = &self.cluster.preemptions[self.index];
         let is_in_time = wait_until(ANSWER_TIMEOUT, || {
-            attempt.has_answered() || preemption.load(Ordering::Relaxed)
+            attempt.has_answered() || self.preemption.load(Ordering::Relaxed)
         });
         if is_in_time && !attempt.wait_for_answer(Duration::ZERO)? {
             return self.kill_attempt(attempt, "worker_preemption");

@@ -176,6 +176,9 @@ impl Report<'_> {
             .map(|outage| (outage, stored.clone()))
             .collect();
         for (interval, fault) in faults.list_during(&(0.0..self.time_s)) {
+            if fault.effect == Effect::Removed && fault.target == request.version {
+                losses.push((interval.clone(), stored.clone()));
+            }
             if let Effect::DataDamaged { version, selection } = &fault.effect
                 && fault.target == holder
                 && *version == request.version
@@ -203,6 +206,10 @@ impl Report<'_> {
             .filter(|other| other.request.name != own.name);
         let mut losses = Vec::new();
         for other in others.filter(|other| other.request.version == own.version) {
+            if !reported.iter().any(|range| other.requested.overlaps(range)) {
+                continue;
+            }
+            let overlap = intersect_ranges(&other.requested, reported);
             for attempt in other.list_primary_attempts() {
                 let outages = self
                     .history
@@ -225,7 +232,7 @@ impl Report<'_> {
                 {
                     continue;
                 }
-                let mut held = intersect_ranges(&other.expand_selection(), reported);
+                let mut held = overlap.clone();
                 for (_, line) in &attempt.lines {
                     held = subtract_ranges(
                         &held,

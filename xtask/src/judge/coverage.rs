@@ -2,13 +2,17 @@
 
 use super::history::{History, RequestHistory};
 use super::{Promise, Verdict};
-use crate::blackbox::ranges::{count_bytes, subtract_ranges};
-use crate::blackbox::record::{Line, UnavailableRange};
+use crate::blackbox::output::OutputStatus;
+use crate::blackbox::ranges::{Ranges, count_bytes, subtract_ranges};
+use crate::blackbox::record::{Exit, Line, UnavailableRange};
+
+/// A worker that has both received this much from relays and sent this much is inside a chain.
+const MIN_CHAIN_BYTES: u64 = 1_000_000;
 
 /// Checks the byte counts and the range lists of every line.
 pub fn check_accounting(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
-    let requested = request.expand_selection();
-    let requested_bytes = count_bytes(&requested);
+    let requested = &request.requested;
+    let requested_bytes = count_bytes(requested);
     if request.get_completion_time().is_some() {
         verdict.add_count("completed_bytes", requested_bytes);
     }
@@ -17,10 +21,15 @@ pub fn check_accounting(history: &History, request: &RequestHistory, verdict: &m
             .lines
             .iter()
             .filter_map(|(_, line)| line.relayed_bytes);
-        verdict.add_count("relayed_bytes", relayed_bytes.max().unwrap_or(0));
+        let relayed_bytes = relayed_bytes.max().unwrap_or(0);
+        verdict.add_count("relayed_bytes", relayed_bytes);
+        let sent_bytes = attempt.traffic.map_or(0, |traffic| traffic.sent_bytes);
+        if attempt.get_answer().is_none() && relayed_bytes.min(sent_bytes) >= MIN_CHAIN_BYTES {
+            verdict.add_count("relays_killed_within_a_chain", 1);
+        }
         for (_, line) in &attempt.lines {
             let reported = history.locate_entries(&request.request, &line.unavailable);
-            let error = if let Some(range) = subtract_ranges(&reported, &requested).first() {
+            let error = if let Some(range) = subtract_ranges(&reported, requested).first() {
                 Some(format!(
                     "{range:?} is reported as unavailable but was not requested"
                 ))
@@ -42,6 +51,42 @@ pub fn check_accounting(history: &History, request: &RequestHistory, verdict: &m
                 );
                 break;
             }
+        }
+    }
+}
+
+/// With `--allow-partial`, status 3 leaves an output that lacks exactly the unavailable bytes or,
+/// in a directory tree, exactly the files that contain one.
+pub fn check_partial_outputs(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
+    let version = &history.versions[&request.request.version];
+    for attempt in request.list_primary_attempts() {
+        let Some((_, line)) = attempt
+            .get_answer()
+            .filter(|_| request.request.allows_partial && attempt.exit == Some(Exit::Status(3)))
+        else {
+            continue;
+        };
+        let mut missing = history.locate_entries(&request.request, &line.unavailable);
+        if version.is_tree() {
+            let files = version.list_files(&missing);
+            missing = files
+                .into_iter()
+                .map(|(_, slice)| slice.clone())
+                .collect::<Ranges>();
+        }
+        let expected = OutputStatus::Partial(missing.into_iter().collect());
+        let status = request
+            .output_checks
+            .iter()
+            .find(|(time_s, _)| *time_s >= attempt.lifetime.end)
+            .map(|(_, status)| status);
+        if status != Some(&expected) {
+            let description = format!("the output is {status:?}, expected {expected:?}");
+            verdict.add_violation(
+                Promise::ExactCoverage,
+                request.describe_attempt(attempt),
+                description,
+            );
         }
     }
 }

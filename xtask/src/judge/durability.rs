@@ -87,7 +87,13 @@ fn check_identity(history: &History, request: &RequestHistory, verdict: &mut Ver
                     .faults
                     .has_fault(&request.request.name, effect, &(*previous_s..*time_s))
             });
-        if line.request_id != previous.request_id && !is_state_lost {
+        // A removal answers the request. A version that is sealed again gets new requests.
+        let is_removed = history.faults.has_fault(
+            &request.request.version,
+            &Effect::Removed,
+            &(*previous_s..*time_s),
+        );
+        if line.request_id != previous.request_id && !is_state_lost && !is_removed {
             let description = format!(
                 "the ID changed from {:?} to {:?}",
                 previous.request_id, line.request_id

@@ -7,8 +7,9 @@ use std::ops::Range;
 use anyhow::Context;
 
 use super::faults::FaultLog;
-use crate::blackbox::dataset::{OutputStatus, Version};
+use crate::blackbox::dataset::Version;
 use crate::blackbox::network::Traffic;
+use crate::blackbox::output::OutputStatus;
 use crate::blackbox::ranges::{Ranges, expand_selection};
 use crate::blackbox::record::{Event, Exit, Line, Record, Request, UnavailableRange};
 
@@ -21,14 +22,15 @@ pub struct History {
     pub faults: FaultLog,
     /// The start time and the listed request IDs of each audit.
     pub audits: Vec<(f64, BTreeSet<String>)>,
-    /// The highest number of stages that was observed. It shows whether the run covered staging.
-    pub max_stage_count: u64,
+    /// The end time and the duration of each `cep status`.
+    pub status_durations: Vec<(f64, f64)>,
     pub malfunctions: Vec<(f64, String)>,
 }
 
 /// A request and what became of it.
 pub struct RequestHistory {
     pub request: Request,
+    pub requested: Ranges,
     /// In the order of their starts.
     pub attempts: Vec<AttemptHistory>,
     pub output_checks: Vec<(f64, OutputStatus)>,
@@ -82,6 +84,7 @@ impl History {
                 let (attempts, output_checks) = (Vec::new(), Vec::new());
                 let entry = self.requests.entry(request.name.clone());
                 entry.or_insert(RequestHistory {
+                    requested: expand_selection(&request.selection),
                     request,
                     attempts,
                     output_checks,
@@ -125,9 +128,7 @@ impl History {
                 start_s,
                 request_ids,
             } => self.audits.push((start_s, request_ids)),
-            Event::Stages { stage_count } => {
-                self.max_stage_count = self.max_stage_count.max(stage_count);
-            }
+            Event::Status { duration_s } => self.status_durations.push((time_s, duration_s)),
             Event::Malfunction(description) => self.malfunctions.push((time_s, description)),
             Event::Published { .. }
             | Event::Sealed { .. }
@@ -179,11 +180,6 @@ impl History {
 }
 
 impl RequestHistory {
-    /// Returns the requested bytes.
-    pub fn expand_selection(&self) -> Ranges {
-        expand_selection(&self.request.selection)
-    }
-
     /// Returns the attempts other than second processes on an output in use.
     pub fn list_primary_attempts(&self) -> impl DoubleEndedIterator<Item = &AttemptHistory> {
         self.attempts.iter().filter(|attempt| !attempt.is_duplicate)

@@ -2,7 +2,7 @@
 
 use super::history::{History, RequestHistory};
 use super::{Promise, Verdict};
-use crate::blackbox::dataset::OutputStatus;
+use crate::blackbox::output::OutputStatus;
 use crate::blackbox::record::Effect;
 
 /// Checks every comparison of the output with the requested bytes.
@@ -28,6 +28,13 @@ pub fn check_outputs(history: &History, request: &RequestHistory, verdict: &mut 
             OutputStatus::Absent => {
                 let description = format!("the output is absent at {time_s:.1}, after completion");
                 verdict.add_violation(Promise::Integrity, request, description);
+            }
+            OutputStatus::Partial(_) if request.request.allows_partial && !is_claimed => {
+                verdict.add_count("partial_outputs", 1)
+            }
+            OutputStatus::Partial(missing) => {
+                let description = format!("the output lacks {missing:?} at {time_s:.1}");
+                verdict.add_violation(Promise::ExactCoverage, request, description);
             }
             OutputStatus::WrongShape(description) => {
                 verdict.add_violation(

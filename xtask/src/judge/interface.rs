@@ -7,6 +7,19 @@ use crate::blackbox::record::{Effect, Exit};
 
 /// Progress is documented to appear every second. The remainder allows for a loaded machine.
 const PROGRESS_INTERVAL_LIMIT_S: f64 = 5.0;
+/// `cep status` is documented to answer within 2 s. The remainder allows for the process's start.
+const STATUS_LIMIT_S: f64 = 3.0;
+
+/// Checks the duration of every `cep status`.
+pub fn check_status_durations(history: &History, verdict: &mut Verdict) {
+    for (time_s, duration_s) in &history.status_durations {
+        verdict.update_maximum("status_duration_s", *duration_s);
+        if *duration_s > STATUS_LIMIT_S {
+            let description = format!("`cep status` took {duration_s:.1} s");
+            verdict.add_violation(Promise::Interface, format!("at {time_s:.1}"), description);
+        }
+    }
+}
 
 /// Reports every crash and failed operation.
 pub fn check_malfunctions(history: &History, verdict: &mut Verdict) {
@@ -57,9 +70,14 @@ fn find_exit_error(
         )
     };
     let may_refuse = attempt.is_duplicate || has_fault(Effect::OutputDamaged, 0.0);
+    let is_removed = history.faults.has_fault(
+        &request.request.version,
+        &Effect::Removed,
+        &attempt.lifetime,
+    );
     let is_expected = match (attempt.get_state(), status) {
         (Some("complete"), 0) | (Some("unavailable"), 3) | (Some("retry"), 4) => true,
-        (Some("invalid"), 2) => may_refuse,
+        (Some("invalid"), 2) => may_refuse || is_removed,
         (Some("cancelled"), 1) => has_fault(Effect::Cancelled, attempt.lifetime.start),
         (Some("error"), 1) => may_refuse || has_fault(Effect::DiskFull, attempt.lifetime.start),
         _ => false,

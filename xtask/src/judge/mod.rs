@@ -83,15 +83,16 @@ impl Verdict {
             self.add_count("faults", 1);
         }
         self.add_count("requests", history.requests.len() as u64);
-        self.update_maximum("stage_count", history.max_stage_count as f64);
         if history.requests.is_empty() {
             self.add_violation(Promise::Interface, "the run", "no request was recorded");
         }
         interface::check_malfunctions(history, self);
+        interface::check_status_durations(history, self);
         durability::check_audits(history, self);
         for request in history.requests.values() {
             self.add_count("attempts", request.attempts.len() as u64);
             integrity::check_outputs(history, request, self);
+            coverage::check_partial_outputs(history, request, self);
             durability::check_answers(history, request, self);
             coverage::check_accounting(history, request, self);
             availability::check_reports(history, request, self);

@@ -18,8 +18,8 @@ const WINDOW_BYTES_PER_FAULT: f64 = 64_000.0;
 
 /// Checks each attempt against the most durable bytes that earlier attempts had reported.
 pub fn check_resumption(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
-    let requested = request.expand_selection();
-    let requested_bytes = count_bytes(&requested);
+    let requested = &request.requested;
+    let requested_bytes = count_bytes(requested);
     let wire_ratio = 1.0
         + WIRE_OVERHEAD_FRACTION
         + requested.len() as f64 * RUN_OVERHEAD_BYTES / requested_bytes as f64;

@@ -342,3 +342,52 @@ fn crash_and_unexplained_error_are_detected() {
         .add(5.0, "malfunction", json!("h0 exited"))
         .assert_violations(&[Promise::Interface]);
 }
+
+#[test]
+fn partial_output_must_be_allowed_and_lack_exactly_the_reported_bytes() {
+    let create_status = |end: u64| json!({"partial": [{"start": 5_000_000, "end": end}]});
+    for (allows_partial, status, expected) in [
+        (true, create_status(5_001_000), &[][..]),
+        (true, create_status(5_001_001), &[Promise::ExactCoverage]),
+        (true, json!("absent"), &[Promise::ExactCoverage]),
+        (false, create_status(5_001_000), &[Promise::ExactCoverage]),
+    ] {
+        let mut scenario = Scenario::new();
+        scenario.records[2]["request"]["allows_partial"] = json!(allows_partial);
+        scenario
+            .add_fault(0.0, 9.0, "h1", json!("down"))
+            .start(1.0)
+            .report_unavailable(2.0, 5_000_000, 1000);
+        scenario.records.last_mut().unwrap()["output_checked"]["status"] = status;
+        scenario.assert_violations(expected);
+    }
+}
+
+#[test]
+fn valid_request_is_refused_only_while_its_version_is_removed() {
+    let mut scenario = Scenario::new();
+    scenario
+        .start(1.0)
+        .add_line(2.0, json!({"state": "invalid"}))
+        .exit(2.0, json!({"status": 2}), json!("absent"));
+    scenario
+        .start(3.0)
+        .complete(4.0)
+        .assert_violations(&[Promise::Interface]);
+    scenario
+        .add_fault(1.5, 2.5, "a@1", json!("removed"))
+        .assert_violations(&[]);
+}
+
+#[test]
+fn status_must_answer_in_time() {
+    let mut scenario = Scenario::new();
+    scenario
+        .start(1.0)
+        .complete(2.0)
+        .add(3.0, "status", json!({"duration_s": 2.0}))
+        .assert_violations(&[]);
+    scenario
+        .add(9.0, "status", json!({"duration_s": 4.0}))
+        .assert_violations(&[Promise::Interface]);
+}

@@ -70,6 +70,8 @@ pub struct Arguments {
 
 struct Launcher {
     arguments: Arguments,
+    /// This machine's line of the host list.
+    machine: String,
     workload: Workload,
     version: Arc<Version>,
     cli: Cli,
@@ -89,7 +91,7 @@ pub fn launch_machine(arguments: Arguments) -> anyhow::Result<()> {
         "{} hosts are too few for index {index}",
         machines.len()
     );
-    let launcher = &Launcher::new(arguments)?;
+    let launcher = &Launcher::new(arguments, machines[index])?;
     let holders = select_share(&launcher.workload.holders, index, machines.len());
     let workers = select_share(&launcher.workload.workers, index, machines.len());
     let mut hosts: Vec<String> = holders
@@ -142,7 +144,7 @@ fn get_duration_until(time_s: f64) -> Duration {
 }
 
 impl Launcher {
-    fn new(arguments: Arguments) -> anyhow::Result<Self> {
+    fn new(arguments: Arguments, machine: &str) -> anyhow::Result<Self> {
         fs::create_dir_all(&arguments.output_directory)?;
         let record_path = arguments.output_directory.join(RECORD_FILE_NAME);
         let earlier_records = if record_path.exists() {
@@ -163,6 +165,7 @@ impl Launcher {
             )?,
             end_time_s: arguments.start_time + arguments.duration.as_secs_f64(),
             earlier_records,
+            machine: machine.to_owned(),
             workload,
             arguments,
         })
@@ -206,7 +209,8 @@ impl Launcher {
     fn build_peer_options(&self, port_index: usize, node: &Node) -> [String; 3] {
         [
             format!(
-                "--listen=0.0.0.0:{}",
+                "--listen={}:{}",
+                self.machine,
                 self.arguments.first_port + port_index
             ),
             format!("--upload-limit={}", node.upload_bytes_per_s),

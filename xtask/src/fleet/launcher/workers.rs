@@ -12,6 +12,8 @@ use crate::blackbox::record::{Event, Request, get_time};
 use crate::fleet::workload::{Action, Node};
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// Long, so that thousands of workers on one machine cost the launchers little CPU time.
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Launcher {
     pub(super) fn run_worker(&self, index: usize, worker: &Node) -> anyhow::Result<()> {
@@ -20,6 +22,7 @@ impl Launcher {
             host: worker.id.clone(),
             version: self.version.name.clone(),
             selection: worker.selection.clone(),
+            allows_partial: false,
         };
         let (host, directory) = (
             Host::without_namespace(&worker.id),
@@ -72,7 +75,7 @@ impl Launcher {
     /// Applies the worker's faults to `attempt`, and returns whether it completed.
     fn supervise_attempt(&self, mut attempt: Attempt, host: &Host) -> anyhow::Result<bool> {
         for (time_s, fault) in self.list_faults(&host.name) {
-            if attempt.wait_for_exit(get_duration_until(time_s)) {
+            if wait_for_exit(&mut attempt, time_s) {
                 break;
             }
             let (_fault, duration) = (
@@ -88,11 +91,22 @@ impl Launcher {
                 }
             }
         }
-        attempt.wait_for_exit(get_duration_until(self.end_time_s));
+        wait_for_exit(&mut attempt, self.end_time_s);
         if attempt.has_answered() {
             attempt.kill()
         } else {
             attempt.finish(Duration::ZERO)
         }
     }
+}
+
+/// Returns whether the process of `attempt` exited before `time_s`.
+fn wait_for_exit(attempt: &mut Attempt, time_s: f64) -> bool {
+    while !attempt.wait_for_exit(Duration::ZERO) {
+        if get_time() >= time_s {
+            return false;
+        }
+        thread::sleep(get_duration_until(time_s).min(EXIT_POLL_INTERVAL));
+    }
+    true
 }
