@@ -222,6 +222,7 @@ VARIANTS: dict[str, list[Variant]] = {
     "leader-kill": [kill_host("leader")],
     "holder-kills": [kill_tenth("holder")],
     "worker-kills": [kill_tenth("worker")],
+    "all-kills": [kill_host("leader"), kill_tenth("holder"), kill_tenth("worker")],
 }
 KINDS = [*generate.KINDS, *VARIANTS]
 
