@@ -6,6 +6,7 @@ use cep_core::leader::ABANDON_TIMEOUT;
 use cep_layout::{NodeId, RequestId};
 use cep_messages::admin::RequestState;
 use cep_messages::session::Outcome;
+use rangemap::RangeMap;
 
 use super::Promise;
 use super::dataset::{Leaves, extend_to_groups, get_key_segment, get_segment_keys};
@@ -55,16 +56,15 @@ impl World {
         );
         if !leaves.is_empty() && self.receivers[&process].run.is_some() {
             self.last_progress = self.network.now;
-            self.record_supply(process, leaves);
         }
     }
 
-    /// Restarts a worker's limit of silence for the segments of `leaves`.
+    /// Restarts a worker's limit of silence for `leaves`.
     pub fn record_supply(&mut self, process: ProcessId, leaves: &Leaves) {
         let now = self.network.now;
         if let Some(run) = &mut self.get_receiver(process).run {
             run.supplied_at
-                .extend(leaves.iter().map(|keys| (get_key_segment(keys.start), now)));
+                .extend(leaves.iter().map(|keys| (keys, now)));
         }
     }
 
@@ -206,50 +206,41 @@ impl World {
             .flat_map(|&relay| self.get_store(relay).held.intersect(&unreported))
             .collect();
         self.record_supply(process, &relayed);
-        for segment in 0..self.dataset.manifest.segment_count() {
-            let Some(run) = &self.receivers[&process].run else {
-                return;
-            };
-            let Some(acknowledged_at) = run.acknowledged_at else {
-                return;
-            };
-            let get_outage_start = |node: &NodeId| {
-                let outage = &self.hosts[node.0 as HostId].outage;
-                if outage.contains(&now) {
-                    outage.start
-                } else {
-                    now
-                }
-            };
-            let silent_since = self
-                .dataset
-                .placement
-                .get_holders(segment)
-                .iter()
-                .map(get_outage_start)
-                .chain(run.supplied_at.get(&segment).copied())
-                .fold(
-                    acknowledged_at.max(self.network.get_pause_end(host)),
-                    Duration::max,
-                );
-            let is_withdrawn = run
-                .reported_at
-                .get(&segment)
-                .is_some_and(|&time| silent_since <= time && now <= time + WITHDRAWAL_LIMIT);
-            if !unreported.overlaps(&get_segment_keys(segment)) {
-                self.get_run(process).reported_at.insert(segment, now);
-            } else if now >= silent_since + SILENCE_LIMIT && !is_withdrawn {
-                let claim = format!(
-                    "has had no source since {silent_since:.3?} and does not report the leaves"
-                );
-                self.expect_empty(
-                    Promise::BoundedSilence,
-                    process,
-                    &claim,
-                    &unreported.clip(get_segment_keys(segment)),
-                );
-            }
+        let Some(run) = &mut self.get_receiver(process).run else {
+            return;
+        };
+        run.reported_at
+            .extend(unavailable.iter().map(|keys| (keys, now)));
+        let (Some(acknowledged_at), Some(limit_start)) =
+            (run.acknowledged_at, now.checked_sub(SILENCE_LIMIT))
+        else {
+            return;
+        };
+        let supplied = select_leaves_after(&run.supplied_at, limit_start);
+        let withdrawn = select_leaves_after(&run.reported_at, now - WITHDRAWAL_LIMIT);
+        if acknowledged_at.max(self.network.get_pause_end(host)) > limit_start {
+            return;
         }
+        let is_lost = |node: &NodeId| {
+            let outage = &self.hosts[node.0 as HostId].outage;
+            outage.contains(&now) && outage.start <= limit_start
+        };
+        let lost: Leaves = (0..self.dataset.manifest.segment_count())
+            .filter(|&segment| {
+                self.dataset
+                    .placement
+                    .get_holders(segment)
+                    .iter()
+                    .all(is_lost)
+            })
+            .map(get_segment_keys)
+            .collect();
+        let claim =
+            format!("has had no source since {limit_start:.3?} and does not report the leaves");
+        let overdue = unreported
+            .intersect(&lost)
+            .subtract(&supplied.union(&withdrawn));
+        self.expect_empty(Promise::BoundedSilence, process, &claim, &overdue);
     }
 
     fn is_working_relay(&self, process: ProcessId) -> bool {
@@ -319,4 +310,10 @@ impl World {
             self.report_violation(promise, detail);
         }
     }
+}
+
+/// Returns the leaves whose time in `times` is after `start`.
+fn select_leaves_after(times: &RangeMap<u64, Duration>, start: Duration) -> Leaves {
+    let recent = times.iter().filter(|(_, time)| **time > start);
+    recent.map(|(keys, _)| keys.clone()).collect()
 }

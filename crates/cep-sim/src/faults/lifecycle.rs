@@ -1,11 +1,11 @@
 //! The model of one run of `cep get`: resumption, syncs, the outcome, lingering and reruns.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_core::worker::Completion;
-use cep_layout::{RequestId, SegmentId};
+use cep_layout::RequestId;
 use cep_messages::session::{Outcome, Registration, WorkerRegistration};
+use rangemap::RangeMap;
 
 use super::dataset::{Leaves, get_key_segment, get_segment_keys, select_segment_leaves};
 use super::host::{Job, get_address};
@@ -32,10 +32,10 @@ pub struct Run {
     pub outcome: Option<Outcome>,
     /// The end of lingering, once the outcome is confirmed.
     exit_at: Duration,
-    /// The last time at which each segment's leaves arrived, or could have come from a relay.
-    pub supplied_at: BTreeMap<SegmentId, Duration>,
-    /// The last time at which all missing leaves of each segment were reported as unavailable.
-    pub reported_at: BTreeMap<SegmentId, Duration>,
+    /// The last time at which each leaf was held, or could have come from a relay.
+    pub supplied_at: RangeMap<u64, Duration>,
+    /// The last time at which each leaf was reported as unavailable.
+    pub reported_at: RangeMap<u64, Duration>,
 }
 
 impl Run {
@@ -79,8 +79,8 @@ impl World {
             next_sync_at: now + SYNC_INTERVAL,
             outcome: None,
             exit_at: NEVER,
-            supplied_at: BTreeMap::new(),
-            reported_at: BTreeMap::new(),
+            supplied_at: RangeMap::new(),
+            reported_at: RangeMap::new(),
         });
         self.last_progress = now;
     }
