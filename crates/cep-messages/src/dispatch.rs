@@ -89,8 +89,9 @@ pub struct SourceStatus {
     /// The receiver's missing cells that no live holder can serve, although one may have a lease:
     /// its data is damaged or missing.
     pub lost_cells: RangeSet,
-    /// The receiver's missing cells that a live relay holds and has not yet been tried for. Needed
-    /// only for cells whose holders are all silent, or failing for this receiver.
+    /// The receiver's missing cells in which live relays together have all of its bytes, and for
+    /// which one has not yet been tried. Needed only for cells whose holders are all silent, or
+    /// failing for this receiver.
     pub relayed_cells: RangeSet,
 }
 

@@ -4,6 +4,7 @@ use cep_layout::{PeerId, RangeSet, VersionId};
 use cep_messages::admin::{Bottleneck, NodeLoad, RequestProgress};
 
 use crate::cells::{self, CellMask};
+use crate::dispatch::SPARE_COMPARISON_COUNT;
 use crate::index::{Entry, EntryIndex, EntryRef};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
@@ -33,7 +34,7 @@ fn count_distinct(keys: impl Iterator<Item = PeerKey>) -> u32 {
 }
 
 impl Planner {
-    /// Returns the missing cells of a receiver that no holder serves, and those that a relay does.
+    /// Returns the missing cells of a receiver that no holder serves, and those that relays replace.
     pub fn get_source_cells(&self, peer: PeerId) -> SourceCells {
         let Some((key, request)) = self.find_request(peer) else {
             return SourceCells::default();
@@ -51,6 +52,7 @@ impl Planner {
             .failures
             .keys()
             .any(|&source| self.holders.contains_key(source));
+        let mut spare_count = SPARE_COMPARISON_COUNT;
         let get_relayed = |(entry, index): (&Entry, EntryIndex)| {
             let cells = if is_failing {
                 entry.missing
@@ -58,7 +60,12 @@ impl Planner {
                 self.select_lost_cells(request, entry)
             };
             let target = EntryRef::new(key, index);
-            (cells != 0).then(|| (entry.region, self.select_relayed_cells(target, cells)))
+            (cells != 0).then(|| {
+                (
+                    entry.region,
+                    self.select_relayed_cells(target, cells, &mut spare_count),
+                )
+            })
         };
         SourceCells {
             lost_cells: cells::collect_cells(lost),
@@ -122,12 +129,12 @@ impl Planner {
         demands.collect()
     }
 
-    fn find_request(&self, peer: PeerId) -> Option<(PeerKey, &Request)> {
+    pub(crate) fn find_request(&self, peer: PeerId) -> Option<(PeerKey, &Request)> {
         let key = *self.keys.get(&peer)?;
         Some((key, self.requests.get(key)?))
     }
 
-    fn select_lost_cells(&self, request: &Request, entry: &Entry) -> CellMask {
+    pub(crate) fn select_lost_cells(&self, request: &Request, entry: &Entry) -> CellMask {
         entry.missing & !self.versions[&request.version].get_stored_cells(entry.region)
     }
 

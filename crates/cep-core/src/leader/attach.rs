@@ -5,11 +5,9 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, PeerId, RequestId, VersionId};
 use cep_messages::admin::RequestState;
-use cep_messages::session::{
-    CallError, CloseReason, HEARTBEAT_INTERVAL, Reply, StageRegistration, Subject,
-};
+use cep_messages::session::{CallError, CloseReason, Reply, StageRegistration, Subject};
 
-use super::{ConnectionId, HolderSession, Leader, Session, SessionKind};
+use super::{ConnectionId, FIRST_STATUS_DELAY, HolderSession, Leader, Session, SessionKind};
 use crate::nodes::NodeRecord;
 use crate::state::ClusterState;
 
@@ -172,13 +170,14 @@ impl Leader {
         if let Subject::Request(request) = subject {
             self.detached.handle_attachment(request);
         }
-        let next_heartbeat = now + HEARTBEAT_INTERVAL;
+        let next_heartbeat = now + FIRST_STATUS_DELAY;
         let session = Session {
             subject,
             peer,
             kind,
             last_heard: now,
             next_heartbeat,
+            has_lost_cells: false,
             timer: now,
         };
         self.sessions.insert(connection, session);

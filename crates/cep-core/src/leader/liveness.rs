@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_layout::{NodeId, PeerId, VersionId};
+use cep_layout::{NodeId, VersionId};
 use cep_messages::dispatch::{SourceStatus, WorkerCommand};
 use cep_messages::session::{CloseReason, HEARTBEAT_INTERVAL, Notice, Subject};
 
@@ -15,6 +15,8 @@ pub const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
 /// lease because it adds to the time until an unavailable range is reported, whereas a false alarm
 /// costs only a probe.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(3500);
+/// The time from a receiver's attachment to its first status.
+pub(crate) const FIRST_STATUS_DELAY: Duration = Duration::from_secs(1);
 /// How long a version's list of silent holders is reused for further heartbeats.
 const SILENT_LIST_LIFETIME: Duration = Duration::from_millis(100);
 /// The leader asks for a step at least this often. Twice as long a gap means that it was stalled.
@@ -77,28 +79,32 @@ impl Leader {
                 has_snapshot: true,
             } = session.kind
             {
-                let peer = session.peer;
-                let command =
-                    WorkerCommand::SourceStatus(self.create_source_status(now, peer, version));
-                self.outputs
-                    .push_back(Output::Notice(connection, Notice::Worker(command)));
+                self.send_status(now, connection, version);
             }
         }
         self.schedule_timer(connection);
     }
 
-    fn create_source_status(
-        &mut self,
-        now: Duration,
-        peer: PeerId,
-        version: VersionId,
-    ) -> SourceStatus {
-        let cells = self.planner.get_source_cells(peer);
-        SourceStatus {
-            silent_holders: self.list_silent_holders(now, version),
+    fn send_status(&mut self, now: Duration, connection: ConnectionId, version: VersionId) {
+        let silent_holders = self.list_silent_holders(now, version);
+        let session = self
+            .sessions
+            .get_mut(&connection)
+            .expect("every timer has a session");
+        let cells = self.planner.get_source_cells(session.peer);
+        let had_lost_cells =
+            std::mem::replace(&mut session.has_lost_cells, !cells.lost_cells.is_empty());
+        // In one status, cells may be lost only because their holders have yet to attach.
+        if had_lost_cells && session.has_lost_cells {
+            self.planner.assign_lost_cells(now, session.peer);
+        }
+        let command = WorkerCommand::SourceStatus(SourceStatus {
+            silent_holders,
             lost_cells: cells.lost_cells,
             relayed_cells: cells.relayed_cells,
-        }
+        });
+        self.outputs
+            .push_back(Output::Notice(connection, Notice::Worker(command)));
     }
 
     fn list_silent_holders(&mut self, now: Duration, version: VersionId) -> Vec<NodeId> {

@@ -28,6 +28,7 @@ pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
 pub use attach::Attachment;
 pub use cep_planner::Settings as PlannerSettings;
+pub(crate) use liveness::FIRST_STATUS_DELAY;
 pub use liveness::LEASE_TIMEOUT;
 pub use observation::{HolderObservation, Observation};
 use versions::VersionEntry;
@@ -54,6 +55,8 @@ struct Session {
     kind: SessionKind,
     last_heard: Duration,
     next_heartbeat: Duration,
+    /// Whether the last status of a receiver had cells without a live holder.
+    has_lost_cells: bool,
     /// This session's key in `Leader::timers`.
     timer: Duration,
 }

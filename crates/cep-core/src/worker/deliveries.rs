@@ -95,9 +95,9 @@ impl Worker {
             .map(|segment| segment.get_range());
         if !served.is_empty() {
             self.availability.handle_delivery(&block.positions);
-            if let (None, Some(segment)) = (assigned.node, &segment) {
+            if assigned.node.is_none() {
                 self.availability
-                    .handle_relay_delivery(now, segment.clone());
+                    .handle_relay_delivery(now, &block.positions);
             }
         }
         let Some(absence) = absence else {

@@ -47,6 +47,12 @@ impl Worker {
         }
     }
 
+    /// The caller has failed to reach the holder at `address` before it created this worker. The
+    /// leader's word about that holder then does not postpone a report.
+    pub fn handle_earlier_failure(&mut self, address: SocketAddr) {
+        self.availability.handle_earlier_failure(address);
+    }
+
     /// Calls `visit` with the unavailable selected bytes. The ranges are disjoint, but neither
     /// sorted nor merged.
     pub fn list_unavailable(&self, mut visit: impl FnMut(UnavailableRange)) {
@@ -173,26 +179,20 @@ impl Worker {
     fn update_unavailable(&mut self, now: Duration) {
         let mut unavailable = self.availability.find_unavailable(now, &self.coverage);
         unavailable.retain(|(_, positions)| self.has_selected_leaf(positions));
-        // A reported range is still waited for while the leader has a relay to try for it.
-        let has_untried_relay = || {
-            let claim = self.availability.get_relay_claim(now);
-            claim.is_some_and(|claim| {
-                self.has_selected_leaf(&self.coverage.intersect_missing(claim))
-            })
-        };
-        self.is_exhausted =
-            !unavailable.is_empty() && !self.coverage.is_verifying() && !has_untried_relay() && {
-                let sets = unavailable.iter().map(|(_, positions)| positions);
-                !self.has_selected_leaf(
-                    &sets.fold(self.coverage.get_missing(), |rest, positions| {
-                        rest.subtract(positions)
-                    }),
-                )
-            };
+        // A relay may have some bytes of a reported cell, so the request lasts while any arrive.
+        self.is_exhausted = !unavailable.is_empty()
+            && !self.coverage.is_verifying()
+            && !self.availability.is_relay_delivering(now)
+            && !self.has_selected_leaf(&self.subtract_from_missing(&unavailable));
         if unavailable != self.unavailable {
             self.unavailable = unavailable;
             self.actions.push_back(Action::AnnounceUnavailable);
         }
+    }
+
+    fn subtract_from_missing(&self, groups: &[(UnavailableReason, RangeSet)]) -> RangeSet {
+        let sets = groups.iter().map(|(_, positions)| positions);
+        sets.fold(self.coverage.get_missing(), |rest, set| rest.subtract(set))
     }
 
     fn has_selected_leaf(&self, set: &RangeSet) -> bool {

@@ -55,6 +55,12 @@ struct Scenario {
 impl Scenario {
     /// Starts a request for 1,500-byte runs in a file of two segments.
     fn new() -> Self {
+        let mut scenario = Self::new_unacknowledged();
+        scenario.worker.handle_attached();
+        scenario
+    }
+
+    fn new_unacknowledged() -> Self {
         let version = VersionInfo {
             id: VersionId(1),
             name: "ocean@v1".parse().unwrap(),
@@ -87,7 +93,6 @@ impl Scenario {
         let mut worker = Worker::new(Duration::ZERO, layout.clone(), None);
         let addresses = [0, 1].map(|index| (NodeId(index.into()), get_source(index).address));
         worker.set_holders(Duration::ZERO, layout.segments(), addresses);
-        worker.handle_attached();
         Self {
             worker,
             layout,
@@ -320,6 +325,98 @@ fn ranges_of_a_silent_holder_become_unavailable_and_are_taken_back() {
     );
     scenario.run(Duration::from_secs(6), &serve_all);
     scenario.assert_complete();
+}
+
+/// Returns a scenario in which holder 1 has no lease, and relays have the cells `relayed`.
+fn start_with_lost_segment(relayed: std::ops::Range<u64>) -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, 0..25, &[0]);
+    scenario.status = Some(SourceStatus {
+        silent_holders: vec![NodeId(1)],
+        lost_cells: (25..65).into(),
+        relayed_cells: relayed.into(),
+    });
+    scenario
+}
+
+fn serve_except_second_holder(source: u16, _: &ClaimedBlock) -> Option<BlockOutcome> {
+    (source != 1).then_some(BlockOutcome::Complete)
+}
+
+/// Assigns each of `cells` to a relay in turn, and runs for a second after each.
+fn relay_slowly(scenario: &mut Scenario, cells: std::ops::Range<u64>, behavior: Behavior) {
+    for cell in cells {
+        scenario.assign(cell, cell..cell + 1, &[2]);
+        scenario.run(Duration::from_secs(1), behavior);
+    }
+}
+
+#[test]
+fn relays_postpone_the_report_of_claimed_cells_only() {
+    let mut scenario = start_with_lost_segment(25..64);
+    relay_slowly(&mut scenario, 25..46, &serve_except_second_holder);
+    let expected = scenario
+        .layout
+        .get_selected_bytes(1, 63 << CELL_SHIFT..FILE_BYTES);
+    assert_eq!(scenario.list_unavailable().0, expected);
+    relay_slowly(&mut scenario, 46..60, &serve_except_second_holder);
+    assert_eq!(scenario.list_unavailable().0, expected);
+}
+
+#[test]
+fn claim_without_deliveries_postpones_neither_the_report_nor_the_exit() {
+    let mut scenario = start_with_lost_segment(25..65);
+    relay_slowly(&mut scenario, 25..46, &|source, _| match source {
+        0 => Some(BlockOutcome::Complete),
+        1 => None,
+        _ => Some(BlockOutcome::absent(Absence::NotHeld)),
+    });
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
+}
+
+#[test]
+fn request_lasts_while_relays_deliver_reported_cells() {
+    let mut scenario = start_with_lost_segment(0..0);
+    relay_slowly(&mut scenario, 25..55, &serve_except_second_holder);
+    assert!(!scenario.list_unavailable().0.is_empty());
+    assert_eq!(scenario.worker.get_completion(), None);
+    scenario.run(Duration::from_secs(6), &serve_except_second_holder);
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
+}
+
+#[test]
+fn holder_with_a_late_lease_is_not_asked_for_relayed_cells() {
+    let mut scenario = start_with_lost_segment(25..65);
+    relay_slowly(&mut scenario, 25..65, &|source, _| {
+        assert_ne!(source, 1, "the holder got a pull or a probe");
+        Some(BlockOutcome::Complete)
+    });
+    scenario.assert_complete();
+}
+
+#[test]
+fn wait_for_the_acknowledgement_counts_toward_the_report() {
+    let silence = |source, _: &ClaimedBlock| (source == 0).then_some(BlockOutcome::Complete);
+    let denial = |source, block: &ClaimedBlock| {
+        silence(source, block).or(Some(BlockOutcome::absent(Absence::NotHeld)))
+    };
+    for behavior in [&silence as Behavior, &denial] {
+        let mut scenario = Scenario::new_unacknowledged();
+        scenario
+            .worker
+            .handle_earlier_failure(get_source(1).address);
+        scenario.status = None;
+        scenario.run(Duration::from_secs(22), behavior);
+        scenario.worker.handle_attached();
+        scenario.status = Some(SourceStatus::default());
+        scenario.assign(1, 0..25, &[0]);
+        scenario.assign(2, 25..65, &[1]);
+        scenario.run(Duration::from_secs(5), behavior);
+        let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
+        assert_eq!(scenario.list_unavailable().0, expected);
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::{LayoutError, MAX_COMBINE_STEPS, MAX_NESTING_DEPTH, Pattern, RangeSet
 
 /// Below this number of runs, enumerating them is faster than a symbolic intersection.
 const MAX_ENUMERATED_RUNS: usize = 16;
-/// The step limit of [`Extent::count_overlap`], which runs between two scheduler events.
+/// The step limit of the approximate operations, which run between two scheduler events.
 const MAX_OVERLAP_STEPS: u64 = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -337,6 +337,14 @@ impl Extent {
     pub fn intersect_approximately(&self, other: &Self) -> Self {
         self.intersect_with_limit(other, MAX_OVERLAP_STEPS)
             .unwrap_or_else(|_| self.clip(other.bounds()))
+    }
+
+    /// Returns the bytes that are not in `other` in bounded time, or all bytes if thousands of runs
+    /// with unrelated strides are interleaved.
+    pub fn subtract_approximately(&self, other: &Self) -> Self {
+        let mut combiner = Combiner::new(MAX_OVERLAP_STEPS);
+        let difference = combiner.combine(Operation::Difference, self, other);
+        difference.unwrap_or_else(|_| self.clone())
     }
 
     /// Returns the number of bytes of both extents in `window`. If thousands of runs with

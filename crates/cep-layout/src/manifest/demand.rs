@@ -53,6 +53,13 @@ impl Cell<'_> {
         }
     }
 
+    /// Returns the bytes that `selection` selects in this cell, or a superset of them under the
+    /// conditions of [`Extent::intersect_approximately`].
+    pub fn select_bytes(&self, selection: &Selection) -> Extent {
+        let extent = selection.get_extent(self.file);
+        extent.map_or(Extent::EMPTY, |extent| self.restrict(extent))
+    }
+
     fn restrict(&self, extent: &Extent) -> Extent {
         let clipped = extent.clip(self.offsets.clone());
         match self.sparse_extent {

@@ -8,6 +8,7 @@ mod drafting;
 mod fallbacks;
 mod first_copy;
 mod holder_search;
+mod lost_cells;
 mod offers;
 mod recovery;
 mod relay_search;
@@ -19,6 +20,7 @@ use crate::index::EntryIndex;
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
+pub(crate) use lost_cells::SPARE_COMPARISON_COUNT;
 
 /// The share of its limit below which a receiver's assigned work may let its link go idle.
 const UNDERFILLED_SHARE: f64 = 0.6;

@@ -175,14 +175,16 @@ impl Planner {
 
     /// Returns the best source of some of `cells`, or else any source that may have some bytes.
     fn search_any_source(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
-        select_cheapest(self.iter_holding_sources(target, cells))
-            .or_else(|| {
-                select_cheapest(
-                    self.iter_untried_relays(target, cells)
-                        .take(RELAY_SAMPLE_COUNT),
-                )
-            })
+        self.search_intact_source(target, cells)
             .or_else(|| self.find_damaged_holder(target, cells))
+    }
+
+    /// Like [`Self::search_any_source`], but never returns a holder whose copy is damaged.
+    pub(super) fn search_intact_source(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
+        select_cheapest(self.iter_holding_sources(target, cells)).or_else(|| {
+            let relays = self.iter_untried_relays(target, cells);
+            select_cheapest(relays.take(RELAY_SAMPLE_COUNT))
+        })
     }
 
     /// Iterates over holders, and a sample of the relays, that hold all bytes of some of `cells`
@@ -246,7 +248,11 @@ impl Planner {
     }
 
     /// Iterates over all relays that hold some of `cells` and have not been tried for them.
-    fn iter_untried_relays(&self, target: EntryRef, cells: CellMask) -> impl Iterator<Item = Pick> {
+    pub(super) fn iter_untried_relays(
+        &self,
+        target: EntryRef,
+        cells: CellMask,
+    ) -> impl Iterator<Item = Pick> {
         let (request, id) = (
             &self.requests[target.request],
             self.get_entry(target).region,
@@ -261,23 +267,6 @@ impl Planner {
             .filter(move |_| offered != 0)
             .flatten()
             .filter_map(move |&relay| self.evaluate_holding_relay(target, offered, relay, 0.0))
-    }
-
-    /// Returns the cells of `target` for which a relay is still to be tried and is not failing.
-    pub(crate) fn select_relayed_cells(&self, target: EntryRef, cells: CellMask) -> CellMask {
-        let failures = &self.requests[target.request].failures;
-        let mut relayed = 0;
-        for pick in self.iter_untried_relays(target, cells) {
-            if !failures.contains_key(&pick.source)
-                && !self.peers[pick.source].is_suspended(self.now)
-            {
-                relayed |= pick.cells;
-            }
-            if relayed == cells {
-                break;
-            }
-        }
-        relayed
     }
 
     fn evaluate_holding_relay(

@@ -189,6 +189,42 @@ fn relays_of_any_coverage_replace_a_dead_holder() {
 }
 
 #[test]
+fn a_cell_of_which_relays_lack_a_byte_is_not_claimed() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    add_worker(&mut cluster, 10_000..65_535);
+    add_worker(&mut cluster, create_rows(200_000, 14_399, 10));
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.remove_peer(PeerId(0));
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    cluster.run_planner();
+    let cells = cluster.planner.get_source_cells(worker);
+    assert_eq!(
+        cells.relayed_cells,
+        cluster.get_cells(&(16_384..49_152).into())
+    );
+}
+
+#[test]
+fn a_busy_receiver_is_assigned_the_lost_cells_of_a_partial_relay() {
+    let mut holder_sets = vec![vec![1]; 40];
+    holder_sets[0] = vec![0];
+    let mut cluster = Cluster::new(1, 2, &holder_sets);
+    let relay = add_worker(&mut cluster, 20_000..21_000);
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.remove_peer(PeerId(0));
+    let worker = add_worker(&mut cluster, 0..40 * SEGMENT_BYTES);
+    let uses_relay = |cluster: &Cluster| {
+        let mut assignments = cluster.get_assignments(worker).iter();
+        assignments.any(|assignment| assignment.source.peer == relay)
+    };
+    cluster.run_planner();
+    assert!(!uses_relay(&cluster));
+    cluster.planner.assign_lost_cells(cluster.now, worker);
+    cluster.run_planner();
+    assert!(uses_relay(&cluster));
+}
+
+#[test]
 fn only_a_few_relays_are_tried_for_bytes_that_none_has() {
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
     for index in 0..60 {

@@ -1,0 +1,199 @@
+//! Decides, on the worker's own clock, which missing ranges have no reachable source.
+//!
+//! *Evidence* for a range is a verified block or a probe reply from one of its [`holder`]s, the
+//! leader's word that such a holder has a lease, or its word that [`relays`] have every byte of the
+//! range. A holder's [`denials`] cancel its evidence. Ranges without evidence first get
+//! [`recovery`] actions, and then a [`verdict`]. See `journal/unavailability.md`.
+
+mod denials;
+mod holder;
+mod recovery;
+mod relays;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet};
+use cep_messages::dispatch::SourceStatus;
+use cep_messages::session::HEARTBEAT_INTERVAL;
+
+use super::coverage::Coverage;
+use super::positions::Positions;
+use holder::Holder;
+pub(super) use recovery::DirectPull;
+use relays::RelayEvidence;
+pub use verdict::{UNAVAILABLE_THRESHOLD, UnavailableReason};
+
+/// The longest interval at which a live leader sends its status, including timer slack.
+const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
+/// A denial is confirmed when the holder repeats it after this long. The first one can come
+/// several seconds after the loss, so this is shorter than [`UNAVAILABLE_THRESHOLD`]. The wait for
+/// the acknowledgement shortens it, down to the minimum.
+const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
+const MIN_DENIAL_THRESHOLD: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Availability {
+    holders: BTreeMap<NodeId, Holder>,
+    relays: RelayEvidence,
+    /// The positions that the last status reports no live holder for.
+    lost: RangeSet,
+    /// Those of `lost` that the status before it reported too.
+    repeatedly_lost: RangeSet,
+    /// The positions that were without evidence from a holder at the last check.
+    unsupported: RangeSet,
+    /// The estimated time at which the leader sent its last status, or acknowledged the session.
+    status_at: Duration,
+    /// When the caller started to wait for the request.
+    started_at: Option<Duration>,
+    acknowledged_at: Option<Duration>,
+}
+
+impl Availability {
+    /// Adds that `node` holds `positions`. The time without evidence starts at the `now` of the
+    /// first call, so learning of a replica that is already dead does not postpone a report.
+    pub fn add_holdings(&mut self, now: Duration, node: NodeId, positions: &RangeSet) {
+        let started_at = *self.started_at.get_or_insert(now);
+        let holder = self.holders.entry(node);
+        let holder = holder.or_insert_with(|| Holder::new(started_at));
+        holder.positions = holder.positions.union(positions);
+    }
+
+    pub fn set_address(&mut self, node: NodeId, address: SocketAddr) {
+        if let Some(holder) = self.holders.get_mut(&node) {
+            holder.set_address(address);
+        }
+    }
+
+    pub fn handle_attached(&mut self, now: Duration) {
+        self.acknowledged_at.get_or_insert(now);
+        self.status_at = now;
+        self.lost = RangeSet::new();
+    }
+
+    /// Applies a status as of the time at which it was due. One that a partition or a pause of
+    /// the leader has delayed says nothing about the time of its arrival.
+    pub fn handle_status(&mut self, now: Duration, status: &SourceStatus, positions: &Positions) {
+        self.status_at = now.min(self.status_at + MAX_STATUS_INTERVAL);
+        for (node, holder) in &mut self.holders {
+            holder.handle_status(self.status_at, status.silent_holders.contains(node));
+        }
+        let lost = positions.expand_cells(&status.lost_cells);
+        self.repeatedly_lost = lost.intersect(&self.lost);
+        self.lost = lost;
+        let claim = positions.expand_cells(&status.relayed_cells);
+        self.relays.handle_claim(self.status_at, &claim);
+    }
+
+    /// Records a response of the source at `address`.
+    pub fn handle_answer(&mut self, now: Duration, address: SocketAddr) {
+        self.find_holders(address)
+            .for_each(|holder| holder.handle_answer(now));
+    }
+
+    /// Records that the source at `address` has not answered since `attempt_at`.
+    pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr) {
+        self.find_holders(address)
+            .for_each(|holder| holder.handle_failure(attempt_at));
+    }
+
+    /// Records that the caller failed to reach the holder at `address` before this worker existed.
+    pub fn handle_earlier_failure(&mut self, address: SocketAddr) {
+        self.find_holders(address)
+            .for_each(|holder| holder.is_failing = true);
+    }
+
+    /// Records that verified bytes of `positions` have arrived from any source.
+    ///
+    /// The leader's word counts again for a holder that this worker cannot reach while that
+    /// holder's bytes arrive through other peers.
+    pub fn handle_delivery(&mut self, positions: &RangeSet) {
+        let Some(bounds) = positions.bounds() else {
+            return;
+        };
+        for holder in self.holders.values_mut() {
+            if holder.is_failing && holder.positions.overlaps(&bounds) {
+                holder.accept_status();
+            }
+        }
+    }
+
+    /// Records that a relay has delivered verified bytes of `positions`.
+    pub fn handle_relay_delivery(&mut self, now: Duration, positions: &RangeSet) {
+        let has_no_holder =
+            |bounds| self.lost.overlaps(&bounds) || self.unsupported.overlaps(&bounds);
+        if positions.bounds().is_some_and(has_no_holder) {
+            self.relays.handle_delivery(now);
+        }
+    }
+
+    /// Returns whether relays are still delivering bytes that no holder serves.
+    pub fn is_relay_delivering(&self, now: Duration) -> bool {
+        self.relays.is_delivering(now)
+    }
+
+    pub fn handle_denial(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        positions: &RangeSet,
+        reason: UnavailableReason,
+    ) {
+        let (started_at, acknowledged_at) = (self.started_at, self.acknowledged_at);
+        let delay = acknowledged_at
+            .unwrap_or(now)
+            .saturating_sub(started_at.unwrap_or(now));
+        let threshold = DENIAL_THRESHOLD
+            .saturating_sub(delay)
+            .max(MIN_DENIAL_THRESHOLD);
+        if let Some(holder) = self.holders.get_mut(&node) {
+            holder.denials.add(now, positions, reason, threshold);
+        }
+    }
+
+    /// Withdraws the denials of `node` that its service of `positions` contradicts.
+    pub fn handle_service(&mut self, node: NodeId, positions: &RangeSet) {
+        if let Some(holder) = self.holders.get_mut(&node) {
+            holder.denials.withdraw(positions);
+        }
+    }
+
+    /// Excludes a pause of this process from the time without evidence.
+    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
+        for holder in self.holders.values_mut() {
+            holder.skip_pause(now, pause);
+        }
+        self.relays.skip_pause(now, pause);
+    }
+
+    fn find_holders(&mut self, address: SocketAddr) -> impl Iterator<Item = &mut Holder> {
+        let holders = self.holders.values_mut();
+        holders.filter(move |holder| holder.address == Some(address))
+    }
+
+    /// Returns the missing positions whose holders are all quiet or have denied them.
+    fn find_unsupported(
+        &self,
+        coverage: &Coverage,
+        get_denied: impl Fn(&Holder) -> RangeSet,
+        is_quiet: impl Fn(&Holder) -> bool,
+    ) -> RangeSet {
+        let mut unsupported = RangeSet::new();
+        for holder in self.holders.values() {
+            if is_quiet(holder) {
+                unsupported = unsupported.union(&coverage.intersect_missing(&holder.positions));
+            } else if !holder.denials.is_empty() {
+                unsupported = unsupported.union(&coverage.intersect_missing(&get_denied(holder)));
+            }
+        }
+        for holder in self.holders.values().filter(|holder| !is_quiet(holder)) {
+            if unsupported.is_empty() {
+                break;
+            }
+            unsupported = unsupported.subtract(&holder.positions.subtract(&get_denied(holder)));
+        }
+        unsupported
+    }
+}

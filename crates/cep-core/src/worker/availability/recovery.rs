@@ -1,0 +1,140 @@
+//! Plans the probes and direct pulls for ranges that lack evidence.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet};
+
+use super::Availability;
+use super::holder::Holder;
+use crate::leader::FIRST_STATUS_DELAY;
+use crate::worker::coverage::Coverage;
+
+/// The holders of a range are probed after this long without evidence.
+const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
+/// A holder that answers is pulled from directly after this long without the leader's word.
+const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
+/// The holders of a range are left alone while its relays' evidence is younger than this.
+/// Otherwise a late lease would send every receiver of a hot range to its holders at once.
+const RELAY_THRESHOLD: Duration = Duration::from_secs(5);
+/// The wait for the first status. After a late acknowledgement no holder has recent evidence.
+const FIRST_STATUS_TIMEOUT: Duration = FIRST_STATUS_DELAY.saturating_add(Duration::from_secs(1));
+/// The interval between the probes of one holder.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval at which a holder is asked again for the ranges that it has denied.
+const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+/// A pull from a holder that no leader has ordered.
+pub struct DirectPull {
+    pub node: NodeId,
+    pub address: SocketAddr,
+    pub positions: RangeSet,
+    /// Whether the holder has denied `positions` before.
+    pub is_retry: bool,
+}
+
+/// What the worker should do about ranges that lack evidence.
+#[derive(Default)]
+pub struct Recovery {
+    pub probes: Vec<SocketAddr>,
+    pub direct_pulls: Vec<DirectPull>,
+    /// The missing positions that the leader cannot be relied on to assign.
+    pub unplanned: RangeSet,
+}
+
+impl Availability {
+    /// Returns the probes and direct pulls that are due.
+    pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
+        self.unsupported = self.find_stale(now, coverage);
+        let subtract_relayed = |set| self.relays.subtract_recent(now, RELAY_THRESHOLD, set);
+        let unsupported = subtract_relayed(self.unsupported.clone());
+        let lost = subtract_relayed(coverage.intersect_missing(&self.repeatedly_lost));
+        let unconfirmed = self.find_unconfirmed();
+        let mut recovery = Recovery {
+            unplanned: unsupported.union(&lost),
+            ..Recovery::default()
+        };
+        for (&node, holder) in &mut self.holders {
+            let Some(address) = holder.address else {
+                continue;
+            };
+            if recovery.unplanned.is_empty() && !holder.is_failing {
+                continue;
+            }
+            // A live holder of lost positions must say why. Those of a silent one are simply late.
+            let needed = holder.positions.intersect(if holder.is_reported_silent {
+                &unsupported
+            } else {
+                &recovery.unplanned
+            });
+            if holder.take_probe(now, &needed, coverage) {
+                recovery.probes.push(address);
+            }
+            if needed.is_empty() || !holder.allows_direct_pulls(now) {
+                continue;
+            }
+            let denied = needed.intersect(&holder.denials.select_all());
+            let retried = holder.take_retry(now, &denied, &unconfirmed);
+            let pulls = [(needed.subtract(&denied), false), (retried, true)].into_iter();
+            let pulls = pulls.filter(|(positions, _)| !positions.is_empty());
+            recovery
+                .direct_pulls
+                .extend(pulls.map(|(positions, is_retry)| DirectPull {
+                    node,
+                    address,
+                    positions,
+                    is_retry,
+                }));
+        }
+        recovery
+    }
+
+    /// Returns the missing positions that every holder has denied or has no recent evidence for.
+    fn find_stale(&self, now: Duration, coverage: &Coverage) -> RangeSet {
+        let has_waited = |time| now >= time + FIRST_STATUS_TIMEOUT;
+        let has_waited = self.acknowledged_at.is_some_and(has_waited);
+        let is_quiet = |holder: &Holder| {
+            let time = holder.reported_live_at.min(holder.evidence_at);
+            (has_waited || holder.is_failing) && now >= time + PROBE_THRESHOLD
+        };
+        self.find_unsupported(coverage, |holder| holder.denials.select_all(), is_quiet)
+    }
+
+    /// Returns the positions that a reachable holder has denied without confirmation.
+    fn find_unconfirmed(&self) -> RangeSet {
+        let reachable = self.holders.values().filter(|holder| !holder.is_failing);
+        reachable
+            .flat_map(|holder| holder.denials.select_unconfirmed())
+            .collect()
+    }
+}
+
+impl Holder {
+    /// Returns whether a probe is due, and if so schedules the next one.
+    fn take_probe(&mut self, now: Duration, needed: &RangeSet, coverage: &Coverage) -> bool {
+        let is_stale = now >= self.evidence_at + PROBE_THRESHOLD && !needed.is_empty();
+        let is_failing = self.is_failing && coverage.has_missing(&self.positions);
+        let is_due = (is_stale || is_failing) && now >= self.next_probe_at;
+        if is_due {
+            self.next_probe_at = now + PROBE_INTERVAL;
+        }
+        is_due
+    }
+
+    fn allows_direct_pulls(&self, now: Duration) -> bool {
+        let is_unleased = now >= self.reported_live_at + DIRECT_THRESHOLD && self.has_answered;
+        let is_leased = now < self.reported_live_at.min(self.evidence_at) + PROBE_THRESHOLD;
+        !self.is_failing && (is_unleased || is_leased)
+    }
+
+    /// Returns those of `denied` that are to be asked for again now.
+    fn take_retry(&mut self, now: Duration, denied: &RangeSet, unconfirmed: &RangeSet) -> RangeSet {
+        if denied.is_empty() || now < self.next_retry_at {
+            return RangeSet::new();
+        }
+        self.next_retry_at = now + DENIAL_RETRY_INTERVAL;
+        // A leaf is in flight from one source at a time, so a holder with a confirmed denial
+        // yields to the replicas that have yet to confirm theirs.
+        denied.subtract(&unconfirmed.intersect(&self.denials.select_confirmed()))
+    }
+}
