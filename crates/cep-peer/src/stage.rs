@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cep_layout::{PeerId, Selection, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
@@ -119,6 +119,7 @@ impl StageContext {
             self.endpoint.clone(),
             Handle::current(),
             self.download_limit,
+            Instant::now(),
         );
         let registration = Registration::Stage(StageRegistration {
             holder,

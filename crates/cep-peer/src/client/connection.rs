@@ -21,7 +21,7 @@ use crate::pull::split_response;
 use crate::source::connect_source;
 
 /// A holder has failed when it has sent no byte for this long, or has not completed the handshake.
-const STALL_TIMEOUT: Duration = Duration::from_millis(1200);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The interval at which a connection is checked for a stall.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A connection is closed after this long without a pull.

@@ -12,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout_at};
 
-use super::connection::Refusal;
+use super::connection::{Refusal, STALL_TIMEOUT};
 use super::holders::{HolderPool, MAX_CONNECTION_COUNT};
 use super::locations::LocatedSegment;
 use super::packed::FileSelection;
@@ -25,11 +25,15 @@ const BLOCK_LEAF_COUNT: u64 = 1 << 11;
 const MIN_OFFLOADED_BYTES: usize = 192 << 10;
 /// The leaves of a selection that are expanded at once.
 const WINDOW_LEAF_COUNT: u64 = 1 << 14;
-/// The limit of the replicas that are tried for one block. With their stall timeouts and
-/// [`DRAIN_TIMEOUT`], it leaves a scheduled request time to report unavailable bytes within 30 s.
+/// The limit of the replicas that are tried for one block.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// How long the other blocks may take once one of them has failed at all of its holders.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest time from a block's first stall to the end of [`fetch_files`]. Any earlier time was
+/// spent on receiving.
+pub(super) const MAX_FAILURE_DURATION: Duration = STALL_TIMEOUT
+    .saturating_mul(MAX_ATTEMPT_COUNT as u32)
+    .saturating_add(DRAIN_TIMEOUT);
 
 /// What has arrived of one [`FileSelection`].
 pub(super) struct ReceivedFile {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::connection::{BlockReply, HolderConnection, Refusal};
+use super::direct::MAX_FAILURE_DURATION;
 use super::statistics::SharedStatistics;
 use crate::source::{connect_source, request_check};
 
@@ -69,6 +70,15 @@ impl HolderPool {
                 .get_recent_refusal(AVOIDANCE_DURATION)
         });
         ordered
+    }
+
+    /// Returns the holders that have failed during the direct pulls that have just ended.
+    pub fn list_failed(&self) -> Vec<SocketAddr> {
+        let holders = self.holders.lock();
+        let failed = holders.iter().filter(|(_, holder)| {
+            holder.get_recent_refusal(MAX_FAILURE_DURATION) == Some(Refusal::Failed)
+        });
+        failed.map(|(&address, _)| address).collect()
     }
 
     /// Returns the unverified payload of `block` from the holder at `address`.

@@ -6,6 +6,7 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
@@ -100,31 +101,35 @@ impl Locations {
 
     async fn fetch(&self, version: &VersionName, paths: &[&str]) -> Result<Vec<Lookup>, Error> {
         let paths: Vec<String> = paths.iter().map(|&path| path.to_owned()).collect();
-        let mut resolution = catalog::resolve(&self.scheduler, version, &paths).await?;
+        let scheduler = self.scheduler.limit_total_wait(Duration::ZERO);
+        let mut resolution = catalog::resolve(&scheduler, version, &paths).await?;
         if resolution.entries.len() != paths.len() {
             return Err(describe_wrong_reply("catalog"));
         }
         let records = match resolution.records.take() {
             Some(records) => records,
-            None => self.fetch_file_records(&resolution).await?,
+            None => fetch_file_records(&scheduler, &resolution).await?,
         };
         let locate = |entry| Arc::new(build_location(entry, &records));
         let entries = resolution.entries.into_iter();
         Ok(entries.map(|entry| entry.map(locate)).collect())
     }
+}
 
-    async fn fetch_file_records(&self, resolution: &Resolution) -> Result<RecordPage, Error> {
-        let entries = resolution.entries.iter().flatten();
-        let items: Vec<_> = entries
-            .filter(|entry| entry.length.is_some())
-            .map(|entry| SelectionItem::new(entry.files.clone(), None))
-            .collect();
-        if items.is_empty() {
-            return Ok(RecordPage::new(resolution.version.clone()));
-        }
-        let selection = Arc::new(Selection::new(items).map_err(Error::other)?);
-        catalog::fetch_records(&self.scheduler, resolution.version.id, &selection).await
+async fn fetch_file_records(
+    scheduler: &SchedulerClient,
+    resolution: &Resolution,
+) -> Result<RecordPage, Error> {
+    let entries = resolution.entries.iter().flatten();
+    let items: Vec<_> = entries
+        .filter(|entry| entry.length.is_some())
+        .map(|entry| SelectionItem::new(entry.files.clone(), None))
+        .collect();
+    if items.is_empty() {
+        return Ok(RecordPage::new(resolution.version.clone()));
     }
+    let selection = Arc::new(Selection::new(items).map_err(Error::other)?);
+    catalog::fetch_records(scheduler, resolution.version.id, &selection).await
 }
 
 fn build_key(version: &VersionName, path: &str) -> String {

@@ -9,6 +9,7 @@ mod error;
 mod holders;
 mod locations;
 mod packed;
+mod partial;
 mod read;
 mod scheduled;
 mod statistics;
@@ -27,6 +28,7 @@ use crate::{
 pub use error::ClientError;
 use holders::HolderPool;
 use locations::Locations;
+use read::FailurePolicy;
 pub use read::{ByteSelection, Read};
 use scheduled::ScheduledReader;
 pub use statistics::ReadStatistics;
@@ -152,7 +154,19 @@ impl Client {
         version: &VersionName,
         reads: Vec<Read>,
     ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
-        self.0.read_many(version, reads).await
+        self.0
+            .read_many(version, reads, FailurePolicy::Continue)
+            .await
+    }
+
+    /// Like [`Self::read_many`], but fails as soon as one of `reads` does.
+    pub async fn read_all(
+        &self,
+        version: &VersionName,
+        reads: Vec<Read>,
+    ) -> Result<Vec<Bytes>, ClientError> {
+        let results = self.0.read_many(version, reads, FailurePolicy::Abort);
+        results.await?.into_iter().collect()
     }
 
     /// Writes `query` to `destination` as `cep get` does. The same call resumes after a failure.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::{Extent, LayoutError, Pattern, VersionName};
@@ -10,7 +11,11 @@ use super::locations::Location;
 use super::packed::{LocatedRead, extract_bytes, find_file_index, unite_reads};
 use super::{ClientError, ClientState, direct};
 use crate::Error;
+use crate::transfer::PriorWait;
 
+/// The limit of the time of a lookup that counts toward the deadlines of the scheduled request. It
+/// leaves time to connect after a lookup that was slow because of its size.
+const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(19);
 /// The limit of the bytes of one batch: this machine's memory. A failed allocation would abort.
 static MAX_BATCH_BYTES: LazyLock<u64> = LazyLock::new(|| {
     let system = rustix::system::sysinfo();
@@ -90,14 +95,37 @@ fn clip_offset(offset: i64, length: u64) -> u64 {
     })
 }
 
+/// What a batch does when one of its reads has failed.
+#[derive(Clone, Copy)]
+pub(super) enum FailurePolicy {
+    Continue,
+    Abort,
+}
+
+impl FailurePolicy {
+    /// Returns the first error among `results` if it ends the batch.
+    pub fn check_results(self, results: &[Result<Bytes, ClientError>]) -> Result<(), ClientError> {
+        match self {
+            Self::Continue => Ok(()),
+            Self::Abort => results
+                .iter()
+                .find_map(|result| result.as_ref().err())
+                .map_or(Ok(()), |error| Err(error.clone())),
+        }
+    }
+}
+
 impl ClientState {
     pub(super) async fn read_many(
         &self,
         version: &VersionName,
         reads: Vec<Read>,
+        policy: FailurePolicy,
     ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
+        let started_at = Instant::now();
         let paths: Vec<&str> = reads.iter().map(|read| read.path.as_str()).collect();
         let locations = self.locations.find_all(version, &paths).await?;
+        let located_at = Instant::now();
         let mut results = vec![Ok(Bytes::new()); reads.len()];
         // The reads that have no result yet, with their indexes.
         let mut pending = Vec::with_capacity(reads.len());
@@ -107,6 +135,7 @@ impl ClientState {
                 Err(error) => results[index] = Err(error),
             }
         }
+        policy.check_results(&results)?;
         check_batch_size(pending.iter().map(|(_, read)| read))?;
 
         let files = unite_reads(pending.iter().map(|(_, read)| read))?;
@@ -124,11 +153,18 @@ impl ClientState {
             });
         }
 
+        if pending.is_empty() {
+            return Ok(results);
+        }
+        let waited = (located_at - started_at).min(MAX_LOOKUP_WAIT)
+            + located_at.elapsed().min(direct::MAX_FAILURE_DURATION);
+        let prior_wait = PriorWait {
+            started_at: Instant::now() - waited,
+            failed_holders: self.holders.list_failed(),
+        };
         let (indexes, reads): (Vec<_>, Vec<_>) = pending.into_iter().unzip();
-        for (index, result) in indexes
-            .into_iter()
-            .zip(self.scheduled.read(version, reads).await)
-        {
+        let scheduled = self.scheduled.read(version, reads, prior_wait, policy);
+        for (index, result) in indexes.into_iter().zip(scheduled.await?) {
             results[index] = result;
         }
         Ok(results)

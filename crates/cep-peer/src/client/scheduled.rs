@@ -2,7 +2,7 @@
 //! version share a request.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,22 +11,25 @@ use cep_transport::Config;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep};
 
 use super::ClientError;
 use super::direct::MAX_DIRECT_BYTES;
 use super::packed::{FileSelection, LocatedRead, extract_bytes, find_file_index, unite_reads};
+use super::partial::PartialDelivery;
+use super::read::FailurePolicy;
 use super::statistics::SharedStatistics;
-use crate::{
-    Destination, Error, GetRequest, PeerOptions, Query, Summary, Transfer, TransferEvent,
-    UnavailableRange,
-};
+use crate::transfer::PriorWait;
+use crate::{Destination, Error, GetRequest, PeerOptions, Query, Summary, Transfer, TransferEvent};
 
 /// How long a small request waits for other reads to join it.
 const MERGE_DELAY: Duration = Duration::from_millis(2);
-/// How long a request goes on after its first unavailable range, to learn of the others.
-const UNAVAILABLE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Reads share a request, and so its deadlines, only if they have started this close in time.
+const MAX_START_DIFFERENCE: Duration = Duration::from_secs(3);
+/// How long a request goes on after its first unavailable range, to learn of the others, before
+/// its reads fail. It ends with the first progress event after that.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a complete request keeps relaying.
 const RELAY_DURATION: Duration = Duration::from_secs(2);
@@ -43,13 +46,22 @@ struct Delivery {
 
 type Request = BoxFuture<'static, Result<Arc<Delivery>, ClientError>>;
 
+type PartialUpdates = watch::Receiver<Option<PartialDelivery>>;
+
+/// What one request is submitted for.
+struct Batch {
+    reads: Vec<LocatedRead>,
+    prior_wait: PriorWait,
+}
+
 /// A request that other reads may join until it is submitted.
 struct OpenRequest {
     /// `None` once the request has been submitted.
-    reads: Arc<Mutex<Option<Vec<LocatedRead>>>>,
+    batch: Arc<Mutex<Option<Batch>>>,
     byte_count: u64,
     /// The request is cancelled when none of its reads awaits it any more.
     request: WeakShared<Request>,
+    partial: Weak<watch::Sender<Option<PartialDelivery>>>,
 }
 
 /// What every request needs.
@@ -80,67 +92,102 @@ impl ScheduledReader {
     }
 
     /// Returns the results of `reads` in the same order. Only a read that selects an unavailable
-    /// byte fails for that reason; the others are submitted again.
+    /// byte fails for that reason. All results come from one request, so its deadlines are theirs.
     pub async fn read(
         &self,
         version: &VersionName,
         reads: Vec<LocatedRead>,
-    ) -> Vec<Result<Bytes, ClientError>> {
+        prior_wait: PriorWait,
+        policy: FailurePolicy,
+    ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
         let mut results = vec![Ok(Bytes::new()); reads.len()];
-        let mut pending: Vec<_> = reads.into_iter().enumerate().collect();
+        let mut pending: Vec<_> = reads.iter().cloned().enumerate().collect();
+        let (mut request, mut updates) = self.join_request(version, Batch { reads, prior_wait });
         while !pending.is_empty() {
-            let reads = pending.iter().map(|(_, read)| read.clone()).collect();
-            let outcome = self.join_request(version, reads).await;
+            let outcome = tokio::select! {
+                biased;
+                outcome = &mut request => Some(outcome),
+                Ok(()) = updates.changed() => None,
+            };
+            let partial = updates.borrow_and_update().clone();
             pending.retain(|(index, read)| {
-                results[*index] = match &outcome {
-                    Ok(delivery) => Ok(delivery.extract(read)),
-                    Err(ClientError::Unavailable { ranges, .. }) if !ranges.is_empty() => {
-                        match select_ranges(ranges, read) {
-                            ranges if ranges.is_empty() => return true,
-                            ranges => Err(ClientError::unavailable(version, ranges)),
-                        }
-                    }
-                    Err(error) => Err(error.clone()),
-                };
-                false
+                let result = find_result(read, outcome.as_ref(), partial.as_ref());
+                result.map(|result| results[*index] = result).is_none()
             });
+            policy.check_results(&results)?;
         }
-        results
+        Ok(results)
     }
 
-    /// Adds `reads` to the open request of `version`, or to a new one.
-    fn join_request(&self, version: &VersionName, reads: Vec<LocatedRead>) -> Shared<Request> {
+    /// Adds `batch` to the open request of `version`, or to a new one.
+    fn join_request(
+        &self,
+        version: &VersionName,
+        batch: Batch,
+    ) -> (Shared<Request>, PartialUpdates) {
+        let reads = &batch.reads;
         let byte_count: u64 = reads.iter().map(|read| read.extent.byte_count()).sum();
         let mut open_requests = self.open_requests.lock();
         if let Some(open) = open_requests.get_mut(version)
             && open.byte_count + byte_count <= MAX_DIRECT_BYTES
             && let Some(request) = open.request.upgrade()
-            && let Some(open_reads) = open.reads.lock().as_mut()
+            && let Some(partial) = open.partial.upgrade()
+            && let Some(open_batch) = open.batch.lock().as_mut()
+            && open_batch.has_similar_start(&batch)
         {
-            open_reads.extend(reads);
+            open_batch.reads.extend(batch.reads);
+            open_batch.prior_wait.merge(batch.prior_wait);
             open.byte_count += byte_count;
-            return request;
+            return (request, partial.subscribe());
         }
-        let reads = Arc::new(Mutex::new(Some(reads)));
-        let (submitter, name, shared_reads) =
-            (self.submitter.clone(), version.clone(), reads.clone());
+        let batch = Arc::new(Mutex::new(Some(batch)));
+        let (sender, updates) = watch::channel(None);
+        let sender = Arc::new(sender);
+        let partial = Arc::downgrade(&sender);
+        let (submitter, name, shared_batch) =
+            (self.submitter.clone(), version.clone(), batch.clone());
         let request = async move {
             if byte_count < MAX_DIRECT_BYTES {
                 sleep(MERGE_DELAY).await;
             }
-            let reads = shared_reads.lock().take().unwrap_or_default();
-            submitter.submit(name, reads).await.map(Arc::new)
+            let batch = shared_batch
+                .lock()
+                .take()
+                .expect("only this future takes the batch");
+            submitter.submit(name, batch, &sender).await.map(Arc::new)
         };
         let request = request.boxed().shared();
         let open = OpenRequest {
-            reads,
+            batch,
             byte_count,
+            partial,
             request: request
                 .downgrade()
                 .expect("the request has not been polled"),
         };
         open_requests.insert(version.clone(), open);
-        request
+        (request, updates)
+    }
+}
+
+impl Batch {
+    fn has_similar_start(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|batch| batch.prior_wait.started_at);
+        left.max(right) - left.min(right) <= MAX_START_DIFFERENCE
+    }
+}
+
+/// Returns the result of `read` if the `outcome` or the `partial` state of its request decides it.
+fn find_result(
+    read: &LocatedRead,
+    outcome: Option<&Result<Arc<Delivery>, ClientError>>,
+    partial: Option<&PartialDelivery>,
+) -> Option<Result<Bytes, ClientError>> {
+    let find_partial = || partial?.find_result(read);
+    match outcome {
+        Some(Ok(delivery)) => Some(Ok(delivery.extract(read))),
+        Some(Err(error)) => find_partial().or_else(|| Some(Err(error.clone()))),
+        None => find_partial(),
     }
 }
 
@@ -148,7 +195,8 @@ impl Submitter {
     async fn submit(
         &self,
         version: VersionName,
-        reads: Vec<LocatedRead>,
+        Batch { reads, prior_wait }: Batch,
+        partial: &watch::Sender<Option<PartialDelivery>>,
     ) -> Result<Delivery, ClientError> {
         let files = unite_reads(&reads)?;
         let request = GetRequest {
@@ -158,22 +206,55 @@ impl Submitter {
             is_relay: true,
         };
         self.statistics.lock().scheduled_request_count += 1;
-        let mut transfer = Transfer::start(&self.config, request);
-        let summary = wait_for_outcome(&mut transfer).await;
-        {
-            let mut statistics = self.statistics.lock();
-            statistics.scheduled_bytes += summary.received_bytes;
-            statistics.relayed_bytes += summary.relayed_bytes;
-        }
-        if summary.error.is_some() || !summary.unavailable.is_empty() {
+        let mut transfer = Transfer::start_after(&self.config, request, prior_wait);
+        let summary = self.follow_transfer(&mut transfer, partial).await;
+        if let Err(error) = ClientError::check_summary(&summary) {
             // The scheduler learns of the outcome while the caller goes on.
             tokio::spawn(transfer.shutdown());
-            ClientError::check_summary(&summary)?;
-            return Err(ClientError::unavailable(&version, summary.unavailable));
+            return Err(error);
         }
         let output = transfer.share_bytes()?;
         self.relay_in_background(transfer, output.len() as u64);
         Ok(Delivery::new(files, output)?)
+    }
+
+    /// Returns the last summary of `transfer`. From shortly after its first unavailable range on,
+    /// sends its state to `partial` with every event: the rest of it could take much longer.
+    async fn follow_transfer(
+        &self,
+        transfer: &mut Transfer,
+        partial: &watch::Sender<Option<PartialDelivery>>,
+    ) -> Summary {
+        let (mut previous, mut unavailable_at) = (Summary::default(), None);
+        loop {
+            let event = transfer.next_event().await;
+            let is_finished = matches!(event, TransferEvent::Finished(_));
+            let summary = event.into_summary();
+            self.record_traffic(&previous, &summary);
+            unavailable_at = (!summary.unavailable.is_empty())
+                .then(|| unavailable_at.unwrap_or_else(Instant::now));
+            let is_due = |time: Instant| is_finished || time.elapsed() >= UNAVAILABLE_TIMEOUT;
+            let store = transfer
+                .get_store()
+                .filter(|_| unavailable_at.is_some_and(is_due));
+            partial.send_if_modified(|state| {
+                *state = store.map(|store| PartialDelivery {
+                    store: store.clone(),
+                    unavailable: summary.unavailable.clone(),
+                });
+                state.is_some()
+            });
+            if is_finished {
+                return summary;
+            }
+            previous = summary;
+        }
+    }
+
+    fn record_traffic(&self, previous: &Summary, current: &Summary) {
+        let mut statistics = self.statistics.lock();
+        statistics.scheduled_bytes += current.received_bytes - previous.received_bytes;
+        statistics.relayed_bytes += current.relayed_bytes - previous.relayed_bytes;
     }
 
     /// Lets a complete transfer of `byte_count` bytes serve other readers for a while, if the
@@ -203,53 +284,6 @@ fn build_query(version: VersionName, reads: &[LocatedRead]) -> Query {
         paths: Vec::new(),
         patterns: patterns.collect(),
     }
-}
-
-/// Returns the summary of `transfer` when it has finished, or shortly after it has found
-/// unavailable ranges: the rest of a large request could take much longer.
-async fn wait_for_outcome(transfer: &mut Transfer) -> Summary {
-    let mut failure: Option<(Instant, Summary)> = None;
-    loop {
-        let event = match &failure {
-            None => transfer.next_event().await,
-            Some((deadline, summary)) => match timeout_at(*deadline, transfer.next_event()).await {
-                Ok(event) => event,
-                Err(_) => return summary.clone(),
-            },
-        };
-        match event {
-            TransferEvent::Finished(summary) => return summary,
-            TransferEvent::Unavailable(summary) => {
-                let deadline = failure.map_or(Instant::now() + UNAVAILABLE_TIMEOUT, |last| last.0);
-                failure = (!summary.unavailable.is_empty()).then_some((deadline, summary));
-            }
-            _ => {}
-        }
-    }
-}
-
-/// Returns the parts of the sorted `ranges` that `read` selects.
-fn select_ranges(ranges: &[UnavailableRange], read: &LocatedRead) -> Arc<[UnavailableRange]> {
-    let (path, bounds) = (read.get_path(), read.extent.bounds());
-    let first_index = ranges.partition_point(|range| {
-        (&*range.file, range.offset + range.length) <= (path, bounds.start)
-    });
-    let overlapping = ranges[first_index..]
-        .iter()
-        .take_while(|range| &*range.file == path && range.offset < bounds.end);
-    let select_runs = |range: &UnavailableRange| {
-        let (range, runs) = (
-            range.clone(),
-            read.extent
-                .expand(range.offset..range.offset + range.length),
-        );
-        runs.into_iter().map(move |run| UnavailableRange {
-            offset: run.start,
-            length: run.end - run.start,
-            ..range.clone()
-        })
-    };
-    overlapping.flat_map(select_runs).collect()
 }
 
 impl Delivery {

@@ -100,18 +100,19 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    /// Creates a receiver whose connections run on `runtime`.
+    /// Creates a receiver whose connections run on `runtime`, and whose clock counts from `origin`.
     pub fn new(
         layout: Arc<RequestLayout>,
         store: Arc<WorkerStore>,
         endpoint: Endpoint,
         runtime: Handle,
         download_limit: Option<u64>,
+        origin: Instant,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<ReceiverEvent>) {
         let (events, event_receiver) = mpsc::unbounded_channel();
         let version = layout.version().id;
         let state = ReceiverState {
-            worker: Worker::new(Duration::ZERO, layout, download_limit),
+            worker: Worker::new(origin.elapsed(), layout, download_limit),
             sources: FxHashMap::default(),
             timeout: Duration::ZERO,
             has_completion: false,
@@ -124,7 +125,7 @@ impl Receiver {
             endpoint,
             offload_permits: storing::create_offload_permits(&runtime),
             runtime,
-            origin: Instant::now(),
+            origin,
             change: Notify::new(),
             events,
             received_bytes: AtomicU64::new(0),

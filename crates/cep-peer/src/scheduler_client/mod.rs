@@ -16,6 +16,7 @@ use std::time::Duration;
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Reply};
 use cep_transport::{Config, Endpoint};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,6 +38,27 @@ const MAX_CALL_BYTES: usize = MAX_FRAME_BYTES - 64;
 #[derive(Clone)]
 pub struct SchedulerClient {
     view: watch::Receiver<LeaderView>,
+    /// The rest of a [`LEADER_TIMEOUT`] that all calls share, or `None` if each has its own.
+    shared_budget: Option<WaitBudget>,
+}
+
+/// The time that may still be spent on waiting for a leader.
+#[derive(Clone)]
+struct WaitBudget(Arc<Mutex<Duration>>);
+
+impl WaitBudget {
+    fn new(limit: Duration) -> Self {
+        Self(Arc::new(Mutex::new(limit)))
+    }
+
+    fn get_remaining(&self) -> Duration {
+        *self.0.lock()
+    }
+
+    fn spend(&self, duration: Duration) {
+        let mut remaining = self.0.lock();
+        *remaining = remaining.saturating_sub(duration);
+    }
 }
 
 impl SchedulerClient {
@@ -50,6 +72,16 @@ impl SchedulerClient {
     pub fn with_endpoint(config: &Config, endpoint: Endpoint) -> Self {
         Self {
             view: discovery::start_discovery(endpoint, config.schedulers.clone()),
+            shared_budget: None,
+        }
+    }
+
+    /// Returns a handle whose calls share one [`LEADER_TIMEOUT`], of which `spent` has passed. An
+    /// operation of several calls then waits no longer than a single call.
+    pub(crate) fn limit_total_wait(&self, spent: Duration) -> Self {
+        Self {
+            view: self.view.clone(),
+            shared_budget: Some(WaitBudget::new(LEADER_TIMEOUT.saturating_sub(spent))),
         }
     }
 
@@ -58,22 +90,24 @@ impl SchedulerClient {
     /// There is no timeout while a live leader is executing the call; see [`LEADER_TIMEOUT`].
     pub async fn call(&self, call: Call) -> Result<Reply, Error> {
         check_call_size(&call)?;
-        let mut remaining = LEADER_TIMEOUT;
-        let mut delay = MIN_RETRY_DELAY;
+        let (budget, mut delay) = (self.get_budget(), MIN_RETRY_DELAY);
         loop {
-            let start = Instant::now();
-            let leader = self.wait_for_leader(remaining).await?;
-            remaining = remaining.saturating_sub(start.elapsed());
-            let result = tokio::select! {
+            let leader = self.wait_for_leader(&budget).await?;
+            let sent_at = Instant::now();
+            let refusal = tokio::select! {
                 biased;
-                result = leader.link.call(call.clone()) => result,
-                () = self.wait_for_replacement(&leader) => continue,
+                result = leader.link.call(call.clone()) => match result {
+                    Err(refusal @ CallError::Retry(_)) => Some(refusal),
+                    result => return Ok(result?),
+                },
+                () = self.wait_for_replacement(&leader) => None,
             };
-            match result {
-                Err(CallError::Retry(_)) if remaining > delay => {
-                    remaining -= self.back_off(&leader, &mut delay).await.min(remaining);
-                }
-                result => return Ok(result?),
+            // A leader that was paused or cut off has not been executing the call.
+            budget.spend(sent_at.max(leader.link.last_received()).elapsed());
+            match refusal {
+                Some(refusal) if budget.get_remaining() <= delay => return Err(refusal.into()),
+                Some(_) => budget.spend(self.back_off(&leader, &mut delay).await),
+                None => {}
             }
         }
     }
@@ -88,7 +122,11 @@ impl SchedulerClient {
 
     /// Returns the local address of the connection to the leader.
     pub async fn get_local_ip(&self) -> Result<IpAddr, Error> {
-        Ok(self.wait_for_leader(LEADER_TIMEOUT).await?.link.local_ip())
+        Ok(self
+            .wait_for_leader(&self.get_budget())
+            .await?
+            .link
+            .local_ip())
     }
 
     /// Opens the session of this client and its clones. There can be only one at a time.
@@ -104,9 +142,16 @@ impl SchedulerClient {
         ))
     }
 
+    fn get_budget(&self) -> WaitBudget {
+        let shared = self.shared_budget.clone();
+        shared.unwrap_or_else(|| WaitBudget::new(LEADER_TIMEOUT))
+    }
+
     /// Returns the link to the leader. Fails at once if the replicas reject the credential.
-    async fn wait_for_leader(&self, limit: Duration) -> Result<Arc<LeaderLink>, Error> {
+    async fn wait_for_leader(&self, budget: &WaitBudget) -> Result<Arc<LeaderLink>, Error> {
+        let (start, limit) = (Instant::now(), budget.get_remaining());
         let result = timeout(limit, self.wait_for_view(LeaderView::get_result)).await;
+        budget.spend(start.elapsed());
         result.unwrap_or_else(|_| Err(self.describe_timeout(LEADER_TIMEOUT)))
     }
 

@@ -46,8 +46,13 @@ impl Attachment {
         (receiver, events): (Arc<Receiver>, mpsc::UnboundedReceiver<ReceiverEvent>),
         server: Option<RangeServer>,
     ) -> Self {
-        receiver.update(|worker, now| {
-            worker.set_holders(now, query.layout.segments(), query.addresses.clone());
+        receiver.update(|worker, _| {
+            // The time without evidence starts at the origin of the receiver's clock.
+            worker.set_holders(
+                Duration::ZERO,
+                query.layout.segments(),
+                query.addresses.clone(),
+            );
         });
         Self {
             receiver,

@@ -14,10 +14,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::summary::{describe_unavailable, list_unavailable};
 use super::{
-    Attachment, AttachmentEvent, Destination, GetRequest, StoreCell, Summary, TransferEvent,
-    resume_panic, run_blocking, startup,
+    Attachment, AttachmentEvent, Destination, GetRequest, PriorWait, StoreCell, Summary,
+    TransferEvent, resume_panic, run_blocking, startup,
 };
 use crate::pull::Receiver;
+use crate::scheduler_client::LEADER_TIMEOUT;
 use crate::{Error, ErrorKind};
 
 /// The interval of syncs and progress events. Received bytes are durable within a second.
@@ -64,13 +65,14 @@ struct Driver {
 pub(super) async fn run_transfer(
     config: Config,
     request: GetRequest,
+    prior_wait: PriorWait,
     events: mpsc::UnboundedSender<TransferEvent>,
     mut stop: oneshot::Receiver<()>,
     store_cell: StoreCell,
 ) -> Summary {
-    let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
+    let deadline = Instant::from(prior_wait.started_at) + ACKNOWLEDGEMENT_TIMEOUT;
     let started = tokio::select! {
-        started = startup::start(&config, &request) => started,
+        started = startup::start(&config, &request, &prior_wait) => started,
         _ = &mut stop => Err(describe_interruption()),
     };
     let mut summary = Summary::default();
@@ -85,6 +87,10 @@ pub(super) async fn run_transfer(
                     (summary.requested_bytes, summary.requested_bytes);
             }
             if let Some(attachment) = started.attachment {
+                let min_timeout = match request.destination {
+                    Destination::Path { .. } => MIN_REGISTRATION_TIMEOUT,
+                    Destination::Memory => ACKNOWLEDGEMENT_TIMEOUT - LEADER_TIMEOUT,
+                };
                 let driver = Driver {
                     attachment,
                     layout: started.layout,
@@ -99,7 +105,7 @@ pub(super) async fn run_transfer(
                     has_announcement: false,
                     announced_at: None,
                 };
-                let deadline = deadline.max(Instant::now() + MIN_REGISTRATION_TIMEOUT);
+                let deadline = deadline.max(Instant::now() + min_timeout);
                 return driver.run(deadline, stop).await;
             }
         }

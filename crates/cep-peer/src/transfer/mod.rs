@@ -6,7 +6,9 @@ mod request;
 mod startup;
 mod summary;
 
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use cep_store::worker::WorkerStore;
@@ -31,6 +33,23 @@ pub struct GetRequest {
     pub is_relay: bool,
 }
 
+/// What the caller has waited for before it starts a transfer.
+pub(crate) struct PriorWait {
+    /// The deadlines for the acknowledgement and for unavailable ranges count from this time.
+    pub started_at: Instant,
+    /// The holders that the caller has failed to reach.
+    pub failed_holders: Vec<SocketAddr>,
+}
+
+impl PriorWait {
+    pub fn merge(&mut self, other: Self) {
+        self.started_at = self.started_at.min(other.started_at);
+        self.failed_holders.extend(other.failed_holders);
+        self.failed_holders.sort_unstable();
+        self.failed_holders.dedup();
+    }
+}
+
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
 pub struct Transfer {
     events: mpsc::UnboundedReceiver<TransferEvent>,
@@ -46,12 +65,22 @@ type StoreCell = Arc<OnceLock<Arc<WorkerStore>>>;
 impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
+        let prior_wait = PriorWait {
+            started_at: Instant::now(),
+            failed_holders: Vec::new(),
+        };
+        Self::start_after(config, request, prior_wait)
+    }
+
+    /// Like [`Self::start`], for a caller that has already been waiting for the same bytes.
+    pub(crate) fn start_after(config: &Config, request: GetRequest, prior_wait: PriorWait) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (stop, stop_receiver) = oneshot::channel();
         let store = StoreCell::default();
         let task = tokio::spawn(driver::run_transfer(
             config.clone(),
             request,
+            prior_wait,
             event_sender,
             stop_receiver,
             store.clone(),
@@ -88,9 +117,13 @@ impl Transfer {
             .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
+    pub(crate) fn get_store(&self) -> Option<&Arc<WorkerStore>> {
+        self.store.get()
+    }
+
     /// Returns the packed bytes of a complete [`Destination::Memory`], without copying them.
     pub fn share_bytes(&self) -> Result<Bytes, Error> {
-        let store = self.store.get();
+        let store = self.get_store();
         let store = store.ok_or_else(|| Error::other("the transfer has not started"))?;
         Ok(Bytes::from_owner(SharedBuffer(store.share_bytes()?)))
     }

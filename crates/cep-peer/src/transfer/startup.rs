@@ -12,7 +12,7 @@ use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
 use cep_transport::{Config, Endpoint};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
-use super::{Attachment, Destination, GetRequest, ResolvedQuery, run_blocking};
+use super::{Attachment, Destination, GetRequest, PriorWait, ResolvedQuery, run_blocking};
 use crate::pull::Receiver;
 use crate::server::{RangeServer, bind_listener};
 use crate::{Error, ErrorKind, PeerOptions, SchedulerClient};
@@ -40,13 +40,19 @@ enum Opened {
     VerifiedOffline(Started),
 }
 
-pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Started, Error> {
+pub(super) async fn start(
+    config: &Config,
+    request: &GetRequest,
+    prior_wait: &PriorWait,
+) -> Result<Started, Error> {
     let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let client = SchedulerClient::with_endpoint(config, endpoint.clone());
-    let (query, store) = match open_store(&client, &endpoint.identity().name, request).await? {
-        Opened::Store(query, store) => (query, store),
-        Opened::VerifiedOffline(started) => return Ok(started),
-    };
+    let startup_client = client.limit_total_wait(prior_wait.started_at.elapsed());
+    let (query, store) =
+        match open_store(&startup_client, &endpoint.identity().name, request).await? {
+            Opened::Store(query, store) => (query, store),
+            Opened::VerifiedOffline(started) => return Ok(started),
+        };
     let layout = query.layout.clone();
     let request_id = match request.destination {
         Destination::Memory => RequestId(rand::random()),
@@ -59,11 +65,12 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
         endpoint.clone(),
         runtime.clone(),
         request.peer.download_limit,
+        prior_wait.started_at,
     );
     receiver.update(|worker, _| declare_resumed_leaves(worker, &store, &layout));
     let (mut server, mut address) = (None, None);
     if request.is_relay {
-        let local_ip = client.get_local_ip().await?;
+        let local_ip = startup_client.get_local_ip().await?;
         let relay_server = start_server(&runtime, endpoint, &request.peer, local_ip)?;
         relay_server.add_relay(None, receiver.clone());
         address = Some(relay_server.get_advertised_address(local_ip));
@@ -76,6 +83,10 @@ pub(super) async fn start(config: &Config, request: &GetRequest) -> Result<Start
         address,
     });
     let attachment = Attachment::new(client, registration, &query, (receiver, events), server);
+    attachment.receiver.update(|worker, _| {
+        let addresses = prior_wait.failed_holders.iter();
+        addresses.for_each(|&address| worker.handle_earlier_failure(address));
+    });
     Ok(Started {
         request_id,
         layout,

@@ -22,6 +22,17 @@ pub enum TransferEvent {
     Finished(Summary),
 }
 
+impl TransferEvent {
+    pub(crate) fn into_summary(self) -> Summary {
+        match self {
+            Self::Acknowledged(summary)
+            | Self::Progress(summary)
+            | Self::Unavailable(summary)
+            | Self::Finished(summary) => summary,
+        }
+    }
+}
+
 /// The state of a transfer. All sizes count requested bytes only.
 #[derive(Clone, Debug, Default)]
 pub struct Summary {

@@ -21,6 +21,7 @@
 mod block_index;
 mod blocks;
 mod error;
+mod extraction;
 mod finish;
 mod huge_pages;
 mod journal;

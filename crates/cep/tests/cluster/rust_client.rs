@@ -1,8 +1,8 @@
 //! The Rust client API. The tests in `python/tests` cover its faults through the binding.
 
-use cep_peer::{ByteSelection, Client, ClientError, Config, Pattern, Read};
+use cep_peer::{ByteSelection, Client, ClientError, Config, Pattern, PeerOptions, Read};
 
-use crate::harness::{Cluster, generate_bytes};
+use crate::harness::{Cluster, generate_bytes, wait_until};
 
 #[tokio::test]
 async fn batch_has_each_result_at_the_index_of_its_read() {
@@ -30,4 +30,51 @@ async fn batch_has_each_result_at_the_index_of_its_read() {
     let expected_rows = [&content[999_999..][..3], &content[1_000_009..][..3]].concat();
     assert_eq!(get_bytes(2), expected_rows);
     assert!(get_bytes(3) == content);
+}
+
+/// A read of more bytes than this is not tried directly.
+const DIRECT_LIMIT_BYTES: usize = 32 << 20;
+const LOST_BYTES: usize = 1000;
+
+/// Returns a file whose first `LOST_BYTES` have no holder, its cluster, a client with
+/// `download_limit`, and the reads of the lost bytes and of the rest.
+fn start_with_lost_prefix(download_limit: Option<u64>) -> (Vec<u8>, Cluster, Client, Vec<Read>) {
+    let content = generate_bytes(1, DIRECT_LIMIT_BYTES + 2 * LOST_BYTES);
+    let cluster = Cluster::start_with_parts(&content, &[0..LOST_BYTES, LOST_BYTES..content.len()]);
+    cluster.kill("node-0");
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let options = PeerOptions {
+        download_limit,
+        ..PeerOptions::default()
+    };
+    let ranges = [0..LOST_BYTES as u64, LOST_BYTES as u64..u64::MAX];
+    let reads = ranges.map(|range| Read::range("a", range)).into();
+    let client = Client::with_peer_options(config, options).unwrap();
+    (content, cluster, client, reads)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_with_an_unavailable_read_needs_no_scheduler_after_its_acknowledgement() {
+    let (content, cluster, client, reads) = start_with_lost_prefix(None);
+    let (reader, version) = (client.clone(), "ocean@v1".parse().unwrap());
+    let batch = tokio::spawn(async move { reader.read_many(&version, reads).await });
+    wait_until("a delivery", || client.get_statistics().scheduled_bytes > 0);
+    (0..3).for_each(|index| cluster.kill(&format!("scheduler-{index}")));
+
+    let results = batch.await.unwrap().unwrap();
+
+    assert!(matches!(results[0], Err(ClientError::Unavailable { .. })));
+    assert!(results[1].as_ref().unwrap()[..] == content[LOST_BYTES..]);
+    assert_eq!(client.get_statistics().scheduled_request_count, 1);
+}
+
+#[tokio::test]
+async fn read_all_fails_without_waiting_for_the_other_reads() {
+    // The second read would take 11 minutes.
+    let (_, _cluster, client, reads) = start_with_lost_prefix(Some(50_000));
+
+    let result = client.read_all(&"ocean@v1".parse().unwrap(), reads).await;
+
+    assert!(matches!(result, Err(ClientError::Unavailable { .. })));
+    assert!(client.get_statistics().scheduled_bytes < DIRECT_LIMIT_BYTES as u64);
 }

@@ -1,0 +1,41 @@
+//! Reads the bytes that an incomplete store already holds.
+
+use cep_layout::{Extent, FileId};
+use cep_proof::get_leaf_bytes;
+
+use super::WorkerStore;
+
+impl WorkerStore {
+    /// Returns the bytes of `extent` in `file` in ascending order, if all of them are requested,
+    /// held and readable.
+    pub fn extract_bytes(&self, file: FileId, extent: &Extent) -> Option<Vec<u8>> {
+        if self.count_held_bytes(file, extent)? != extent.byte_count() {
+            return None;
+        }
+        let mut bytes = vec![0; extent.byte_count() as usize];
+        let mut position = 0;
+        for run in extent.iter_runs(extent.bounds()) {
+            let buffer = &mut bytes[position..][..(run.end - run.start) as usize];
+            let offset = self.layout.get_packed_offset(file, run.start);
+            self.payload.read(file, offset, buffer).ok()?;
+            position += buffer.len();
+        }
+        Some(bytes)
+    }
+
+    /// Returns `None` if `extent` is too complex to intersect with the request.
+    fn count_held_bytes(&self, file: FileId, extent: &Extent) -> Option<u64> {
+        let segments = self.layout.segments();
+        let first_index = segments.partition_point(|segment| segment.file < file);
+        let segments = segments[first_index..].iter();
+        let mut byte_count = 0;
+        for segment in segments.take_while(|segment| segment.file == file) {
+            let selected = self.layout.get_selected_extent(segment.id);
+            let common = selected.intersect(extent).ok()?;
+            let index = self.index.lock();
+            let windows = index.get_held_spans(segment.id).iter().map(get_leaf_bytes);
+            byte_count += windows.map(|bytes| common.count_bytes(bytes)).sum::<u64>();
+        }
+        Some(byte_count)
+    }
+}
