@@ -13,13 +13,14 @@ use cep_proof::Row;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::fragment::Fragment;
 use super::groups::{hash_readable_groups, list_groups};
 use super::part_tree::PartTree;
 use super::parts::{PartEntry, PartTable, covers};
 use super::source_file::SourceFile;
 use super::stored_tree::StoredTree;
+use crate::io_error::IoContext;
 
 pub(super) const SEGMENTS_EXTENSION: &str = "segments";
 pub(super) const TREES_EXTENSION: &str = "trees";

@@ -17,9 +17,10 @@ use cep_layout::{NodeId, VersionId};
 use cep_messages::publication::PublicationId;
 use serde::{Deserialize, Serialize};
 
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::index_file::{list_numbered, read_optional_index, write_index};
-use crate::files::{get_parent_directory, sync_directory};
+use crate::files::{create_directories, try_lock_file};
+use crate::io_error::IoContext;
 
 /// A publisher's probe, or a killed node's exit, holds the lock briefly, so a node retries.
 const LOCK_ATTEMPT_COUNT: u32 = 50;
@@ -65,17 +66,16 @@ impl NodeDirectory {
 
     /// Creates the directory if necessary, and locks it for as long as the result is open.
     pub(super) fn lock(&self) -> Result<File, HolderError> {
-        create_directory(&self.root)?;
-        create_directory(&self.get_incoming_directory())?;
-        create_directory(&self.root.join("versions"))?;
+        for directory in [self.get_incoming_directory(), self.root.join("versions")] {
+            create_directories(&directory).context("create", &directory)?;
+        }
         let path = self.root.join("lock");
         let file = File::create(&path).context("create", &path)?;
         for _ in 0..LOCK_ATTEMPT_COUNT {
-            match file.try_lock() {
-                Ok(()) => return Ok(file),
-                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
-                Err(TryLockError::Error(cause)) => return Err(cause).context("lock", &path),
+            if try_lock_file(&file).context("lock", &path)? {
+                return Ok(file);
             }
+            std::thread::sleep(LOCK_RETRY_DELAY);
         }
         Err(HolderError::Locked(self.root.clone()))
     }
@@ -115,15 +115,4 @@ impl NodeDirectory {
     fn get_incoming_directory(&self) -> PathBuf {
         self.root.join("incoming")
     }
-}
-
-/// Durably creates the directory `path` unless it exists.
-pub(super) fn create_directory(path: &Path) -> Result<(), HolderError> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    let result = fs::create_dir_all(path);
-    result
-        .and_then(|()| sync_directory(get_parent_directory(path)))
-        .context("create", path)
 }

@@ -1,19 +1,16 @@
 //! The errors of a holder's files and of publication.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use cep_layout::LayoutError;
+
+use crate::IoError;
 
 /// Why an operation on a node's data directory or on a published file failed.
 #[derive(Debug, thiserror::Error)]
 pub enum HolderError {
-    #[error("cannot {operation} {path:?}: {cause}")]
-    Io {
-        operation: &'static str,
-        path: PathBuf,
-        cause: io::Error,
-    },
+    #[error(transparent)]
+    Io(#[from] IoError),
     #[error("{0:?} is damaged")]
     DamagedIndex(PathBuf),
     #[error("{path:?} has format version {actual}, expected {expected}")]
@@ -50,20 +47,5 @@ impl HolderError {
     /// Returns whether the caller's input is at fault, rather than the node.
     pub fn is_invalid_input(&self) -> bool {
         matches!(self, Self::Invalid(_) | Self::Layout(_))
-    }
-}
-
-/// Adds the operation and the path to an I/O error.
-pub(super) trait IoContext<T> {
-    fn context(self, operation: &'static str, path: &Path) -> Result<T, HolderError>;
-}
-
-impl<T> IoContext<T> for io::Result<T> {
-    fn context(self, operation: &'static str, path: &Path) -> Result<T, HolderError> {
-        self.map_err(|cause| HolderError::Io {
-            operation,
-            path: path.to_owned(),
-            cause,
-        })
     }
 }

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::progress::record_progress;
-use crate::files::{append_record, parse_record, write_atomically};
+use crate::checksummed_record::{append_record, parse_record};
+use crate::files::write_atomically;
+use crate::io_error::IoContext;
 
 /// The version of every file in a node's data directory.
 const FORMAT_VERSION: u8 = 1;
@@ -53,7 +55,7 @@ pub(super) fn read_optional_index<T: DeserializeOwned>(
     path: &Path,
 ) -> Result<Option<T>, HolderError> {
     match read_index(path) {
-        Err(HolderError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => {
+        Err(HolderError::Io(error)) if error.cause.kind() == std::io::ErrorKind::NotFound => {
             Ok(None)
         }
         Err(error @ HolderError::DamagedIndex(_)) => {

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use cep_layout::{Extent, Hash, RangeSet};
 use cep_proof::{GROUP_LEVEL, Row};
 
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::groups::{
     find_differences, fold_groups, format_groups, get_group_bytes, hash_groups,
     hash_readable_groups, list_groups, read_groups, split_into_reads,
@@ -16,6 +16,7 @@ use super::groups::{
 use super::parts::{Part, PartEntry};
 use super::progress::record_progress;
 use super::source_file::{SourceReader, append_subset};
+use crate::io_error::IoContext;
 
 /// The group hashes of a part as they were published.
 pub(super) struct PartTree<'a> {

@@ -11,13 +11,13 @@ use cep_layout::Extent;
 use cep_messages::publication::{PartSummary, PublicationId};
 use serde::{Deserialize, Serialize};
 
-use super::directory::create_directory;
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
 use super::source_file::SourceFile;
-use crate::files::{get_parent_directory, sync_directory};
+use crate::files::{create_directories, get_parent_directory, sync_directory};
+use crate::io_error::IoContext;
 
 const PARTS_EXTENSION: &str = "parts";
 /// The group hashes of each part with several groups, in ascending order and without holes.
@@ -122,7 +122,7 @@ pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Resul
         // The node may run as another user, or in another container, than the publisher.
         File::open(&source.path).context("open", &source.path)?;
     }
-    create_directory(directory)?;
+    create_directories(directory).context("create", directory)?;
     let last_number = list_numbered(directory, PARTS_EXTENSION)?
         .pop()
         .map_or(0, |last| last.0);

@@ -7,11 +7,12 @@ use cep_layout::{Extent, LayoutError, SegmentRecord};
 use cep_messages::publication::UnservedBytes;
 
 use super::binding::{Binding, BoundSegment, SealedRecords};
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::fragment::{FetchBlock, Fragment, FragmentError, Overlap};
 use super::groups::{format_groups, get_group_bytes, list_groups};
 use super::part_tree::PartTree;
 use super::parts::{PartEntry, PartTable, covers};
+use crate::io_error::IoContext;
 
 /// The limit of the edges that the fragments of one publication copy. A node keeps them in memory.
 const MAX_COPIED_BYTES: u64 = 16 << 20;

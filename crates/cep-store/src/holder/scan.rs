@@ -10,9 +10,10 @@ use cep_layout::{
 };
 use walkdir::WalkDir;
 
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::progress::record_progress;
 use super::source_file::{Fingerprint, SourceFile};
+use crate::io_error::IoContext;
 
 /// What to publish.
 #[derive(Clone, Debug, Default)]

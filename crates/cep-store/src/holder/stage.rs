@@ -14,13 +14,14 @@ use cep_messages::publication::{PartSummary, PublicationId};
 use rayon::prelude::*;
 
 use super::directory::NodeDirectory;
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::groups::{fold_groups, hash_groups, list_groups};
 use super::index_file::write_index;
 use super::parts::{HASHES_EXTENSION, Part, Publication};
 use super::run_on_all_cores;
 use super::scan::{PublicationSource, Scan, ScannedFile};
 use crate::files::{get_parent_directory, sync_directory};
+use crate::io_error::IoContext;
 
 /// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
 const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;

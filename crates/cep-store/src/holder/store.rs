@@ -13,11 +13,12 @@ use parking_lot::{Mutex, RwLock};
 
 use super::check::CheckScope;
 use super::directory::NodeDirectory;
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::file_cache::FileCache;
 use super::segment::{CopyKey, HeldSegment};
 use super::version::HeldVersion;
 use crate::BlockSource;
+use crate::io_error::IoContext;
 
 /// The sealed data of one node.
 pub struct HolderStore {

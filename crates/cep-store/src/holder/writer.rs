@@ -10,8 +10,7 @@ use cep_messages::publication::{PartIndex, PartPage, PublicationId, Replica};
 use rayon::prelude::*;
 
 use super::binding::{Binding, SealedRecords};
-use super::directory::create_directory;
-use super::error::{HolderError, IoContext};
+use super::error::HolderError;
 use super::fragment::FetchBlock;
 use super::part_tree::PartTree;
 use super::parts::{
@@ -22,6 +21,8 @@ use super::progress::record_progress;
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use super::{replica, run_on_all_cores};
+use crate::files::create_directories;
+use crate::io_error::IoContext;
 
 /// A page of parts ends with the part that exceeds this size.
 const PART_PAGE_BYTES: usize = 2 << 20;
@@ -228,7 +229,7 @@ impl HolderWriter {
     ) -> Result<T, HolderError> {
         let id = records.version.id;
         let directory = self.store.directory.get_version_directory(id);
-        create_directory(&directory)?;
+        create_directories(&directory).context("create", &directory)?;
         let mut version = match self.store.get_version(id) {
             Some(version) => HeldVersion::clone(&version),
             None => HeldVersion::new(records.version.clone(), directory),

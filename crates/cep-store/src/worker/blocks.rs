@@ -20,12 +20,6 @@ impl WorkerStore {
         Anchors::select(leaves, &self.get_neighbors(segment, leaves))
     }
 
-    /// Returns the members of `leaves` that can be relayed now. Does no I/O.
-    pub fn get_held_leaves(&self, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
-        let spans = self.index.lock().get_held_spans(segment).intersect(leaves);
-        self.get_spans(segment).expand(&spans, 0..u64::MAX)
-    }
-
     /// Verifies and stores the leaves `served` of the response to `request`, and returns the number
     /// of requested bytes in them. They can be relayed at once, and are durable after `sync`.
     pub fn write_block(

@@ -1,9 +1,10 @@
 //! Errors of the worker store.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use cep_proof::ProofError;
+
+use crate::IoError;
 
 /// Why a store operation failed.
 #[derive(Debug, thiserror::Error)]
@@ -28,18 +29,8 @@ pub enum StoreError {
     Unsupported(&'static str),
     #[error("another process is writing {path:?}")]
     Locked { path: PathBuf },
-    #[error("the disk is full: cannot {action} {path:?}: {cause}; free some space and run again")]
-    DiskFull {
-        action: &'static str,
-        path: PathBuf,
-        cause: io::Error,
-    },
-    #[error("cannot {action} {path:?}: {cause}")]
-    Io {
-        action: &'static str,
-        path: PathBuf,
-        cause: io::Error,
-    },
+    #[error(transparent)]
+    Io(#[from] IoError),
     #[error("another program changed {path:?} during the transfer; run again to repair it")]
     StateChanged { path: PathBuf },
     #[error("an earlier fsync in {path:?} failed, so written data may be lost; run again")]
@@ -72,8 +63,7 @@ impl StoreError {
             | Self::FormatVersion { .. }
             | Self::Unsupported(_) => StoreErrorKind::Invalid,
             Self::Locked { .. } => StoreErrorKind::Locked,
-            Self::DiskFull { .. }
-            | Self::Io { .. }
+            Self::Io(_)
             | Self::StateChanged { .. }
             | Self::SyncFailed { .. }
             | Self::Incomplete { .. } => StoreErrorKind::Other,
@@ -90,29 +80,4 @@ pub enum WriteError {
     /// The transfer cannot continue.
     #[error(transparent)]
     Io(#[from] StoreError),
-}
-
-/// Adds the failed action and its path to an I/O error.
-pub(super) trait IoContext<T> {
-    fn context(self, action: &'static str, path: &Path) -> Result<T, StoreError>;
-}
-
-impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
-    fn context(self, action: &'static str, path: &Path) -> Result<T, StoreError> {
-        self.map_err(|cause| {
-            let (cause, path): (io::Error, _) = (cause.into(), path.to_owned());
-            match cause.kind() {
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::DiskFull {
-                    action,
-                    path,
-                    cause,
-                },
-                _ => StoreError::Io {
-                    action,
-                    path,
-                    cause,
-                },
-            }
-        })
-    }
 }

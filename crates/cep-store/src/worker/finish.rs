@@ -4,10 +4,11 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use super::WorkerStore;
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata, remove_path};
 use crate::files::{get_parent_directory, sync_directory};
+use crate::io_error::IoContext;
 
 /// What has been fsynced. Its mutex serializes `sync` and `finish`.
 #[derive(Default)]

@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-use super::error::{IoContext, StoreError};
-use crate::files::{RECORD_HEADER_BYTES, parse_record, scan_records};
+use super::error::StoreError;
+use crate::checksummed_record::{RECORD_HEADER_BYTES, parse_record, scan_records};
+use crate::io_error::IoContext;
 
 /// Appended records are written to the file once this many bytes are buffered.
 const WRITE_THRESHOLD_BYTES: usize = 128 << 10;

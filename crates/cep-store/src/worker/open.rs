@@ -6,14 +6,15 @@ use std::path::Path;
 use cep_layout::VersionInfo;
 
 use super::WorkerStore;
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
 use super::journal::Journal;
 use super::payload::Payload;
 use super::reverify::Unverified;
 use super::state::{
-    OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata, ignore_not_found,
-    open_for_update, remove_path,
+    OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata, open_for_update, remove_path,
 };
+use crate::files::ignore_not_found;
+use crate::io_error::IoContext;
 
 /// What [`verify_output`] has checked an output against.
 #[derive(Clone, Debug, PartialEq, Eq)]

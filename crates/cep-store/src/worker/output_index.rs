@@ -13,10 +13,11 @@ use cep_proof::get_leaf_bytes;
 use serde::Serialize;
 
 use super::WorkerStore;
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata, remove_path};
 use crate::files::{append_suffix, get_parent_directory, sync_directory};
+use crate::io_error::IoContext;
 
 /// The start of every index, with its format version.
 const HEADER: &str = r#"{"cep_index": 1,"#;

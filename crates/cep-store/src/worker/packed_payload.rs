@@ -5,10 +5,11 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
 use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
 use super::write_hints::{prepare_file, write_and_start_writeback};
+use crate::io_error::IoContext;
 
 pub(super) struct PackedPayload {
     file: File,

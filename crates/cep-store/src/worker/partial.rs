@@ -12,11 +12,12 @@ use cep_layout::{FileRecord, RangeSet};
 use walkdir::WalkDir;
 
 use super::WorkerStore;
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
 use super::payload::Payload;
-use super::state::{OutputLock, ignore_not_found, remove_path};
+use super::state::{OutputLock, remove_path};
 use super::tree_payload::TreePayload;
-use crate::files::{get_parent_directory, write_atomically};
+use crate::files::{get_parent_directory, ignore_not_found, write_atomically};
+use crate::io_error::IoContext;
 
 const COPY_BUFFER_BYTES: u64 = 1 << 20;
 

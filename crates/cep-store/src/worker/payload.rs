@@ -8,10 +8,11 @@ use std::sync::Arc;
 use cep_layout::FileId;
 use parking_lot::RwLock;
 
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
 use super::packed_payload::PackedPayload;
 use super::state::{OutputForm, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
+use crate::io_error::IoContext;
 
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
 pub(super) enum Payload {

@@ -11,7 +11,7 @@ use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_proof::{BlockHashes, MAX_BLOCK_LEAF_COUNT, Tree};
 
 use super::journal::Location;
-use crate::files::append_record;
+use crate::checksummed_record::append_record;
 
 /// The limit of the encoded size of the cached records. Decoding about doubles it.
 const CACHE_BYTES: usize = 2 << 20;

@@ -1,7 +1,6 @@
 //! The state directory: its paths, its lock, and the request that it belongs to.
 
-use std::fs::{self, File, Metadata, TryLockError};
-use std::io;
+use std::fs::{self, File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,10 +8,12 @@ use std::sync::Arc;
 use cep_layout::{Hash, RequestId, RequestLayout};
 use serde::{Deserialize, Serialize};
 
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
+use crate::checksummed_record::{append_record, parse_record};
 use crate::files::{
-    append_record, append_suffix, get_parent_directory, parse_record, sync_directory,
+    append_suffix, create_directories, get_parent_directory, ignore_not_found, try_lock_file,
 };
+use crate::io_error::IoContext;
 
 /// The version of all formats in the state directory. The request file records it.
 const FORMAT_VERSION: u32 = 1;
@@ -147,7 +148,7 @@ impl OutputLock {
             }
         }
         let parent = get_parent_directory(&paths.output);
-        create_directories_durably(parent).context("create", parent)?;
+        create_directories(parent).context("create", parent)?;
         let mut lock = Self {
             file: lock_directory(&paths)?,
             paths,
@@ -186,32 +187,15 @@ impl Drop for OutputLock {
 
 fn lock_directory(paths: &StatePaths) -> Result<File, StoreError> {
     let lock_path = paths.get_lock_path();
-    let locked = || StoreError::Locked {
-        path: paths.output.clone(),
-    };
     fs::create_dir_all(&paths.directory).context("create", &paths.directory)?;
     let file = open_for_update(&lock_path)?;
-    match file.try_lock() {
-        Ok(()) => {}
-        Err(TryLockError::WouldBlock) => return Err(locked()),
-        Err(TryLockError::Error(error)) => return Err(error).context("lock", &lock_path),
-    }
     // The previous owner may have removed the file between `open` and `try_lock`.
-    if is_file_at(&file, &lock_path)? {
+    if try_lock_file(&file).context("lock", &lock_path)? && is_file_at(&file, &lock_path)? {
         Ok(file)
     } else {
-        Err(locked())
+        let path = paths.output.clone();
+        Err(StoreError::Locked { path })
     }
-}
-
-fn create_directories_durably(directory: &Path) -> io::Result<()> {
-    if directory.exists() {
-        return Ok(());
-    }
-    let parent = get_parent_directory(directory);
-    create_directories_durably(parent)?;
-    fs::create_dir_all(directory)?;
-    sync_directory(parent)
 }
 
 /// Opens `path` for reading and writing, and creates it if necessary.
@@ -238,12 +222,5 @@ pub(super) fn remove_path(path: &Path) -> Result<(), StoreError> {
         None => Ok(()),
         Some(metadata) if metadata.is_dir() => fs::remove_dir_all(path).context("remove", path),
         Some(_) => fs::remove_file(path).context("remove", path),
-    }
-}
-
-pub(super) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
     }
 }

@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use super::error::{IoContext, StoreError};
+use super::error::StoreError;
 use super::state::remove_path;
 use super::write_hints::write_and_start_writeback;
+use crate::io_error::IoContext;
 
 /// With more unsynced files than this, one `syncfs` replaces the fsync of each.
 const MAX_FSYNC_FILE_COUNT: usize = 64;

@@ -9,7 +9,7 @@ use cep_layout::{
     Selection, SelectionItem, VersionId, VersionInfo,
 };
 use cep_messages::pull::{BlockOutcome, BlockRequest};
-use cep_proof::{Block, Node, Row, Tree, TreeSource};
+use cep_proof::{Anchors, Block, Node, Row, Tree, TreeSource};
 use cep_store::BlockSource;
 use cep_store::worker::{
     OutputForm, OutputLock, StoreError, StoredRequest, WorkerStore, WriteError,
@@ -158,9 +158,20 @@ pub fn pull_block(
     result.inspect_err(|_| source.check_block(VERSION_ID, &request))
 }
 
+/// Returns the members of `leaves` that `store` serves.
+pub fn get_held_leaves(store: &WorkerStore, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
+    let request = BlockRequest {
+        segment,
+        leaves: leaves.clone(),
+        anchors: Anchors::root(),
+    };
+    let outcome = store.read_block(store.layout().version().id, &request, &mut Vec::new());
+    outcome.get_served(&request).clone()
+}
+
 pub fn get_missing_leaves(store: &WorkerStore, segment: SegmentId) -> RangeSet {
     let selected = store.layout().get_selected_leaves(segment, 0..u64::MAX);
-    selected.subtract(&store.get_held_leaves(segment, &selected))
+    selected.subtract(&get_held_leaves(store, segment, &selected))
 }
 
 /// Pulls the missing leaves of `segment` in blocks of 100, and returns the requested bytes.

@@ -49,9 +49,9 @@ fn workers_with_different_selections_relay_whatever_they_hold() {
                 pull_block(store, &version, segment, leaves).unwrap();
                 continue;
             };
-            let expected = relay.get_held_leaves(segment, &leaves);
+            let expected = get_held_leaves(relay, segment, &leaves);
             relayed_bytes += pull_block(store, relay, segment, leaves.clone()).unwrap();
-            assert_eq!(store.get_held_leaves(segment, &leaves), expected);
+            assert_eq!(get_held_leaves(store, segment, &leaves), expected);
         }
         for (store, offsets) in stores.iter().zip(&selections) {
             let held_bytes = store.get_held_bytes();

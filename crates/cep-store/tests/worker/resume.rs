@@ -114,16 +114,20 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_bytes() {
         let run = Interrupted::new();
         let path = run.output.get_state_path("journal");
         let mut journal = Vec::new();
-        cep_store::files::scan_records(&fs::File::open(&path).unwrap(), 1 << 20, |_, body| {
-            let mut body = body.to_vec();
-            let position = random.random_range(0..body.len()) >> random.random_range(0..12);
-            if random.random_bool(0.8) {
-                body[position] = random.random();
-            } else {
-                body.truncate(position);
-            }
-            cep_store::files::append_record(&mut journal, &[&body]);
-        })
+        cep_store::checksummed_record::scan_records(
+            &fs::File::open(&path).unwrap(),
+            1 << 20,
+            |_, body| {
+                let mut body = body.to_vec();
+                let position = random.random_range(0..body.len()) >> random.random_range(0..12);
+                if random.random_bool(0.8) {
+                    body[position] = random.random();
+                } else {
+                    body.truncate(position);
+                }
+                cep_store::checksummed_record::append_record(&mut journal, &[&body]);
+            },
+        )
         .unwrap();
         fs::write(path, journal).unwrap();
         let store = run.open();
@@ -190,7 +194,8 @@ fn full_disk_is_reported_as_such() {
     std::os::unix::fs::symlink("/dev/full", &journal_path).unwrap();
     let store = run.open();
     pull_missing(&store, &run.version);
-    assert!(matches!(store.sync(), Err(StoreError::DiskFull { .. })));
-    assert!(matches!(store.finish(), Err(StoreError::DiskFull { .. })));
+    for error in [store.sync().unwrap_err(), store.finish().unwrap_err()] {
+        assert!(error.to_string().contains("the disk is full"), "{error}");
+    }
     assert!(!run.output.path.exists());
 }

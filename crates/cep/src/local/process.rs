@@ -5,7 +5,7 @@
 //! file. The lock is outside the data directory, which may be deleted or restored from a backup;
 //! the file `pid` in there is written for scripts and never read.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -14,6 +14,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
+use cep_store::files::try_lock_file;
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -112,11 +113,7 @@ impl ProcessFiles {
     /// Returns the locked file, or `None` while the process holds the lock.
     fn try_lock(&self) -> Result<Option<File>> {
         let file = open_lock_file(&self.lock_path)?;
-        match file.try_lock() {
-            Ok(()) => Ok(Some(file)),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error.into()),
-        }
+        Ok(try_lock_file(&file)?.then_some(file))
     }
 
     fn read_pid(&self) -> Option<Pid> {

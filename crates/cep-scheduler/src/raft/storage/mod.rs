@@ -15,12 +15,13 @@ mod tests;
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File, TryLockError},
+    fs::{self, File},
     io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use cep_store::files::{create_directories, ignore_not_found, sync_directory, try_lock_file};
 use openraft::{EntryPayload, Membership};
 
 pub use self::record::FormatError;
@@ -114,14 +115,13 @@ struct Directory {
 
 impl Directory {
     fn lock(&self) -> Result<File, StorageError> {
-        fs::create_dir_all(&self.path)?;
-        cep_store::files::sync_directory(&self.path.join(".."))?;
+        create_directories(&self.path)?;
+        // An earlier process, or the operator, may have created the directory without an fsync.
+        sync_directory(&self.path.join(".."))?;
         let lock = File::create(self.path.join("lock"))?;
-        match lock.try_lock() {
-            Ok(()) => Ok(lock),
-            Err(TryLockError::WouldBlock) => Err(StorageError::Locked),
-            Err(TryLockError::Error(error)) => Err(error.into()),
-        }
+        try_lock_file(&lock)?
+            .then_some(lock)
+            .ok_or(StorageError::Locked)
     }
 
     fn load_metadata(&self, expected_owner: &Owner) -> Result<ClusterMetadata, StorageError> {
@@ -190,7 +190,7 @@ impl Directory {
         file: &'static str,
         parse: impl FnOnce(&[u8]) -> Result<T, FormatError>,
     ) -> Result<Option<T>, StorageError> {
-        let content = record::read_file(&self.path.join(file))?;
+        let content = ignore_not_found(fs::read(self.path.join(file)))?;
         match content.as_deref().map(parse).transpose() {
             Err(FormatError::Corrupt) => self.handle_damage(file).map(|()| None),
             result => result.map_err(|cause| StorageError::Format { file, cause }),

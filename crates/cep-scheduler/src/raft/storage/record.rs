@@ -1,14 +1,15 @@
 //! Checksummed records, the unit of every file in a replica's data directory.
 //!
-//! The framing is that of [`cep_store::files`], and every body is one encoded value. The first record
-//! of a file is its format version.
+//! The framing is that of [`cep_store::checksummed_record`], and every body is one encoded value.
+//! The first record of a file is its format version.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
     path::Path,
 };
 
+use cep_store::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
 use cep_store::files;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -38,14 +39,14 @@ impl From<FormatError> for io::Error {
 /// Returns the record that contains `value`.
 pub(super) fn encode_record(value: &impl Serialize) -> Vec<u8> {
     let mut record = Vec::new();
-    files::append_record(&mut record, &[&cep_messages::encode(value)]);
+    append_record(&mut record, &[&cep_messages::encode(value)]);
     record
 }
 
 /// Returns the body of the intact record at the start of `bytes`, and the bytes after it.
 pub(super) fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let body = files::parse_record(bytes)?;
-    Some((body, &bytes[files::RECORD_HEADER_BYTES + body.len()..]))
+    let body = parse_record(bytes)?;
+    Some((body, &bytes[RECORD_HEADER_BYTES + body.len()..]))
 }
 
 /// Decodes the record at the start of `bytes` and advances past it.
@@ -60,14 +61,6 @@ pub(super) fn skip_version(mut file_content: &[u8]) -> Result<&[u8], FormatError
     match take_record(&mut file_content)? {
         FORMAT_VERSION => Ok(file_content),
         version => Err(FormatError::UnsupportedVersion(version)),
-    }
-}
-
-/// Returns the content of `path`, or `None` if it does not exist.
-pub(super) fn read_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
     }
 }
 
