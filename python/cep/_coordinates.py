@@ -74,10 +74,11 @@ def _search_index(coordinate: xr.DataArray, label: object) -> NDArray[np.intp]:
 def _needs_wrapping(coordinate: xr.DataArray, label: slice) -> bool:
     """Returns whether `label` is a range of longitudes that leaves the convention of the grid."""
     attributes = coordinate.attrs
+    units = str(attributes.get("units", "degrees"))
     is_longitude = (
-        attributes.get("units") in _LONGITUDE_UNITS
+        units in _LONGITUDE_UNITS
         or attributes.get("standard_name") == "longitude"
-        or coordinate.name in ("lon", "longitude")
+        or (coordinate.name in ("lon", "longitude") and units.lower().startswith("deg"))
     )
     if not is_longitude or label.start is None or label.stop is None or coordinate.size == 0:
         return False
@@ -116,10 +117,14 @@ def _build_mask(coordinate: xr.DataArray, label: object) -> xr.Variable:
     values = coordinate.values
     if _needs_wrapping(coordinate, label):
         return xr.Variable(coordinate.dims, _match_longitudes(values, label)[0])
+    convert = np.datetime64 if values.dtype.kind == "M" else lambda bound: bound
+    start, stop = (None if bound is None else convert(bound) for bound in (label.start, label.stop))
+    if start is not None and stop is not None and stop < start:
+        start, stop = stop, start
     mask = np.ones(values.shape, bool)
-    for bound, compare in ((label.start, np.greater_equal), (label.stop, np.less_equal)):
+    for bound, compare in ((start, np.greater_equal), (stop, np.less_equal)):
         if bound is not None:
-            mask &= compare(values, np.datetime64(bound) if values.dtype.kind == "M" else bound)
+            mask &= compare(values, bound)
     return xr.Variable(coordinate.dims, mask)
 
 

@@ -6,6 +6,7 @@
 import asyncio
 import errno
 import os
+import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
@@ -128,8 +129,9 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> bytes:
         version, name = split_url(path)
         reads = [build_slice_read(name, start, end)]
-        results = await run_operation(self.client.binding.read_many(version, reads, False))
-        content: bytes = get_value(results[0])
+        with _prevent_zarr_2_fill_values():
+            results = await run_operation(self.client.binding.read_many(version, reads, False))
+            content: bytes = get_value(results[0])
         return content
 
     def cat_file(
@@ -219,6 +221,10 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
 
     _pipe_file = _put_file = _cp_file = _rm_file = _mkdir = _makedirs = _reject_modification
 
+    def rmdir(self, path: str) -> None:
+        """Fails. fsspec has no asynchronous form of this method, and its default does nothing."""
+        _refuse_write(path)
+
 
 def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]:
     entry_type = "directory" if size is None else "file"
@@ -232,6 +238,22 @@ def _report_version_as_path() -> Iterator[None]:
         yield
     except InvalidRequestError as error:
         raise PathNotFoundError(str(error)) from None
+
+
+@contextmanager
+def _prevent_zarr_2_fill_values() -> Iterator[None]:
+    """Turns a failed read into a `RuntimeError` if zarr-python 2 is loaded.
+
+    That library takes every `OSError` for a chunk that was never written.
+    """
+    try:
+        yield
+    except (PathNotFoundError, PathIsDirectoryError):
+        raise
+    except CepError as error:
+        if getattr(sys.modules.get("zarr"), "__version__", "").startswith("2."):
+            raise RuntimeError(f"{type(error).__name__}: {error}") from error
+        raise
 
 
 def _raise_unless_absent(error: OSError) -> None:

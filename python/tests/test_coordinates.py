@@ -29,3 +29,14 @@ def test_longitude_ranges(longitudes: list[float], label: slice, expected: list[
     dataset = xr.Dataset(coords={"lon": np.array(longitudes, "f4")})
     selected = dataset.isel(find_indexes(dataset, {"lon": label}, {})).lon
     np.testing.assert_array_equal(selected, np.array(expected, "f4"))
+
+
+def test_longitudes_in_other_units_do_not_wrap() -> None:
+    dataset = xr.Dataset(coords={"lon": ("lon", [0, 400, 800, 1200], {"units": "km"})})
+    assert find_indexes(dataset, {"lon": slice(300, 900)}, {})["lon"].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("label", [slice(-5, 15), slice(15, -5)])
+def test_curvilinear_range_in_either_direction(label: slice) -> None:
+    dataset = xr.Dataset(coords={"nav_lat": (("y", "x"), [[-20, -10], [-10, 0], [10, 20]])})
+    assert find_indexes(dataset, {"nav_lat": label}, {})["y"].tolist() == [1, 2]

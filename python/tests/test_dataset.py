@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import h5netcdf
 import netCDF4
 import numpy as np
 import pytest
@@ -126,6 +127,19 @@ def test_unusual_storage(cluster: LocalCluster, tmp_path: Path, file_format: str
     assert_same(cep.read_dataset(url), original)
     result = cep.read_dataset(url, sel={"y": slice(0.05, 0.25)}, isel={"record": [3, 1]})
     assert_same(result, original.isel(y=[1, 2], record=[3, 1]))
+
+
+@pytest.mark.parametrize("unlimited_dimension", ["y", "x"])
+def test_unlimited_dimension_in_the_latest_hdf5_format(
+    cluster: LocalCluster, tmp_path: Path, unlimited_dimension: str
+) -> None:
+    path, expected = tmp_path / "latest.nc", np.arange(36.0).reshape(6, 6)
+    with h5netcdf.File(path, "w", libver="latest") as file:
+        file.dimensions = {"y": 6, "x": 6, unlimited_dimension: None}
+        file.resize_dimension(unlimited_dimension, 6)
+        file.create_variable("values", ("y", "x"), "f8", chunks=(2, 3))[...] = expected
+    result = cep.read_dataset(f"{cluster.publish_path(path)}/{path.name}")
+    np.testing.assert_array_equal(result["values"], expected)
 
 
 def test_curvilinear_grid_of_a_real_file(cluster: LocalCluster) -> None:

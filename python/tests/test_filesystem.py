@@ -154,6 +154,15 @@ def test_a_removed_version_is_not_an_absent_chunk(cluster: LocalCluster) -> None
     assert not isinstance(raised.value, FileNotFoundError)
 
 
+def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("zarr.__version__", "2.18.7")
+    version, filesystem = cluster.publish_files({"chunk": b"1"}), cluster.create_filesystem()
+    results = filesystem.get_mapper().getitems([f"{version}/absent", "absent@v1/chunk"], "return")
+    assert [type(result) for result in results.values()] == [KeyError, RuntimeError]
+
+
 def test_gets_a_large_file_without_leaving_state(cluster: LocalCluster, tmp_path: Path) -> None:
     content = random.Random(4).randbytes(9 << 20)
     url = f"{cluster.publish_files({'large': content})}/large"
@@ -170,6 +179,7 @@ def test_is_read_only(filesystem: cep.CepFileSystem, url: str) -> None:
         lambda: filesystem.open(url, "wb"),
         lambda: filesystem.pipe(url, b"1"),
         lambda: filesystem.rm(url),
+        lambda: filesystem.rmdir(url),
         lambda: filesystem.mkdir(f"{url}-directory"),
         lambda: filesystem.copy(url, f"{url}-copy"),
     ):

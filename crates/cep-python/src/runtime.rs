@@ -3,6 +3,8 @@
 //! A forked child has none of its parent's threads, but shares its sockets and its epoll instance.
 //! It must therefore neither use nor drop anything that belongs to the parent's runtime.
 
+use std::cell::Cell;
+use std::io;
 use std::sync::{Mutex, PoisonError};
 
 use pyo3::prelude::*;
@@ -50,10 +52,9 @@ impl<T> Drop for ProcessLocal<T> {
 /// Returns the runtime of this process. Holding the GIL excludes a `fork` while the lock is held.
 pub fn get_runtime(_py: Python<'_>) -> PyResult<&'static Runtime> {
     static RUNTIME: Mutex<ProcessLocal<&Runtime>> = Mutex::new(ProcessLocal::EMPTY);
+    reseed_after_fork()?;
     let mut runtime = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
     runtime.get_or_create(|| {
-        // A forked thread would repeat its parent's random numbers.
-        rand::rng().reseed().map_err(std::io::Error::other)?;
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = Builder::new_multi_thread()
             .worker_threads(core_count.min(MAX_THREAD_COUNT))
@@ -62,4 +63,15 @@ pub fn get_runtime(_py: Python<'_>) -> PyResult<&'static Runtime> {
             .build()?;
         Ok(Box::leak(Box::new(runtime)))
     })
+}
+
+/// The thread that has called `fork` would repeat its parent's random numbers, such as the ID of a
+/// publication. It need not be the thread that creates the runtime.
+fn reseed_after_fork() -> io::Result<()> {
+    thread_local!(static SEEDED_PROCESS_ID: Cell<u32> = const { Cell::new(0) });
+    let process_id = std::process::id();
+    if SEEDED_PROCESS_ID.replace(process_id) != process_id {
+        rand::rng().reseed().map_err(io::Error::other)?;
+    }
+    Ok(())
 }

@@ -71,6 +71,7 @@ class _NetCdf4Source:
             and variable.file == self._root
             and self._root.userblock_size == 0
             and (variable.chunks is not None or variable.id.get_offset() is not None)
+            and not _may_have_permuted_index(variable)
         )
         return variable if is_plain else None
 
@@ -104,6 +105,15 @@ def open_netcdf4(filesystem: CepFileSystem, url: str) -> Iterator[_NetCdf4Source
             file.seek(0)
             with xr.open_dataset(file, engine="h5netcdf", decode_cf=False, cache=False) as dataset:
                 yield _NetCdf4Source(file, root, dataset)
+
+
+def _may_have_permuted_index(variable: h5py.Dataset) -> bool:
+    """Returns whether `chunk_iter` may report wrong coordinates.
+
+    The file format of HDF5 1.10 orders the chunks by their only unlimited axis, and the iteration
+    does not undo that permutation.
+    """
+    return variable.maxshape.count(None) == 1 and variable.maxshape[0] is not None
 
 
 def _plan_reads(
