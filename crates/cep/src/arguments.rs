@@ -131,7 +131,9 @@ pub fn read_selection_file(path: &Path) -> Result<Vec<NamedPattern>> {
     let patterns = cep_layout::parse_selection_file(&content).map_err(|error| describe(&error))?;
     // Further down, an empty list would stand for whole files.
     if patterns.is_empty() {
-        return Err(describe(&"the selection is empty"));
+        return Err(describe(
+            &"the selection is empty: no row has an offset and a length",
+        ));
     }
     Ok(patterns)
 }

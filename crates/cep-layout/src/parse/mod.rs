@@ -48,6 +48,8 @@ pub enum ParseError {
     UnknownColumn { column: String, value: String },
     #[error("file name {0:?} is not UTF-8; save the selection file as UTF-8")]
     InvalidEncoding(String),
+    #[error("it is not a text file; save a workbook as CSV in UTF-8")]
+    BinaryFile,
     #[error("selection file has {0} bytes; the limit is {MAX_SELECTION_FILE_BYTES}")]
     FileTooLarge(usize),
     #[error("line {line}: {cause}")]
@@ -68,6 +70,9 @@ pub fn parse_selection_file(bytes: &[u8]) -> Result<Vec<NamedPattern>, ParseErro
         return Err(ParseError::FileTooLarge(bytes.len()));
     }
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+    if text.contains('\0') {
+        return Err(ParseError::BinaryFile);
+    }
     if !text.trim_start().starts_with(['[', '{']) {
         return table::parse_table(&text);
     }

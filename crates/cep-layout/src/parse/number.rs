@@ -37,11 +37,10 @@ fn parse_number(text: &str, is_point_decimal: bool) -> Result<u64, ParseError> {
     if !number.starts_with(|c: char| c.is_ascii_digit()) {
         return Err(invalid());
     }
-    if unit
-        .strip_prefix(['e', 'E'])
-        .is_some_and(|exponent| exponent.parse::<i32>().is_ok())
-    {
-        return Err(ParseError::ScientificNotation(text.to_owned()));
+    if let Some(Ok(exponent)) = unit.strip_prefix(['e', 'E']).map(str::parse::<i32>) {
+        let digits = expand_exponent(number, exponent);
+        let digits = digits.ok_or_else(|| ParseError::ScientificNotation(text.to_owned()))?;
+        return digits.parse().map_err(|_| invalid());
     }
     let has_multiplier = !unit.is_empty() && !unit.eq_ignore_ascii_case("b");
     let as_integer = remove_grouping(number).map(|digits| (digits, "0"));
@@ -57,6 +56,16 @@ fn parse_number(text: &str, is_point_decimal: bool) -> Result<u64, ParseError> {
         return Err(invalid());
     }
     parse_size::parse_size(format!("{digits}.{fraction}{unit}")).map_err(|_| invalid())
+}
+
+/// Returns the digits of `mantissa` times 10^`exponent` if that is an integer and the mantissa has
+/// all of them, as `numpy.savetxt` writes it. A shorter mantissa may have been rounded.
+fn expand_exponent(mantissa: &str, exponent: i32) -> Option<String> {
+    let (integer, fraction) = split_fraction(mantissa)?;
+    let (shifted, rest) = fraction.split_at_checked(exponent.try_into().ok()?)?;
+    rest.bytes()
+        .all(|digit| digit == b'0')
+        .then(|| integer + shifted)
 }
 
 /// Returns the digits of an integer, plain or with one kind of separator between groups of three.

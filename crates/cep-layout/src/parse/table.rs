@@ -19,7 +19,14 @@ pub(super) fn parse_table(text: &str) -> Result<Vec<NamedPattern>, ParseError> {
         .into_iter()
         .max_by_key(|&delimiter| score_delimiter(text, delimiter));
     let delimiter = delimiter.unwrap_or(b',');
-    let (has_header, _) = score_delimiter(text, delimiter);
+    let (has_header, [range_count, _]) = score_delimiter(text, delimiter);
+    // A space also occurs in titles, names and numbers, so it is the delimiter only if no other is.
+    if !has_header && range_count == 0 && text.contains(' ') {
+        let tabulated = replace_spaces(text);
+        if score_delimiter(&tabulated, b'\t').1[0] > 0 {
+            return parse_table(&tabulated);
+        }
+    }
     let mut header: Option<Header> = None;
     let mut patterns = Vec::new();
     for record in read_records(text, delimiter) {
@@ -47,6 +54,12 @@ pub(super) fn parse_table(text: &str) -> Result<Vec<NamedPattern>, ParseError> {
         })?;
     }
     Ok(patterns)
+}
+
+/// Replaces each run of spaces between two fields with a tab.
+fn replace_spaces(text: &str) -> String {
+    let join_fields = |line: &str| line.split_whitespace().collect::<Vec<_>>().join("\t") + "\n";
+    text.lines().map(join_fields).collect()
 }
 
 fn read_records(text: &str, delimiter: u8) -> csv::StringRecordsIntoIter<&[u8]> {
@@ -166,8 +179,8 @@ fn parse_column(name: &str) -> Option<(Column, String)> {
     let letters = letters.to_lowercase();
     let column = match letters.trim_end_matches("bytes").trim_start_matches("byte") {
         "file" | "filename" | "path" => Column::File,
-        "offset" => Column::Offset,
-        "length" | "size" => Column::Length,
+        "offset" | "start" => Column::Offset,
+        "length" | "len" | "size" => Column::Length,
         "stride" => Column::Stride,
         "count" => Column::Count,
         _ => return None,

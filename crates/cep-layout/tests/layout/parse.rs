@@ -24,6 +24,8 @@ fn equivalent_files_give_the_same_patterns() {
         r#"[["a.nc", 1024, 2000000], ["b.nc", 0, 640, 2880, 120]]"#,
         "\u{feff} [[\"a.nc\", 1024.0, 2e6], [\"b.nc\", 0, \"640\", 2880, 120]]",
         "a.nc,1024,2000000\nb.nc,0,640,2880,120",
+        "# from numpy\na.nc 1.024000e+03  2.000000e+06\r\n  b.nc 0.000e+00 640 2880 120\n",
+        "File Start Len Stride Count\na.nc 1024 2000000\nb.nc 0 640 2880 120",
         "Ranges for run 7\n\na.nc, 1KiB, \"2 MB\",,\n# basin\nb.nc,0,640,2880,120\n",
         "\u{feff}file,offset,length,stride,count\r\na.nc,1024.0,\"2,000,000\",,\r\n,,,,\r\nb.nc,0,640,2880,120\r\n",
         "Run 7, basin;;\nCOUNT;Length;File name;Stride;Offset (bytes);Note\n;2.000.000;a.nc;;1024,00;all\n120;640;b.nc;2 880;0",
@@ -32,7 +34,7 @@ fn equivalent_files_give_the_same_patterns() {
     for file in files {
         assert_eq!(format_patterns(file.as_bytes()), expected, "{file:?}");
     }
-    let utf16: Vec<_> = files[4].encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let utf16: Vec<_> = files[6].encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(format_patterns(&utf16), expected);
     assert_eq!(
         format_patterns(b"0,5\n10,5,20,2,100,3"),
@@ -46,7 +48,13 @@ fn equivalent_files_give_the_same_patterns() {
 
 #[test]
 fn ambiguous_or_invalid_files_name_line_and_value() {
-    let cases: [(&[u8], &str); 12] = [
+    let cases: [(&[u8], &str); 15] = [
+        (b"PK\x03\x04\x14\0", "not a text file"),
+        (b"0 5\n\n7 many", "line 3: invalid number \"many\""),
+        (
+            b"0,1.25e+01",
+            "line 1: number \"1.25e+01\" is in scientific notation",
+        ),
         (
             b"offset;length\r\n\r\n0;1.234\r\n",
             "line 3: ambiguous number \"1.234\"",
