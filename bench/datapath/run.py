@@ -18,7 +18,8 @@ from pathlib import Path
 
 from dataset import Runs, check_copy, check_runs, generate_large_file, generate_small_files
 from measure import TABLE_HEADER, Sample, Series, pin_to_one_core, time_commands
-from programs import NGINX, Cluster, start_cluster, start_nginx, time_tar
+from nginx import CERTIFICATE_FILE, NGINX, start_nginx
+from programs import Cluster, build_curl_command, start_cluster, time_tar
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "target" / "release" / "cep"
 RUN_BYTES, STRIDE_BYTES = 5800, 14400
@@ -97,9 +98,10 @@ class Benchmark:
         return {label: partial(time_get, cluster) for label, cluster in self._clusters.items()}
 
     def _prepare_curl(self) -> dict[str, Trial]:
-        nginx = start_nginx(self._large_file.parent, self._directory / "nginx")
-        server = self._stack.enter_context(nginx)
-        download = partial(server.build_download_command, self._large_file.name)
+        directory = self._directory / "nginx"
+        nginx = start_nginx(self._large_file.parent, directory, has_tls=True)
+        url = f"{self._stack.enter_context(nginx)}/{self._large_file.name}"
+        download = partial(build_curl_command, url, directory / CERTIFICATE_FILE)
         return {
             "curl": lambda output: time_commands(download(output)),
             "curl, sha256sum, sync": lambda output: time_commands(
