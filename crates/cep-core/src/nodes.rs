@@ -18,9 +18,23 @@ pub struct NodeRecord {
     pub name: String,
     pub address: SocketAddr,
     pub peer: PeerId,
-    /// The name in the credential that registered this incarnation.
+    /// The name in the credential that registered the node. No other name may act for it.
     pub owner: String,
     instance: InstanceId,
+}
+
+impl NodeRecord {
+    /// Refuses a `caller` other than the owner of this record of `node`.
+    pub fn check_owner(&self, node: NodeId, caller: &str) -> Result<(), CallError> {
+        if self.owner == caller {
+            return Ok(());
+        }
+        Err(CallError::Denied(format!(
+            "node {node} belongs to credential {:?}, not to {caller:?}; to change its owner, stop \
+             it and run `cep forget-node {node}`",
+            self.owner
+        )))
+    }
 }
 
 /// Every holder that has registered and has not been forgotten.
@@ -50,8 +64,6 @@ impl NodeTable {
     }
 
     /// Makes `peer` the holder's incarnation, unless `instance` has already registered it.
-    ///
-    /// Any node credential may take over a node, so that its credential can be replaced.
     pub(crate) fn register(
         &mut self,
         peer: PeerId,
@@ -71,8 +83,11 @@ impl NodeTable {
             )));
         }
         match self.records.get(&node) {
-            Some(record) if record.instance == instance && record.owner == owner => {
-                return Ok(record.peer);
+            Some(record) => {
+                record.check_owner(node, &owner)?;
+                if record.instance == instance {
+                    return Ok(record.peer);
+                }
             }
             None if self.records.len() >= MAX_NODES => {
                 return Err(CallError::Invalid(format!(
@@ -80,7 +95,7 @@ impl NodeTable {
                      remove dead ones with `cep forget-node`"
                 )));
             }
-            _ => {}
+            None => {}
         }
         self.records.insert(
             node,

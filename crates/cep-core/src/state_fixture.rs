@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cep_layout::{
-    Extent, ManifestBuilder, NodeId, PeerId, RangeSet, RequestId, Selection, VersionId, VersionName,
+    Extent, ManifestBuilder, NodeId, PeerId, RangeSet, RequestId, Selection, SelectionItem,
+    VersionId, VersionName,
 };
 use cep_messages::admin::RequestState;
 use cep_messages::catalog::CatalogCommand;
@@ -100,7 +101,7 @@ impl StateFixture {
         let registration = WorkerRegistration {
             request: RequestId(request),
             version: VERSION,
-            selection: Arc::new(Selection::from_extent(0, extent).unwrap()),
+            selection: Arc::new(Selection::new([SelectionItem::new(0, Some(extent))]).unwrap()),
             address: None,
         };
         let (owner, instance) = (owner.to_owned(), InstanceId(instance));

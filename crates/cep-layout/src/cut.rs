@@ -1,7 +1,5 @@
 //! Cutting the published parts of a file into segments, each with a constant set of parts.
 
-use std::ops::Range;
-
 use crate::extent::{Combiner, ExtentBuilder, Operation};
 use crate::limits::*;
 use crate::{Extent, LayoutError, RangeSet};
@@ -63,12 +61,10 @@ pub fn cut_parts(length: u64, parts: &[Extent]) -> Result<Vec<SegmentCut>, CutEr
     for mut class in tree.classify(&mut combiner, tree.union.clone())? {
         class.parts.sort_unstable();
         for extent in group_pieces(&class.extent) {
-            let windows = iter_segment_windows(&extent);
-            let cut = |window| SegmentCut {
-                extent: extent.clip(window),
+            segments.extend(split_at_segment_limit(&extent).map(|extent| SegmentCut {
+                extent,
                 parts: class.parts.clone(),
-            };
-            segments.extend(windows.map(cut));
+            }));
         }
     }
     segments.sort_by_key(|segment| segment.extent.bounds().start);
@@ -171,11 +167,9 @@ fn group_pieces(extent: &Extent) -> Vec<Extent> {
     groups
 }
 
-/// Iterates over the aligned windows of [`MAX_SEGMENT_BYTES`] that contain a byte of `extent`.
-fn iter_segment_windows(extent: &Extent) -> impl Iterator<Item = Range<u64>> + use<> {
-    let blocks = extent.expand_blocks(extent.bounds(), MAX_SEGMENT_BYTES.ilog2());
-    blocks
-        .into_iter()
-        .flatten()
-        .map(|block| block * MAX_SEGMENT_BYTES..(block + 1) * MAX_SEGMENT_BYTES)
+/// Cuts `extent` at the multiples of [`MAX_SEGMENT_BYTES`]. No piece is empty.
+pub fn split_at_segment_limit(extent: &Extent) -> impl Iterator<Item = Extent> {
+    let windows = extent.expand_blocks(extent.bounds(), MAX_SEGMENT_BYTES.ilog2());
+    let clip = |index| extent.clip(index * MAX_SEGMENT_BYTES..(index + 1) * MAX_SEGMENT_BYTES);
+    windows.into_iter().flatten().map(clip)
 }

@@ -22,7 +22,7 @@ mod records;
 mod request_layout;
 mod selection;
 
-pub use cut::{CutError, SegmentCut, cut_parts};
+pub use cut::{CutError, SegmentCut, cut_parts, split_at_segment_limit};
 pub use error::LayoutError;
 pub use extent::Extent;
 pub use format::format_ranges;

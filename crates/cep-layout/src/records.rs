@@ -20,6 +20,13 @@ pub struct VersionInfo {
     pub byte_count: u64,
 }
 
+impl VersionInfo {
+    /// Returns the digest in hexadecimal.
+    pub fn format_digest(&self) -> String {
+        blake3::Hash::from(self.digest).to_string()
+    }
+}
+
 /// One file of a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileRecord {

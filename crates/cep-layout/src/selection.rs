@@ -109,11 +109,6 @@ impl Selection {
         Ok(Self(items))
     }
 
-    /// Returns the selection of `extent` in one file.
-    pub fn from_extent(file: FileId, extent: Extent) -> Result<Self, LayoutError> {
-        Self::new([SelectionItem::new(file, Some(extent))])
-    }
-
     /// Returns the items in ascending order of file ID.
     pub fn items(&self) -> &[SelectionItem] {
         &self.0

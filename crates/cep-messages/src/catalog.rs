@@ -65,7 +65,10 @@ pub enum CatalogCall {
         result: TaskResult,
     },
     /// Tells a node what has become of its versions: [`CatalogReply::NodeVersions`].
-    GetNodeVersions { versions: Vec<VersionId> },
+    /// Each version that the node knows to be sealed comes with its name.
+    GetNodeVersions {
+        versions: Vec<(VersionId, Option<VersionName>)>,
+    },
     /// Lists the segments that are placed on `node`, and their files: [`CatalogReply::Records`].
     GetNodeRecords {
         node: NodeId,
@@ -189,6 +192,8 @@ pub enum NodeVersion {
     Sealed(VersionInfo),
     /// The version was removed.
     Absent,
+    /// The catalog has no trace of this sealed version: the schedulers have old or empty disks.
+    Unknown,
 }
 
 /// A change to the catalog in the replicated log. A repeated command does no harm.

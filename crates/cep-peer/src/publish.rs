@@ -6,7 +6,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cep_layout::{NamedPattern, NodeId, VersionName};
+use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
 use cep_messages::publication::{PublicationId, UnservedBytes};
 use cep_store::holder::{
@@ -27,15 +27,9 @@ const STALL_WARNING_DELAY: Duration = Duration::from_secs(20);
 #[derive(Clone, Debug)]
 pub struct PublishOptions {
     pub name: VersionName,
-    /// A file, or a directory whose content is published.
-    pub path: PathBuf,
+    pub source: PublicationSource,
     /// The data directory of the node that will serve the files.
     pub node_directory: PathBuf,
-    /// See [`PublicationSource`] for this and the following fields.
-    pub file_name: Option<String>,
-    pub offset: Option<u64>,
-    pub file_size: Option<u64>,
-    pub selection: Option<Vec<NamedPattern>>,
 }
 
 /// What a publication has added.
@@ -50,26 +44,15 @@ pub struct PublishSummary {
 }
 
 /// Publishes files in place, and returns when their bytes and hashes are durable.
-pub async fn publish(
+pub(crate) async fn publish(
     client: &SchedulerClient,
     options: PublishOptions,
 ) -> Result<PublishSummary, Error> {
     let PublishOptions {
         name,
-        path,
+        source,
         node_directory,
-        file_name,
-        offset,
-        file_size,
-        selection,
     } = options;
-    let source = PublicationSource {
-        path,
-        file_name,
-        offset,
-        file_size,
-        selection,
-    };
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
     let staged = stage_publication(directory, source).await?;

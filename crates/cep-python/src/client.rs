@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 
-use cep_peer::{Config, Destination, PublishOptions, Query, SealOptions};
+use cep_peer::{Config, Destination, PublicationSource, PublishOptions, Query, SealOptions};
 use pyo3::prelude::*;
 
 use crate::convert::{
@@ -59,12 +59,14 @@ impl Client {
         let client = self.get_client(py)?;
         let options = PublishOptions {
             name: parse_version(version)?,
-            path,
             node_directory,
-            file_name,
-            offset,
-            file_size,
-            selection: patterns.map(build_unnamed_patterns).transpose()?,
+            source: PublicationSource {
+                path,
+                file_name,
+                offset,
+                file_size,
+                selection: patterns.map(build_unnamed_patterns).transpose()?,
+            },
         };
         Ok(Operation::new(async move {
             let summary = client.publish(options).await?;

@@ -55,8 +55,11 @@ pub fn convert_entry(entry: PathEntry) -> (String, Option<u64>) {
 }
 
 pub fn convert_seal(version: VersionInfo) -> SealFields {
-    let digest = version.digest.iter().map(|byte| format!("{byte:02x}"));
-    (version.file_count, version.byte_count, digest.collect())
+    (
+        version.file_count,
+        version.byte_count,
+        version.format_digest(),
+    )
 }
 
 /// Returns a list with the exception or the bytes of each read, as `bytearray` if `is_mutable`.

@@ -135,17 +135,6 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
         self.queue_message(message, 0)
     }
 
-    /// Queues a frame, copying `payload`. After an error the writer is unchanged.
-    pub fn queue_with_payload<T: Serialize>(
-        &mut self,
-        message: &T,
-        payload: &[u8],
-    ) -> Result<(), Error> {
-        self.queue_message(message, payload.len())?;
-        self.buffer.extend_from_slice(payload);
-        Ok(())
-    }
-
     /// Writes all queued frames to the socket. Cancel-safe.
     pub async fn flush(&mut self) -> Result<(), Error> {
         while self.written_length < self.buffer.len() {

@@ -28,9 +28,8 @@ fn generate_frames(random: &mut StdRng) -> Vec<Frame> {
 async fn encode_frames(frames: &[Frame]) -> Vec<u8> {
     let mut writer = FrameWriter::new(Vec::new(), MAX_FRAME_BYTES);
     for (message, payload) in frames {
-        writer.queue_with_payload(message, payload).unwrap();
+        writer.send_with_payload(message, payload).await.unwrap();
     }
-    writer.flush().await.unwrap();
     writer.get_ref().clone()
 }
 
@@ -62,12 +61,11 @@ async fn cancelled_reads_and_flushes_lose_nothing() {
         let (mut unsent, mut received) = (frames.iter(), Vec::<Frame>::new());
         while received.len() < frames.len() {
             if let Some((message, payload)) = unsent.next() {
-                writer.queue_with_payload(message, payload).unwrap();
+                writer.queue(&(message, payload)).unwrap();
             }
             let _ = poll_and_cancel(writer.flush()).await;
-            if let Poll::Ready(result) = poll_and_cancel(reader.read_with_payload()).await {
-                let (message, payload) = result.unwrap();
-                received.push((message, payload.to_vec()));
+            if let Poll::Ready(result) = poll_and_cancel(reader.read()).await {
+                received.push(result.unwrap());
             }
         }
         assert_eq!(received, frames, "seed {seed}");
@@ -121,7 +119,7 @@ async fn an_oversized_header_is_refused_before_its_body_arrives() {
 #[tokio::test]
 async fn an_oversized_frame_leaves_the_writer_usable() {
     let mut writer = FrameWriter::new(Vec::new(), 10);
-    let result = writer.queue_with_payload(&1u8, &[0; 10]);
+    let result = writer.send_with_payload(&1u8, &[0; 10]).await;
     assert!(matches!(
         result,
         Err(Error::FrameTooLarge {

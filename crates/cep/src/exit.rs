@@ -1,6 +1,6 @@
 //! Exit statuses, and the status of each error.
 
-use cep_peer::ErrorKind;
+use cep_peer::{ClientError, ErrorKind};
 use cep_transport::ConfigError;
 
 use crate::terminal::{escape_controls, print_diagnostic};
@@ -29,9 +29,11 @@ pub fn convert_error(error: &anyhow::Error) -> cep_peer::Error {
     } else {
         ErrorKind::Other
     };
-    let kind = error
-        .downcast_ref()
-        .map_or(default_kind, cep_peer::Error::kind);
+    let peer_error = match error.downcast_ref() {
+        Some(ClientError::Failed(error)) => Some(error),
+        _ => error.downcast_ref(),
+    };
+    let kind = peer_error.map_or(default_kind, cep_peer::Error::kind);
     cep_peer::Error::new(kind, format_args!("{error:#}"))
 }
 

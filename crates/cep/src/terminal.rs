@@ -1,23 +1,39 @@
 //! Output to stdout and stderr.
 //!
 //! `println!` panics when the reader of a pipe has exited. A transfer must outlive its log reader,
-//! so these functions discard what cannot be written.
+//! so these functions discard what cannot be written, and [`check_stdout`] reports that afterwards.
 
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::OnceLock;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 
+/// The first failure to write to stdout, other than a closed pipe.
+static STDOUT_ERROR: OnceLock<io::Error> = OnceLock::new();
+
 /// Writes one line to stdout.
 pub fn print_line(line: impl Display) {
-    write_line(io::stdout(), line);
+    if let Err(error) = write_line(io::stdout(), line)
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        STDOUT_ERROR.get_or_init(|| error);
+    }
 }
 
 /// Writes one line to stderr.
 pub fn print_diagnostic(line: impl Display) {
-    write_line(io::stderr(), line);
+    let _ = write_line(io::stderr(), line);
+}
+
+/// Fails if stdout lacks some output, for example because its disk is full.
+pub fn check_stdout() -> anyhow::Result<()> {
+    match STDOUT_ERROR.get() {
+        Some(error) => anyhow::bail!("cannot write to stdout: {error}"),
+        None => Ok(()),
+    }
 }
 
 /// Writes `value` to stdout as one line of JSON.
@@ -33,8 +49,8 @@ pub fn is_stdout_writable() -> bool {
 }
 
 /// Uses a single write, so that lines of processes that share a log do not interleave.
-fn write_line(mut stream: impl Write, line: impl Display) {
-    let _ = stream.write_all(format!("{line}\n").as_bytes());
+fn write_line(mut stream: impl Write, line: impl Display) -> io::Result<()> {
+    stream.write_all(format!("{line}\n").as_bytes())
 }
 
 /// Escapes control characters, so that a name chosen by another user cannot control the terminal.
@@ -62,11 +78,6 @@ pub fn format_bytes(byte_count: u64) -> String {
 pub fn format_count(count: impl Display, noun: &str) -> String {
     let count = count.to_string();
     format!("{count} {noun}{}", if count == "1" { "" } else { "s" })
-}
-
-/// Formats a digest in hexadecimal.
-pub fn format_digest(digest: &cep_layout::Hash) -> String {
-    digest.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 /// Formats `rows` under `header` in left-aligned columns.

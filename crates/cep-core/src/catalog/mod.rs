@@ -155,14 +155,23 @@ impl Catalog {
         self.sealed.values()
     }
 
-    /// Returns what a node should do with its files of `version`.
-    pub fn get_node_version(&self, version: VersionId) -> NodeVersion {
+    /// Returns what a node should do with its files of `version`, which it may know to have been
+    /// sealed as `sealed_name`.
+    pub fn get_node_version(
+        &self,
+        version: VersionId,
+        sealed_name: Option<&VersionName>,
+    ) -> NodeVersion {
+        let was_sealed =
+            |name| self.removed_digests.contains_key(name) || self.find_sealed(name).is_ok();
         if let Some(sealed) = self.sealed.get(&version) {
             NodeVersion::Sealed(sealed.info.clone())
         } else if self.open.contains_key(&version) {
             NodeVersion::Open
-        } else {
+        } else if sealed_name.is_none_or(was_sealed) {
             NodeVersion::Absent
+        } else {
+            NodeVersion::Unknown
         }
     }
 

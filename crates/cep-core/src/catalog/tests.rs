@@ -152,7 +152,10 @@ fn publication_during_a_seal_prevents_its_commit() {
     .unwrap();
 
     assert_error(log.apply(commit), "changed during the seal");
-    assert_eq!(log.catalog.get_node_version(version), NodeVersion::Open);
+    assert_eq!(
+        log.catalog.get_node_version(version, None),
+        NodeVersion::Open
+    );
 }
 
 #[test]
@@ -161,7 +164,10 @@ fn removed_name_is_sealed_again_only_with_the_same_content() {
     let content = create_content(["a".into()], 1);
     let first = log.seal(&content).unwrap().info.id;
     log.remove(1).unwrap();
-    assert_eq!(log.catalog.get_node_version(first), NodeVersion::Absent);
+    assert_eq!(
+        log.catalog.get_node_version(first, None),
+        NodeVersion::Absent
+    );
     assert_error(log.remove(2), "was removed");
 
     assert_error(log.seal(&create_content(["a".into()], 2)), "never reused");

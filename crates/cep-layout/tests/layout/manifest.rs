@@ -216,8 +216,12 @@ fn cell_size_follows_version_size() {
 #[test]
 fn invalid_selections_and_incomplete_records_are_rejected() {
     let manifest = build_manifest(&[("a", 8192)], [0; 32]).unwrap();
-    let check =
-        |file, end| manifest.check_selection(&Selection::from_extent(file, (0..end).into())?);
+    let check = |file, end| {
+        manifest.check_selection(&Selection::new([SelectionItem::new(
+            file,
+            Some((0..end).into()),
+        )])?)
+    };
     let message = check(0, 9000).unwrap_err().to_string();
     assert_eq!(message, "range end 9000 exceeds length 8192 of file \"a\"");
     assert_eq!(check(1, 1), Err(LayoutError::UnknownFile(1)));
@@ -225,7 +229,7 @@ fn invalid_selections_and_incomplete_records_are_rejected() {
 
     let layout = build_layout(
         &manifest,
-        &Selection::from_extent(0, (0..5).into()).unwrap(),
+        &Selection::new([SelectionItem::new(0, Some((0..5).into()))]).unwrap(),
         100,
     );
     let (version, selection) = (layout.version().clone(), layout.selection().clone());

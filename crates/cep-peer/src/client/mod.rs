@@ -96,7 +96,7 @@ impl Client {
             .config
             .require_role(Role::Publisher, "publishing")
             .map_err(Error::other)?;
-        Ok(crate::publish(&self.0.scheduler, options).await?)
+        Ok(crate::publish::publish(&self.0.scheduler, options).await?)
     }
 
     /// Checks the parts of `version`, and makes it readable and immutable.

@@ -47,6 +47,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     let directory = NodeDirectory::new(&options.data_directory);
     let store = open_store(directory.clone()).await?;
     let (node, listener) = establish_identity(&directory, options.peer.listen)?;
+    directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
     let server = RangeServer::start(endpoint.clone(), listener, &options.peer)?;
     server.set_holder(store.clone());
     let _monitor = start_monitor(store.clone())?;

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionInfo};
+use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionId, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, RecordPage};
 use cep_messages::publication::{PublicationId, Replica, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
@@ -139,6 +139,7 @@ impl TaskRunner {
                 version,
                 publication,
             } => {
+                self.release_version_id(version, None).await?;
                 self.write(move |writer| writer.adopt_publication(version, publication))
                     .await?;
                 Ok(TaskOutput::Done)
@@ -179,13 +180,20 @@ impl TaskRunner {
         if local.is_empty() {
             return Ok(());
         }
-        let versions = local.iter().map(|(id, _)| *id).collect();
+        let versions = local
+            .iter()
+            .map(|(id, bound)| (*id, bound.as_ref().map(|info| info.name.clone())))
+            .collect();
         let states =
             call_catalog!(self.client, CatalogCall::GetNodeVersions { versions } => NodeVersions);
         let mut result = Ok(());
         for ((id, bound), state) in local.into_iter().zip(states) {
             result = result.and(match (state, bound) {
                 (NodeVersion::Open, None) => Ok(()),
+                (NodeVersion::Unknown, Some(VersionInfo { name, .. })) => {
+                    tracing::warn!(%id, "keeping the hashes of {name}, which the catalog has lost");
+                    Ok(())
+                }
                 (NodeVersion::Sealed(info), bound)
                     if bound.as_ref().is_none_or(|own| *own == info) =>
                 {
@@ -198,6 +206,19 @@ impl TaskRunner {
             });
         }
         result
+    }
+
+    /// Removes a version that the catalog has lost if a task uses its `id` for another version,
+    /// which is open or sealed as `expected`.
+    async fn release_version_id(
+        &self,
+        id: VersionId,
+        expected: Option<&VersionInfo>,
+    ) -> Result<(), Error> {
+        match self.store.get_version_info(id) {
+            Some(bound) if Some(&bound) != expected => self.reconcile_versions().await,
+            _ => Ok(()),
+        }
     }
 
     async fn bind_parts(&self, version: &VersionInfo) -> Result<(), Error> {
@@ -223,6 +244,7 @@ impl TaskRunner {
         version: VersionInfo,
         publication: PublicationId,
     ) -> Result<Replica, Error> {
+        self.release_version_id(version.id, Some(&version)).await?;
         self.bind_parts(&version).await?;
         let names = self
             .write(move |writer| writer.list_staged_files(publication))

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cep_layout::{
     CellId, Extent, Manifest, ManifestBuilder, NodeId, PeerId, Placement, RangeSet, Selection,
-    VersionId,
+    SelectionItem, VersionId,
 };
 use cep_messages::dispatch::{
     Assignment, AssignmentId, AssignmentResult, Holdings, Progress, Shortfall, ShortfallCause,
@@ -121,7 +121,7 @@ impl Cluster {
     }
 
     pub fn add_worker(&mut self, version: VersionId, extent: Extent, has_address: bool) -> PeerId {
-        let selection = Selection::from_extent(0, extent).unwrap();
+        let selection = Selection::new([SelectionItem::new(0, Some(extent))]).unwrap();
         self.add_receiver(version, selection, has_address, None)
     }
 

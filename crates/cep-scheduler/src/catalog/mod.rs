@@ -101,15 +101,25 @@ impl CatalogService {
                 running,
                 generation,
             } => {
+                self.check_node_owner(identity, node)?;
                 self.raft
                     .run_while_serving(self.poll_tasks(node, &running, generation))
                     .await
             }
             CatalogCall::CompleteTask { node, task, result } => {
+                self.check_node_owner(identity, node)?;
                 self.tasks.complete_task(node, task, result);
                 Ok(CatalogReply::Done)
             }
         }
+    }
+
+    /// A task's result decides what is sealed, so only the node's own credential may send it.
+    fn check_node_owner(&self, identity: &Identity, node: NodeId) -> Result<(), CallError> {
+        self.raft.read(|state| match state.nodes.get(node) {
+            Some(record) => record.check_owner(node, &identity.name),
+            None => Err(CallError::Retry(format!("node {node} is not registered"))),
+        })
     }
 
     async fn propose(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {

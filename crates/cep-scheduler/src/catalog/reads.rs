@@ -46,12 +46,12 @@ impl CatalogService {
 
     pub(super) async fn get_node_versions(
         &self,
-        versions: &[VersionId],
+        versions: &[(VersionId, Option<VersionName>)],
     ) -> Result<CatalogReply, CallError> {
         let states = self.read_linearizably(|catalog| {
             versions
                 .iter()
-                .map(|&version| catalog.get_node_version(version))
+                .map(|(version, name)| catalog.get_node_version(*version, name.as_ref()))
                 .collect()
         });
         states.await.map(CatalogReply::NodeVersions)

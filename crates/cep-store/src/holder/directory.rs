@@ -3,6 +3,7 @@
 //! | Path | Writer | Content |
 //! |---|---|---|
 //! | `lock` | node | locked while a node runs |
+//! | `authority` | node | the certificate of the cluster's authority |
 //! | `identity` | node | the node ID and the last port |
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
@@ -56,6 +57,21 @@ impl NodeDirectory {
     /// Durably stores `identity`.
     pub fn write_identity(&self, identity: NodeIdentity) -> Result<(), HolderError> {
         write_index(&self.root.join("identity"), &identity)
+    }
+
+    /// Ties the directory to the cluster with the certificate `authority`, or fails if it belongs
+    /// to another. Version IDs are valid only within one cluster.
+    pub fn bind_to_cluster(&self, authority: &[u8]) -> Result<(), HolderError> {
+        let path = self.root.join("authority");
+        match read_optional_index::<Vec<u8>>(&path)? {
+            None => write_index(&path, &authority),
+            Some(stored) if stored == authority => Ok(()),
+            Some(_) => Err(HolderError::Invalid(format!(
+                "data directory {:?} belongs to a cluster with another certificate authority; use \
+                 that cluster's configuration, or an empty directory",
+                self.root
+            ))),
+        }
     }
 
     /// Returns whether a node process has locked the directory.

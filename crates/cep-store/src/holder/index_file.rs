@@ -29,19 +29,21 @@ pub(super) fn write_index<T: Serialize>(path: &Path, value: &T) -> Result<(), Ho
     record_progress();
     let mut content = Vec::new();
     append_record(&mut content, &[&[FORMAT_VERSION], &encoding]);
-    write_atomically(path, &content).context("write", path)
+    Ok(write_atomically(path, &content).context("write", path)?)
 }
 
 /// Reads the value that [`write_index`] stored at `path`.
 pub(super) fn read_index<T: DeserializeOwned>(path: &Path) -> Result<T, HolderError> {
     let content = fs::read(path).context("read", path)?;
     record_progress();
-    let describe_damage = || HolderError::DamagedIndex(path.to_owned());
     let body = parse_record(&content).and_then(<[u8]>::split_first);
-    match body.ok_or_else(describe_damage)? {
-        (&FORMAT_VERSION, encoding) => {
-            cep_messages::decode(encoding).map_err(|_| describe_damage())
-        }
+    match body.ok_or_else(|| HolderError::DamagedIndex(path.to_owned()))? {
+        // The checksum matches, so a file that does not decode is not damaged and must be kept.
+        (&FORMAT_VERSION, encoding) => cep_messages::decode(encoding).map_err(|_| {
+            HolderError::Invalid(format!(
+                "{path:?} was not written by a node; is it in a scheduler's data directory?"
+            ))
+        }),
         (&actual, _) => Err(HolderError::UnsupportedFormat {
             path: path.to_owned(),
             actual,

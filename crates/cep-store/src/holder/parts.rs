@@ -155,7 +155,9 @@ pub(super) fn discard_publications(paths: &[PathBuf]) -> Result<(), HolderError>
         let _ = fs::remove_file(path.with_extension(HASHES_EXTENSION));
     }
     let directory = paths.first().map(|path| get_parent_directory(path));
-    directory.map_or(Ok(()), |path| sync_directory(path).context("sync", path))
+    directory.map_or(Ok(()), |path| {
+        Ok(sync_directory(path).context("sync", path)?)
+    })
 }
 
 /// Returns whether every byte of `inner` is in `outer`.

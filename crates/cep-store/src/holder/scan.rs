@@ -8,12 +8,12 @@ use cep_layout::{
     Extent, LayoutError, MAX_FILE_BYTES, MAX_FILE_COUNT, NamedPattern, Pattern, trim_path,
     validate_file_name,
 };
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use super::error::HolderError;
 use super::progress::record_progress;
 use super::source_file::{Fingerprint, SourceFile};
-use crate::io_error::IoContext;
+use crate::io_error::{IoContext, IoError};
 
 /// What to publish.
 #[derive(Clone, Debug, Default)]
@@ -118,9 +118,13 @@ impl PublicationSource {
         let prefix = trim_path(self.file_name.as_deref().unwrap_or_default());
         let excluded = excluded.canonicalize().context("resolve", excluded)?;
         let entries = WalkDir::new(root).follow_links(true).into_iter();
-        let mut files = Vec::new();
+        let (mut files, mut external_links) = (Vec::new(), Vec::new());
         for entry in entries.filter_entry(|entry| entry.path() != excluded) {
             let entry = entry.map_err(create_input_error)?;
+            let path = resolve_link(&entry)?;
+            if entry.path_is_symlink() && !path.starts_with(root) {
+                external_links.push((entry.path().to_owned(), path.clone()));
+            }
             if entry.file_type().is_dir() {
                 continue;
             }
@@ -138,7 +142,7 @@ impl PublicationSource {
                 .trim_start_matches('/')
                 .to_owned();
             let metadata = entry.metadata().map_err(create_input_error)?;
-            let mut file = describe_whole_file(name, entry.into_path(), &metadata)?;
+            let mut file = describe_whole_file(name, path, &metadata)?;
             if let Some(patterns) = patterns {
                 file.select(patterns)?;
             }
@@ -157,6 +161,13 @@ impl PublicationSource {
             return Err(create_input_error(format!(
                 "directory {root:?} contains no file to publish"
             )));
+        }
+        if let Some((link, target)) = external_links.first() {
+            tracing::warn!(
+                link_count = external_links.len(),
+                "publishing the targets of symbolic links that leave {root:?}, such as {link:?} to \
+                 {target:?}"
+            );
         }
         Ok(files)
     }
@@ -219,6 +230,17 @@ impl ScannedFile {
         } else {
             Ok(())
         }
+    }
+}
+
+/// Returns the path of `entry`, or of its target if it is a symbolic link. The target may be on
+/// another file system, which then has to be synced, and the link may be redirected later.
+fn resolve_link(entry: &DirEntry) -> Result<PathBuf, IoError> {
+    let path = entry.path();
+    if entry.path_is_symlink() {
+        path.canonicalize().context("resolve", path)
+    } else {
+        Ok(path.to_owned())
     }
 }
 

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use cep_layout::{Extent, Hash, MAX_SEGMENT_BYTES};
+use cep_layout::{Extent, Hash, split_at_segment_limit};
 use cep_messages::publication::{PartSummary, PublicationId};
 use rayon::prelude::*;
 
@@ -93,10 +93,9 @@ fn split_into_parts(files: &[ScannedFile]) -> Vec<Part> {
         source,
     } in files
     {
-        let windows = extent.expand_blocks(extent.bounds(), MAX_SEGMENT_BYTES.ilog2());
-        let clip = |index| extent.clip(index * MAX_SEGMENT_BYTES..(index + 1) * MAX_SEGMENT_BYTES);
-        let extents = windows.iter().flatten().map(clip);
-        for extent in extents.chain(extent.is_empty().then_some(Extent::EMPTY)) {
+        for extent in
+            split_at_segment_limit(extent).chain(extent.is_empty().then_some(Extent::EMPTY))
+        {
             let hash_count = list_groups(&extent).count();
             let (name, file_length) = (name.clone(), *file_length);
             let summary = PartSummary {
@@ -179,6 +178,6 @@ fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderE
         {
             Ok(())
         }
-        result => result.context("sync", path),
+        result => Ok(result.context("sync", path)?),
     }
 }

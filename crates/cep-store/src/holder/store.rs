@@ -5,7 +5,7 @@ use std::fs::File;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use cep_layout::{RangeSet, VersionId};
+use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::dispatch::Holdings;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::GROUP_LEVEL;
@@ -72,6 +72,11 @@ impl HolderStore {
         versions.map(|version| version.get_holdings()).collect()
     }
 
+    /// Returns the sealed identity under which the node serves `version`, if it does.
+    pub fn get_version_info(&self, version: VersionId) -> Option<VersionInfo> {
+        Some(self.get_version(version)?.info.clone())
+    }
+
     pub(super) fn list_held_versions(&self) -> Vec<VersionId> {
         self.versions.read().keys().copied().collect()
     }
@@ -130,7 +135,7 @@ impl HolderStore {
             return Ok(BlockOutcome::absent(Absence::NotHeld));
         };
         let result = copy.read_block(&self.files, block, payload);
-        result.context("read a block of", &copy.bound.source.path)
+        Ok(result.context("read a block of", &copy.bound.source.path)?)
     }
 }
 

@@ -44,20 +44,9 @@ impl HolderWriter {
 
     /// Returns the versions of which the node has files, each with its sealed identity if known.
     pub fn list_versions(&self) -> Result<Vec<(VersionId, Option<VersionInfo>)>, HolderError> {
-        let get_info = |id| {
-            (
-                id,
-                self.store
-                    .get_version(id)
-                    .map(|version| version.info.clone()),
-            )
-        };
-        Ok(self
-            .store
-            .directory
-            .list_versions()?
-            .into_iter()
-            .map(get_info)
+        let ids = self.store.directory.list_versions()?.into_iter();
+        Ok(ids
+            .map(|id| (id, self.store.get_version_info(id)))
             .collect())
     }
 
@@ -203,7 +192,7 @@ impl HolderWriter {
         self.tables.remove(&version);
         self.store.set_version(version, None);
         let directory = self.store.directory.get_version_directory(version);
-        fs::remove_dir_all(&directory).context("remove", &directory)
+        Ok(fs::remove_dir_all(&directory).context("remove", &directory)?)
     }
 
     fn load_staged(&self, publication: PublicationId) -> Result<PartTable, HolderError> {

@@ -121,12 +121,12 @@ impl OutputLock {
     }
 
     fn sync_directories(&self) -> Result<(), StoreError> {
-        [
+        Ok([
             &self.paths.directory,
             get_parent_directory(&self.paths.output),
         ]
         .into_iter()
-        .try_for_each(|directory| sync_directory(directory).context("fsync", directory))
+        .try_for_each(|directory| sync_directory(directory).context("fsync", directory))?)
     }
 
     /// Durably renames `source` to the output.

@@ -51,6 +51,12 @@ impl WorkerStore {
     /// `overwrite`. With it, the other state is discarded now, and `finish` replaces the output.
     pub fn open(mut lock: OutputLock, mut request: StoredRequest) -> Result<Self, StoreError> {
         check_form(&request)?;
+        if lock.has_trailing_slash && request.form == OutputForm::Packed {
+            return Err(StoreError::InvalidOutput {
+                path: lock.paths.output.clone(),
+                reason: "it ends with a slash, and the request yields a single file",
+            });
+        }
         let stored_request = lock.stored_request.take();
         let paths = lock.paths.clone();
         let is_stored = stored_request

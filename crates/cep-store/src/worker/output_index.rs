@@ -130,7 +130,7 @@ impl WorkerStore {
             let result = offsets
                 .iter()
                 .try_for_each(|run| entries.add_run(&file.name, run));
-            result.context("write", &path)
+            Ok(result.context("write", &path)?)
         })?;
         entries
             .finish()
@@ -144,7 +144,7 @@ impl WorkerStore {
     fn write_index_header(&self, writer: &mut impl Write) -> io::Result<()> {
         let version = self.layout.version();
         let name = serde_json::to_string(&version.name.to_string())?;
-        let digest = blake3::Hash::from(version.digest);
+        let digest = version.format_digest();
         let is_complete = self.check_complete().is_ok();
         write!(
             writer,

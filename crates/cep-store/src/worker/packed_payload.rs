@@ -45,7 +45,7 @@ impl PackedPayload {
             Some(huge_pages) => huge_pages.write(&self.file, offset, data),
             None => write_and_start_writeback(&self.file, offset, data),
         };
-        result.context("write", &self.path)
+        Ok(result.context("write", &self.path)?)
     }
 
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -58,7 +58,7 @@ impl PackedPayload {
             let path = self.path.clone();
             return Err(StoreError::StateChanged { path });
         }
-        self.file.sync_data().context("fsync", &self.path)
+        Ok(self.file.sync_data().context("fsync", &self.path)?)
     }
 
     /// Describes a difference between the file's type or length and those of the output.

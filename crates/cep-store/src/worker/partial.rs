@@ -32,7 +32,7 @@ impl WorkerStore {
         let copy_path = output.get_copy_path();
         remove_path(&copy_path)?;
         let byte_count = match &self.payload {
-            Payload::Tree(tree) => self.link_complete_files(tree, output, &copy_path)?,
+            Payload::Tree(tree) => self.copy_complete_files(tree, output, &copy_path)?,
             _ => self.copy_held_bytes(output, &copy_path)?,
         };
         output.record_partial_output(&copy_path)?;
@@ -68,7 +68,8 @@ impl WorkerStore {
         Ok(byte_count)
     }
 
-    fn link_complete_files(
+    /// A hard link would let a later run write into a file that the user has moved and edited.
+    fn copy_complete_files(
         &self,
         tree: &TreePayload,
         output: &OutputLock,
@@ -86,8 +87,7 @@ impl WorkerStore {
             let name = tree.get_relative_path(file);
             let (source, target) = (output.paths.payload.join(name), root.join(name));
             fs::create_dir_all(get_parent_directory(&target))
-                .and_then(|()| fs::hard_link(&source, &target))
-                .or_else(|_| fs::copy(&source, &target).map(drop))
+                .and_then(|()| fs::copy(&source, &target))
                 .context("create", &target)?;
             byte_count += file.length;
         }
@@ -124,7 +124,7 @@ impl OutputLock {
     fn record_partial_output(&self, copy_path: &Path) -> Result<(), StoreError> {
         let markers = self.read_markers()? + &compute_marker(copy_path)? + "\n";
         let path = self.get_marker_path();
-        write_atomically(&path, markers.as_bytes()).context("write", &path)
+        Ok(write_atomically(&path, markers.as_bytes()).context("write", &path)?)
     }
 
     /// Returns whether `overwrite` is set, or the output is an unmodified partial one.

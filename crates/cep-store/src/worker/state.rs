@@ -78,7 +78,7 @@ impl StoredRequest {
         let mut bytes = Vec::new();
         let body = cep_messages::encode(self);
         append_record(&mut bytes, &[&FORMAT_VERSION.to_le_bytes(), &body]);
-        fs::write(path, bytes).context("write", path)
+        Ok(fs::write(path, bytes).context("write", path)?)
     }
 }
 
@@ -127,6 +127,8 @@ pub fn get_state_directory(output: &Path) -> Result<PathBuf, StoreError> {
 pub struct OutputLock {
     pub(super) paths: StatePaths,
     pub(super) overwrite: bool,
+    /// Whether the user has spelled the output as a directory.
+    pub(super) has_trailing_slash: bool,
     pub(super) stored_request: Option<StoredRequest>,
     file: File,
 }
@@ -153,6 +155,7 @@ impl OutputLock {
             file: lock_directory(&paths)?,
             paths,
             overwrite,
+            has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
             stored_request: None,
         };
         lock.stored_request = match StoredRequest::load(&lock.paths.request) {
@@ -170,7 +173,10 @@ impl OutputLock {
 
     /// Lets other processes use the state directory, which this one only reads from now on.
     pub(super) fn release(&self) -> Result<(), StoreError> {
-        self.file.unlock().context("unlock", &self.paths.directory)
+        Ok(self
+            .file
+            .unlock()
+            .context("unlock", &self.paths.directory)?)
     }
 }
 
@@ -202,7 +208,7 @@ fn lock_directory(paths: &StatePaths) -> Result<File, StoreError> {
 pub(super) fn open_for_update(path: &Path) -> Result<File, StoreError> {
     let mut options = File::options();
     options.read(true).write(true).create(true).truncate(false);
-    options.open(path).context("open", path)
+    Ok(options.open(path).context("open", path)?)
 }
 
 /// Returns whether `path` still names the open `file`.
@@ -213,14 +219,16 @@ pub(super) fn is_file_at(file: &File, path: &Path) -> Result<bool, StoreError> {
 
 /// Returns the metadata of `path` if it exists, without following a symbolic link.
 pub(super) fn get_metadata(path: &Path) -> Result<Option<Metadata>, StoreError> {
-    ignore_not_found(fs::symlink_metadata(path)).context("stat", path)
+    Ok(ignore_not_found(fs::symlink_metadata(path)).context("stat", path)?)
 }
 
 /// Removes the file or directory tree at `path` if it exists.
 pub(super) fn remove_path(path: &Path) -> Result<(), StoreError> {
     match get_metadata(path)? {
         None => Ok(()),
-        Some(metadata) if metadata.is_dir() => fs::remove_dir_all(path).context("remove", path),
-        Some(_) => fs::remove_file(path).context("remove", path),
+        Some(metadata) if metadata.is_dir() => {
+            Ok(fs::remove_dir_all(path).context("remove", path)?)
+        }
+        Some(_) => Ok(fs::remove_file(path).context("remove", path)?),
     }
 }

@@ -72,7 +72,7 @@ impl TreePayload {
         let offset = packed_offset - self.layout.get_packed_offset(file, 0);
         let result = self.create_file(name);
         if let Err(error) = result.and_then(|file| write_and_start_writeback(&file, offset, data)) {
-            return Err(error).context("write", &self.path.join(name));
+            return Ok(Err(error).context("write", &self.path.join(name))?);
         }
         self.mark_unsynced(file);
         Ok(())
@@ -121,7 +121,7 @@ impl TreePayload {
     pub fn sync(&self) -> Result<(), StoreError> {
         let files = std::mem::take(&mut *self.unsynced_files.lock());
         if files.len() > MAX_FSYNC_FILE_COUNT {
-            return rustix::fs::syncfs(&self.root).context("fsync", &self.path);
+            return Ok(rustix::fs::syncfs(&self.root).context("fsync", &self.path)?);
         }
         let names = files.iter().map(|&file| self.find_relative_path(file));
         let directories: BTreeSet<_> = names.clone().flat_map(list_directories).collect();
@@ -131,7 +131,7 @@ impl TreePayload {
                 .and_then(rustix::fs::fsync);
             result.context("fsync", &self.path.join(name))?;
         }
-        self.root.sync_all().context("fsync", &self.path)
+        Ok(self.root.sync_all().context("fsync", &self.path)?)
     }
 
     pub fn remove_unexpected_entries(&self) -> Result<(), StoreError> {

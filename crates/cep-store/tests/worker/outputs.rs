@@ -305,6 +305,23 @@ fn rerun_keeps_a_partial_tree_that_was_changed_below_its_root() {
 }
 
 #[test]
+fn rerun_does_not_write_into_a_partial_tree_that_was_moved() {
+    let (version, output) = generate_tree();
+    let store = output.open(&version.select(None));
+    pull_segment(&store, &version, 0);
+    store.finish_partial().unwrap();
+    drop(store);
+    let moved_path = output.path.with_file_name("moved");
+    fs::rename(&output.path, &moved_path).unwrap();
+    fs::write(moved_path.join("a"), "edit").unwrap();
+
+    complete(&output.open(&version.select(None)), &version);
+
+    assert_eq!(fs::read(moved_path.join("a")).unwrap(), b"edit");
+    assert_tree_is_complete(&version, &output);
+}
+
+#[test]
 fn rerun_does_not_trust_blocks_whose_sync_failed() {
     let (version, output) = generate_tree();
     let store = output.open(&version.select(None));

@@ -7,7 +7,7 @@ use cep_peer::{SchedulerClient, catalog};
 use serde_json::json;
 
 use crate::arguments::ConfigArguments;
-use crate::terminal::{format_digest, format_table, print_json, print_line};
+use crate::terminal::{format_table, print_json, print_line};
 
 /// List the versions, or the files of one version
 #[derive(clap::Args)]
@@ -56,7 +56,7 @@ fn convert_to_json(version: &VersionSummary) -> serde_json::Value {
         "state": if sealed.is_some() { "sealed" } else { "open" },
         "file_count": sealed.map(|info| info.file_count),
         "byte_count": sealed.map(|info| info.byte_count),
-        "digest": sealed.map(|info| format_digest(&info.digest)),
+        "digest": sealed.map(|info| info.format_digest()),
     })
 }
 
@@ -68,7 +68,7 @@ fn convert_to_row(version: &VersionSummary) -> [String; 5] {
             "sealed".to_owned(),
             info.file_count.to_string(),
             info.byte_count.to_string(),
-            format_digest(&info.digest),
+            info.format_digest(),
         ],
         None => [&name, "open", "-", "-", "-"].map(str::to_owned),
     }

@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use cep_layout::{VersionName, parse_size};
-use cep_peer::PublishOptions;
-use cep_transport::Role;
+use cep_peer::{Client, PublicationSource, PublishOptions};
 
 use crate::arguments::{ConfigArguments, read_selection_file};
 use crate::terminal::{format_count, print_diagnostic, print_line};
@@ -45,25 +44,23 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
-    // Checked here because the scheduler would refuse only after all of PATH has been hashed.
-    config
-        .load()?
-        .require_role(Role::Publisher, "publishing")
-        .map_err(cep_peer::Error::other)?;
+    let client = Client::new(config.load()?)?;
     let options = PublishOptions {
         name: arguments.version.clone(),
-        path: arguments.path,
         node_directory: arguments.node_directory,
-        file_name: arguments.file_name,
-        offset: arguments.offset,
-        file_size: arguments.file_size,
-        selection: arguments
-            .selection
-            .as_deref()
-            .map(read_selection_file)
-            .transpose()?,
+        source: PublicationSource {
+            path: arguments.path,
+            file_name: arguments.file_name,
+            offset: arguments.offset,
+            file_size: arguments.file_size,
+            selection: arguments
+                .selection
+                .as_deref()
+                .map(read_selection_file)
+                .transpose()?,
+        },
     };
-    let summary = cep_peer::publish(&config.create_client()?, options).await?;
+    let summary = client.publish(options).await?;
     print_line(format_args!(
         "{} {}: {}, {} bytes",
         if summary.is_replica {

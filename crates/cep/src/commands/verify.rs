@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use cep_store::worker::{StoreError, verify_output};
 
-use crate::terminal::{format_digest, print_line};
+use crate::terminal::print_line;
 
 /// Check a complete output against the checksums of its version, without a cluster
 ///
@@ -27,7 +27,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         arguments.output.display(),
         verified.requested_bytes,
         verified.version.name,
-        format_digest(&verified.version.digest)
+        verified.version.format_digest()
     ));
     Ok(())
 }

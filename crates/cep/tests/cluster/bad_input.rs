@@ -29,6 +29,9 @@ fn invalid_requests_exit_with_status_2_and_a_summary_line() {
     cluster
         .cep("get ocean@v1 --output -")
         .expect_failure(2, &["stdout"]);
+    cluster
+        .cep("get ocean@v1 --output output/")
+        .expect_failure(2, &["slash"]);
     for (arguments, fragments) in cases {
         let command = format!("get {arguments} --output output --json");
         let summary = cluster
@@ -154,4 +157,12 @@ fn missing_configuration_is_explained() {
     without_config.expect_failure(2, &["--config", "CEP_CONFIG"]);
     build_invocation(directory.path(), "ls --config absent.toml")
         .expect_failure(2, &["absent.toml"]);
+}
+
+#[test]
+fn listing_fails_if_it_cannot_be_written() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    cluster
+        .build_script("cep ls ocean@v1 > /dev/full")
+        .expect_failure(1, &["stdout", "No space left"]);
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, assert_content, generate_bytes, get_unavailable_ranges};
+use crate::harness::{Cluster, assert_content, generate_bytes, get_unavailable_ranges, wait_until};
 
 const FILE_BYTES: usize = 1_000_003;
 
@@ -158,6 +158,22 @@ fn dry_run_and_allow_partial_report_the_ranges_of_a_dead_holder() {
         .run()
         .expect_status(3);
     assert_eq!(get_unavailable_ranges(&outcome.parse_last_line()), missing);
+}
+
+#[test]
+fn dry_run_warns_if_the_live_holder_has_only_a_part_of_a_segment() {
+    let content = generate_bytes(3, FILE_BYTES);
+    let cluster = Cluster::start(2);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.publish_part("ocean@v1", "a", 1, &content, 0..100_000);
+
+    cluster.kill("node-0");
+
+    wait_until("a warning", || {
+        let outcome = cluster.cep("get ocean@v1 --dry-run").expect_success();
+        outcome.stderr.contains("no intact copy on a live node")
+    });
 }
 
 fn read_index(cluster: &Cluster) -> Value {

@@ -189,3 +189,80 @@ fn seal_and_publication_fail_while_a_disk_blocks() {
         cluster.cep(publish).run().status == Some(0)
     });
 }
+
+#[test]
+fn node_refuses_the_configuration_of_another_cluster() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    cluster
+        .cep("init other --scheduler a=127.0.0.1:1")
+        .expect_success();
+    cluster.kill("node-0");
+
+    cluster
+        .cep("node --data cluster/node-0 --listen 127.0.0.1 --config other/node.toml")
+        .expect_failure(2, &["another certificate authority"]);
+
+    cluster.restart_missing();
+    cluster.assert_download(b"content");
+}
+
+#[test]
+fn node_refuses_the_data_directory_of_a_scheduler() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 0");
+    cluster.kill("scheduler-0");
+
+    cluster
+        .cep("node --data cluster/scheduler-0 --listen 127.0.0.1 --config cluster/node.toml")
+        .expect_failure(2, &["scheduler's data directory"]);
+
+    cluster.restart_missing();
+}
+
+#[test]
+fn node_changes_its_credential_name_only_after_forget_node() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    cluster
+        .cep("credential issue --role node --name other")
+        .expect_success();
+    let node_id = cluster.get_status()["nodes"][0]["id"].clone();
+    let forget = format!("forget-node {}", node_id.as_str().unwrap());
+    let start = "node --data cluster/node-0 --listen 127.0.0.1 --config cluster/node-other.toml";
+    cluster.kill("node-0");
+
+    cluster
+        .cep(start)
+        .expect_failure(1, &["permission denied", &forget]);
+
+    wait_until("forget-node", || {
+        cluster.cep(&forget).run().status == Some(0)
+    });
+    let _node = cluster.cep(start).spawn();
+    cluster.assert_download(b"content");
+}
+
+#[test]
+fn node_keeps_its_hashes_while_the_scheduler_runs_on_an_empty_disk() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 1");
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    cluster.cep("seal ocean@v1").expect_success();
+    let restart_scheduler_after = |script| {
+        cluster.kill("scheduler-0");
+        cluster.build_script(script).expect_success();
+        cluster.restart_missing();
+    };
+
+    restart_scheduler_after("mv cluster/scheduler-0 unmounted");
+    wait_until("the node's comparison with the catalog", || {
+        let log = fs::read_to_string(cluster.get_path("cluster/logs/node-0.log")).unwrap();
+        log.contains("keeping the hashes of ocean@v1")
+    });
+    restart_scheduler_after("rm -r cluster/scheduler-0 && mv unmounted cluster/scheduler-0");
+    cluster.assert_download(b"content");
+
+    // A new log has the same entries so far, so the next version gets the ID of the kept one.
+    restart_scheduler_after("rm -r cluster/scheduler-0");
+    cluster.publish_part("ocean@v2", "a", 0, b"other bytes", 0..11);
+    cluster.cep("seal ocean@v2").expect_success();
+    cluster.cep("get ocean@v2 --output second").expect_success();
+    assert_content(&cluster.get_path("second"), b"other bytes");
+}

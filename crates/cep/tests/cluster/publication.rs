@@ -156,6 +156,9 @@ fn seal_names_an_unreachable_node_and_omits_it_only_on_request() {
         .cep("seal ocean@v1")
         .expect_failure(2, &["node-1", "unreachable"]);
     cluster
+        .cep("seal ocean@v1 --ignore-lost-parts")
+        .expect_failure(2, &["--expect-files"]);
+    cluster
         .cep("seal ocean@v1 --ignore-lost-parts --expect-files 1")
         .expect_success();
 
@@ -240,4 +243,25 @@ fn seal_omits_the_parts_of_a_version_that_the_schedulers_have_lost() {
         .cep("seal ocean@v1 --expect-files 1")
         .expect_success();
     cluster.assert_download(b"content");
+}
+
+#[test]
+fn link_that_leaves_the_directory_is_reported_and_stays_at_its_first_target() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("inputs/grid", "grid");
+    cluster.write_file("inputs/other", "else");
+    cluster
+        .build_script("mkdir run && ln -s ../inputs/grid run/a")
+        .expect_success();
+
+    let outcome = cluster
+        .cep("publish ocean@v1 run --node cluster/node-0")
+        .expect_success();
+
+    assert!(outcome.stderr.contains("inputs/grid"), "{outcome}");
+    cluster
+        .build_script("ln -sf ../inputs/other run/a")
+        .expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.assert_download(b"grid");
 }

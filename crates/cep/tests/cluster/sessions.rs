@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId, VersionName};
+use cep_layout::{NodeId, PeerId, RequestId, Selection, SelectionItem, VersionId, VersionName};
 use cep_messages::admin::{AdminCall, RequestState};
 use cep_messages::catalog::{CatalogCall, PublishRequest, SealOptions};
 use cep_messages::publication::{PublicationId, TaskId, TaskOutput};
@@ -53,7 +53,9 @@ impl Fixture {
 
     /// Returns the registration of [`REQUEST`] for the first `byte_count` bytes.
     fn create_registration(&self, byte_count: u64) -> Registration {
-        let selection = Arc::new(Selection::from_extent(0, (0..byte_count).into()).unwrap());
+        let selection = Arc::new(
+            Selection::new([SelectionItem::new(0, Some((0..byte_count).into()))]).unwrap(),
+        );
         Registration::Worker(WorkerRegistration {
             request: REQUEST,
             version: self.version,
@@ -84,7 +86,8 @@ impl Fixture {
     fn list_restricted_calls(&self) -> Vec<(Role, Call)> {
         let (name, node, version) = (create_version_name(), NodeId(1), self.version);
         let (holder, stage_id, address) = (PeerId(1), 1, ([127, 0, 0, 1], 0).into());
-        let selection = Arc::new(Selection::from_extent(0, (0..1).into()).unwrap());
+        let selection =
+            Arc::new(Selection::new([SelectionItem::new(0, Some((0..1).into()))]).unwrap());
         let register = |registration| Call::Register {
             instance: InstanceId(1),
             registration,
@@ -135,7 +138,7 @@ impl Fixture {
                 result: Ok(TaskOutput::Done),
             }),
             Call::Catalog(CatalogCall::GetNodeVersions {
-                versions: vec![version],
+                versions: vec![(version, None)],
             }),
             Call::Catalog(CatalogCall::GetNodeRecords {
                 node,

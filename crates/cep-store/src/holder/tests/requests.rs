@@ -1,6 +1,6 @@
 //! Block requests from peers that do not follow the protocol.
 
-use cep_layout::{LEAF_BYTES, RequestLayout, Selection};
+use cep_layout::{LEAF_BYTES, RequestLayout, Selection, SelectionItem};
 use rand::Rng;
 
 use super::*;
@@ -38,7 +38,7 @@ fn holder_and_relay_answer_any_request_with_a_payload_of_its_shape() {
     let parts = [(0..FILE_BYTES).into(), parse_extent("0:700:1000:600")];
     let sealed = Sealed::new(&holder.content, &parts);
     holder.writer.bind_parts(&sealed.get_records()).unwrap();
-    let selection = Selection::from_extent(0, (0..FILE_BYTES).into()).unwrap();
+    let selection = Selection::new([SelectionItem::new(0, Some((0..FILE_BYTES).into()))]).unwrap();
     let layout = RequestLayout::new(
         sealed.version,
         selection,

@@ -49,7 +49,7 @@ pub struct Arguments {
     #[arg(long, short, value_name = "PATH", required_unless_present = "dry_run")]
     #[arg(value_parser = PathBufValueParser::new().try_map(refuse_stdout))]
     pub output: Option<PathBuf>,
-    /// Replace an existing output, and the state of another request
+    /// Replace an existing output, a directory with all files in it, and the state of another request
     #[arg(long)]
     overwrite: bool,
     /// Print one JSON object per line: events, then a summary

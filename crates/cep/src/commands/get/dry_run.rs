@@ -3,16 +3,23 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentRecord};
+use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentRecord, VersionInfo};
+use cep_messages::admin::Overview;
 use cep_peer::{Error, ErrorKind, Query, SchedulerClient, Summary, UnavailableRange};
 use cep_transport::Config;
 
 use super::json::MAX_UNAVAILABLE_ENTRIES;
+use crate::terminal::print_diagnostic;
 
 /// Returns the summary that a transfer of `query` is expected to end with.
 pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Error> {
     let layout = query.resolve(&SchedulerClient::new(config)?).await?.layout;
-    let live_nodes = fetch_live_nodes(config).await?;
+    let overview = fetch_overview(config).await?;
+    let live_nodes = overview
+        .nodes
+        .iter()
+        .filter(|node| node.is_alive == Some(true));
+    let live_nodes: BTreeSet<NodeId> = live_nodes.map(|node| node.id).collect();
     let lost_segments: Vec<&SegmentRecord> = layout
         .segments()
         .iter()
@@ -27,6 +34,9 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
         .iter()
         .map(|segment| layout.get_selected_extent(segment.id).byte_count())
         .sum();
+    if lost_bytes == 0 {
+        warn_about_incomplete_copies(&overview, layout.version());
+    }
     let requested_bytes = layout.requested_bytes();
     let error = (lost_bytes > 0).then(|| {
         let message =
@@ -41,18 +51,33 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
     })
 }
 
-async fn fetch_live_nodes(config: &Config) -> Result<BTreeSet<NodeId>, Error> {
+async fn fetch_overview(config: &Config) -> Result<Overview, Error> {
     let status = cep_peer::get_cluster_status(config).await?;
     let (Some(_), Some(overview)) = (status.leader, status.overview) else {
         return Err(Error::retry(
             "there is no leader, so the liveness of the nodes is unknown",
         ));
     };
-    let nodes = overview
-        .nodes
+    Ok(overview)
+}
+
+/// A live holder may have only a part of a segment, or a damaged copy. The status has only the
+/// total of such bytes.
+fn warn_about_incomplete_copies(overview: &Overview, version: &VersionInfo) {
+    let status = overview
+        .versions
         .iter()
-        .filter(|node| node.is_alive == Some(true));
-    Ok(nodes.map(|node| node.id).collect())
+        .find(|status| status.id == version.id);
+    let byte_count = status
+        .and_then(|status| status.availability)
+        .map_or(0, |availability| availability.unavailable_bytes);
+    if byte_count > 0 {
+        print_diagnostic(format_args!(
+            "warning: up to {byte_count} bytes of {} have no intact copy on a live node, and the \
+             request may include some of them",
+            version.name
+        ));
+    }
 }
 
 /// Returns the selected bytes of `segments`, sorted and merged. A strided selection can have

@@ -110,7 +110,7 @@ impl Reporter {
         match (&summary.error, &self.output) {
             (Some(_), _) => {}
             (None, None) => print_line(format_args!(
-                "The request has {} bytes ({}), all on live nodes.",
+                "The request has {} bytes ({}), all in segments with a live holder.",
                 summary.requested_bytes,
                 format_bytes(summary.requested_bytes)
             )),
