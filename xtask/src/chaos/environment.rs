@@ -37,7 +37,7 @@ impl Environment {
                 .is_ok();
         if !has_namespaces {
             eprintln!(
-                "skipped without root and iproute2: partitions, full disks, byte counts of interfaces"
+                "skipped without root and iproute2: partitions, full disks, stages, byte counts of interfaces"
             );
         }
         let can_block_reads = block_reads(&[]).is_ok();

@@ -40,7 +40,7 @@ pub struct Arguments {
     /// How long faults are injected, for example `30s`. Open requests then run to their end.
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// The number of independent clusters. Each needs about a quarter of a core and 500 MB.
+    /// The number of independent clusters. Each needs about half a core and 500 MB.
     #[arg(long, default_value_t = 2)]
     clusters: u64,
     /// The executable to test. By default, the release binary is built.
