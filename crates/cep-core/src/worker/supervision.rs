@@ -10,8 +10,8 @@ use super::assignment::ActiveAssignment;
 use super::sources::Silence;
 use super::{Action, UnavailableReason, Worker};
 
-/// The interval of the check while there are assignments, and otherwise.
-const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval of the check while there are assignments or queued probes, and otherwise.
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 /// A check that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
@@ -86,7 +86,7 @@ impl Worker {
 
     pub(super) fn get_next_check(&self) -> Duration {
         self.checked_at
-            + if self.assignments.is_empty() {
+            + if self.assignments.is_empty() && !self.availability.has_queued_probes() {
                 IDLE_CHECK_INTERVAL
             } else {
                 CHECK_INTERVAL
@@ -108,7 +108,8 @@ impl Worker {
             .find_silent(now, self.window.get_mean_round_trip())
         {
             match silence {
-                Silence::NeedsProbe => self.probe(now, address),
+                Silence::NeedsProbe => _ = self.probe(now, address),
+                Silence::Stalled if self.is_awaiting_probe(now, address) => {}
                 Silence::Stalled => self.disconnect(address),
             }
         }
@@ -120,11 +121,18 @@ impl Worker {
         }
     }
 
-    fn probe(&mut self, now: Duration, address: SocketAddr) {
-        let is_new = self
-            .sources
-            .open(now, address)
-            .is_some_and(|source| !std::mem::replace(&mut source.is_probe_pending, true));
+    fn is_awaiting_probe(&mut self, now: Duration, address: SocketAddr) -> bool {
+        let source = self.sources.get_mut(address);
+        source.is_some_and(|source| source.pull_count == 0)
+            && self.availability.is_probe_running(now, address)
+    }
+
+    /// Sends a probe unless one is pending. Returns false if no connection is free for it.
+    fn probe(&mut self, now: Duration, address: SocketAddr) -> bool {
+        let Some(source) = self.sources.open(now, address) else {
+            return false;
+        };
+        let is_new = !std::mem::replace(&mut source.is_probe_pending, true);
         self.actions.extend(
             self.sources
                 .take_evicted()
@@ -133,6 +141,19 @@ impl Worker {
         );
         if is_new {
             self.actions.push_back(Action::Probe(address));
+        }
+        true
+    }
+
+    /// Closes the connection of an unanswered probe, unless it has pulls. That is no failure.
+    fn cancel_probe(&mut self, address: SocketAddr) {
+        if self
+            .sources
+            .get_mut(address)
+            .is_some_and(|source| source.pull_count == 0)
+        {
+            self.sources.remove(address);
+            self.actions.push_back(Action::Disconnect(address));
         }
     }
 
@@ -144,8 +165,13 @@ impl Worker {
     /// Probes the holders of ranges without evidence, and pulls directly from those that answer.
     fn recover_ranges(&mut self, now: Duration) {
         let recovery = self.availability.plan_recovery(now, &self.coverage);
-        for address in recovery.probes {
-            self.probe(now, address);
+        for address in recovery.probes.cancelled {
+            self.cancel_probe(address);
+        }
+        for address in recovery.probes.added {
+            if self.probe(now, address) {
+                self.availability.handle_probe_sent(now, address);
+            }
         }
         if !recovery.unplanned.is_empty() && now >= self.next_refresh_at {
             self.next_refresh_at = now + REFRESH_INTERVAL;

@@ -20,8 +20,10 @@ pub(super) struct Holder {
     pub has_answered: bool,
     /// Whether this worker's last attempt to reach the holder failed.
     pub is_failing: bool,
-    /// The first failed attempt since the holder last answered or this process was last paused.
+    /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
     pub failing_since: Option<Duration>,
+    /// When the probe was sent that has neither been answered nor ended.
+    pub probed_at: Option<Duration>,
     pub next_probe_at: Duration,
     pub next_retry_at: Duration,
 }
@@ -39,6 +41,7 @@ impl Holder {
     pub fn set_address(&mut self, address: SocketAddr) {
         if self.address.replace(address) != Some(address) {
             self.failing_since = None;
+            self.probed_at = None;
         }
     }
 
@@ -48,6 +51,7 @@ impl Holder {
             self.reported_live_at = self.reported_live_at.max(status_at);
             if !self.is_failing {
                 self.accept_status();
+                self.failing_since = self.probed_at;
             }
         }
     }
@@ -61,6 +65,7 @@ impl Holder {
         self.evidence_at = now;
         self.has_answered = true;
         self.is_failing = false;
+        self.probed_at = None;
         self.failing_since = None;
     }
 
@@ -68,13 +73,14 @@ impl Holder {
         self.evidence_at = self.evidence_at.min(attempt_at);
         self.has_answered = false;
         self.is_failing = true;
+        self.probed_at = None;
         self.failing_since.get_or_insert(attempt_at);
     }
 
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         self.evidence_at = now.min(self.evidence_at + pause);
         self.reported_live_at = now.min(self.reported_live_at + pause);
-        self.failing_since = None;
+        self.failing_since = self.probed_at.map(|_| now);
         self.denials = Denials::default();
     }
 }

@@ -3,10 +3,11 @@
 //! *Evidence* for a range is a verified block or a probe reply from one of its [`holder`]s, the
 //! leader's word that such a holder has a lease, or its word that [`relays`] have every byte of the
 //! range. A holder's [`denials`] cancel its evidence. Ranges without evidence first get
-//! [`recovery`] actions, and then a [`verdict`]. See `journal/unavailability.md`.
+//! [`probes`] and other [`recovery`], and then a [`verdict`]. See `journal/unavailability.md`.
 
 mod denials;
 mod holder;
+mod probes;
 mod recovery;
 mod relays;
 mod verdict;
@@ -49,6 +50,11 @@ pub(super) struct Availability {
     /// When the caller started to wait for the request.
     started_at: Option<Duration>,
     acknowledged_at: Option<Duration>,
+    /// The time of the first check since the acknowledgement or the last verified bytes.
+    idle_since: Option<Duration>,
+    /// Until this time every missing position is pulled directly.
+    starved_until: Duration,
+    has_queued_probes: bool,
 }
 
 impl Availability {
@@ -110,6 +116,7 @@ impl Availability {
     /// The leader's word counts again for a holder that this worker cannot reach while that
     /// holder's bytes arrive through other peers.
     pub fn handle_delivery(&mut self, positions: &RangeSet) {
+        self.idle_since = None;
         let Some(bounds) = positions.bounds() else {
             return;
         };
@@ -149,7 +156,9 @@ impl Availability {
             .saturating_sub(delay)
             .max(MIN_DENIAL_THRESHOLD);
         if let Some(holder) = self.holders.get_mut(&node) {
-            holder.denials.add(now, positions, reason, threshold);
+            // An assignment's fallbacks are also asked for each other's segments.
+            let denied = positions.intersect(&holder.positions);
+            holder.denials.add(now, &denied, reason, threshold);
         }
     }
 
@@ -166,6 +175,7 @@ impl Availability {
             holder.skip_pause(now, pause);
         }
         self.relays.skip_pause(now, pause);
+        self.idle_since = self.idle_since.map(|time| now.min(time + pause));
     }
 
     fn find_holders(&mut self, address: SocketAddr) -> impl Iterator<Item = &mut Holder> {

@@ -7,6 +7,7 @@ use cep_layout::{NodeId, RangeSet};
 
 use super::Availability;
 use super::holder::Holder;
+use super::probes::ProbePlan;
 use crate::leader::FIRST_STATUS_DELAY;
 use crate::worker::coverage::Coverage;
 
@@ -19,8 +20,11 @@ const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
 const RELAY_THRESHOLD: Duration = Duration::from_secs(5);
 /// The wait for the first status. After a late acknowledgement no holder has recent evidence.
 const FIRST_STATUS_TIMEOUT: Duration = FIRST_STATUS_DELAY.saturating_add(Duration::from_secs(1));
-/// The interval between the probes of one holder.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A worker that has received nothing for this long pulls directly, whatever the leader plans: the
+/// leader's limits on busy holders have no deadline. It goes on for a short time only, because
+/// thousands of workers may be waiting for the same holder.
+const STARVATION_THRESHOLD: Duration = Duration::from_secs(22);
+const STARVATION_PULL_DURATION: Duration = Duration::from_secs(2);
 /// The interval at which a holder is asked again for the ranges that it has denied.
 const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -36,7 +40,7 @@ pub struct DirectPull {
 /// What the worker should do about ranges that lack evidence.
 #[derive(Default)]
 pub struct Recovery {
-    pub probes: Vec<SocketAddr>,
+    pub probes: ProbePlan,
     pub direct_pulls: Vec<DirectPull>,
     /// The missing positions that the leader cannot be relied on to assign.
     pub unplanned: RangeSet,
@@ -51,9 +55,12 @@ impl Availability {
         let lost = subtract_relayed(coverage.intersect_missing(&self.repeatedly_lost));
         let unconfirmed = self.find_unconfirmed();
         let mut recovery = Recovery {
-            unplanned: unsupported.union(&lost),
+            unplanned: unsupported
+                .union(&lost)
+                .union(&self.find_starved(now, coverage)),
             ..Recovery::default()
         };
+        let mut probed_nodes = Vec::new();
         for (&node, holder) in &mut self.holders {
             let Some(address) = holder.address else {
                 continue;
@@ -67,8 +74,8 @@ impl Availability {
             } else {
                 &recovery.unplanned
             });
-            if holder.take_probe(now, &needed, coverage) {
-                recovery.probes.push(address);
+            if holder.needs_probe(now, &needed, coverage) {
+                probed_nodes.push(node);
             }
             if needed.is_empty() || !holder.allows_direct_pulls(now) {
                 continue;
@@ -86,7 +93,20 @@ impl Availability {
                     is_retry,
                 }));
         }
+        recovery.probes = self.plan_probes(now, &probed_nodes);
         recovery
+    }
+
+    /// Returns all missing positions while the worker is starved, and otherwise none.
+    fn find_starved(&mut self, now: Duration, coverage: &Coverage) -> RangeSet {
+        if now >= *self.idle_since.get_or_insert(now) + STARVATION_THRESHOLD {
+            self.starved_until = now + STARVATION_PULL_DURATION;
+        }
+        if now < self.starved_until {
+            coverage.get_missing()
+        } else {
+            RangeSet::new()
+        }
     }
 
     /// Returns the missing positions that every holder has denied or has no recent evidence for.
@@ -110,15 +130,9 @@ impl Availability {
 }
 
 impl Holder {
-    /// Returns whether a probe is due, and if so schedules the next one.
-    fn take_probe(&mut self, now: Duration, needed: &RangeSet, coverage: &Coverage) -> bool {
+    fn needs_probe(&self, now: Duration, needed: &RangeSet, coverage: &Coverage) -> bool {
         let is_stale = now >= self.evidence_at + PROBE_THRESHOLD && !needed.is_empty();
-        let is_failing = self.is_failing && coverage.has_missing(&self.positions);
-        let is_due = (is_stale || is_failing) && now >= self.next_probe_at;
-        if is_due {
-            self.next_probe_at = now + PROBE_INTERVAL;
-        }
-        is_due
+        is_stale || (self.is_failing && coverage.has_missing(&self.positions))
     }
 
     fn allows_direct_pulls(&self, now: Duration) -> bool {

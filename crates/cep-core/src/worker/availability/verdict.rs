@@ -15,7 +15,7 @@ pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
 const RELAY_THRESHOLD: Duration = Duration::from_secs(16);
 /// A holder counts as unreachable only after failing for this long. Evidence can be old merely
 /// because the holder was not needed, and one reset or failed proof must then not end the request.
-const FAILURE_THRESHOLD: Duration = Duration::from_secs(4);
+pub(super) const FAILURE_THRESHOLD: Duration = Duration::from_secs(4);
 
 /// Why a range is unavailable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,5 +1,7 @@
 //! Scripted scenarios for one worker. The simulator covers random faults across many.
 
+mod availability;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +52,9 @@ struct Scenario {
     served: [RangeSet; 2],
     reports: Vec<WorkerReport>,
     status: Option<SourceStatus>,
+    /// How long a source takes to answer a probe, and the replies that are on their way.
+    probe_delay: Duration,
+    probe_replies: BTreeMap<SocketAddr, Duration>,
 }
 
 impl Scenario {
@@ -100,6 +105,8 @@ impl Scenario {
             served: Default::default(),
             reports: Vec::new(),
             status: Some(SourceStatus::default()),
+            probe_delay: Duration::ZERO,
+            probe_replies: BTreeMap::new(),
         }
     }
 
@@ -130,6 +137,12 @@ impl Scenario {
             }
             while let Some(action) = self.worker.poll_action(self.now) {
                 self.execute(action, behavior);
+            }
+            for (address, _) in self
+                .probe_replies
+                .extract_if(.., |_, time| *time <= self.now)
+            {
+                self.worker.handle_probe_reply(self.now, address, true);
             }
             self.now += TICK;
         }
@@ -173,11 +186,13 @@ impl Scenario {
                     positions: RangeSet::new(),
                 };
                 if behavior(address.port() - 1000, &block).is_some() {
-                    self.worker.handle_probe_reply(self.now, address, true);
+                    self.probe_replies
+                        .insert(address, self.now + self.probe_delay);
                 }
             }
             Action::Report(report) => self.reports.push(report),
-            Action::Disconnect(_) | Action::RefreshHolders | Action::AnnounceUnavailable => {}
+            Action::Disconnect(address) => _ = self.probe_replies.remove(&address),
+            Action::RefreshHolders | Action::AnnounceUnavailable => {}
         }
     }
 
@@ -287,175 +302,6 @@ fn child_waits_only_for_an_assignment_of_lower_rank() {
 }
 
 #[test]
-fn worker_without_a_leader_pulls_from_the_holders() {
-    let mut scenario = Scenario::new();
-    scenario.status = None;
-    scenario.run(Duration::from_secs(9), &serve_all);
-    assert_eq!(scenario.served, [RangeSet::new(), RangeSet::new()]);
-    scenario.run(Duration::from_secs(3), &serve_all);
-    scenario.assert_complete();
-}
-
-#[test]
-fn ranges_of_a_silent_holder_become_unavailable_and_are_taken_back() {
-    let mut scenario = Scenario::new();
-    scenario.status = Some(SourceStatus {
-        silent_holders: vec![NodeId(1)],
-        ..SourceStatus::default()
-    });
-    let serve_first = |source, _: &ClaimedBlock| (source == 0).then_some(BlockOutcome::Complete);
-    scenario.run(UNAVAILABLE_THRESHOLD - TICK, &serve_first);
-    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
-    scenario.run(Duration::from_secs(1), &serve_first);
-    let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
-    assert_eq!(
-        scenario.list_unavailable(),
-        (expected, vec![UnavailableReason::Unreachable])
-    );
-    assert_eq!(
-        scenario.worker.get_completion(),
-        None,
-        "segment 0 is still available"
-    );
-    scenario.assign(1, 0..25, &[0]);
-    scenario.run(Duration::from_secs(1), &serve_first);
-    assert_eq!(
-        scenario.worker.get_completion(),
-        Some(Completion::Unavailable)
-    );
-    scenario.run(Duration::from_secs(6), &serve_all);
-    scenario.assert_complete();
-}
-
-/// Returns a scenario in which holder 1 has no lease, and relays have the cells `relayed`.
-fn start_with_lost_segment(relayed: std::ops::Range<u64>) -> Scenario {
-    let mut scenario = Scenario::new();
-    scenario.assign(1, 0..25, &[0]);
-    scenario.status = Some(SourceStatus {
-        silent_holders: vec![NodeId(1)],
-        lost_cells: (25..65).into(),
-        relayed_cells: relayed.into(),
-    });
-    scenario
-}
-
-fn serve_except_second_holder(source: u16, _: &ClaimedBlock) -> Option<BlockOutcome> {
-    (source != 1).then_some(BlockOutcome::Complete)
-}
-
-/// Assigns each of `cells` to a relay in turn, and runs for a second after each.
-fn relay_slowly(scenario: &mut Scenario, cells: std::ops::Range<u64>, behavior: Behavior) {
-    for cell in cells {
-        scenario.assign(cell, cell..cell + 1, &[2]);
-        scenario.run(Duration::from_secs(1), behavior);
-    }
-}
-
-#[test]
-fn relays_postpone_the_report_of_claimed_cells_only() {
-    let mut scenario = start_with_lost_segment(25..64);
-    relay_slowly(&mut scenario, 25..46, &serve_except_second_holder);
-    let expected = scenario
-        .layout
-        .get_selected_bytes(1, 63 << CELL_SHIFT..FILE_BYTES);
-    assert_eq!(scenario.list_unavailable().0, expected);
-    relay_slowly(&mut scenario, 46..60, &serve_except_second_holder);
-    assert_eq!(scenario.list_unavailable().0, expected);
-}
-
-#[test]
-fn claim_without_deliveries_postpones_neither_the_report_nor_the_exit() {
-    let mut scenario = start_with_lost_segment(25..65);
-    relay_slowly(&mut scenario, 25..46, &|source, _| match source {
-        0 => Some(BlockOutcome::Complete),
-        1 => None,
-        _ => Some(BlockOutcome::absent(Absence::NotHeld)),
-    });
-    let completion = scenario.worker.get_completion();
-    assert_eq!(completion, Some(Completion::Unavailable));
-}
-
-#[test]
-fn request_lasts_while_relays_deliver_reported_cells() {
-    let mut scenario = start_with_lost_segment(0..0);
-    relay_slowly(&mut scenario, 25..55, &serve_except_second_holder);
-    assert!(!scenario.list_unavailable().0.is_empty());
-    assert_eq!(scenario.worker.get_completion(), None);
-    scenario.run(Duration::from_secs(6), &serve_except_second_holder);
-    let completion = scenario.worker.get_completion();
-    assert_eq!(completion, Some(Completion::Unavailable));
-}
-
-#[test]
-fn holder_with_a_late_lease_is_not_asked_for_relayed_cells() {
-    let mut scenario = start_with_lost_segment(25..65);
-    relay_slowly(&mut scenario, 25..65, &|source, _| {
-        assert_ne!(source, 1, "the holder got a pull or a probe");
-        Some(BlockOutcome::Complete)
-    });
-    scenario.assert_complete();
-}
-
-#[test]
-fn wait_for_the_acknowledgement_counts_toward_the_report() {
-    let silence = |source, _: &ClaimedBlock| (source == 0).then_some(BlockOutcome::Complete);
-    let denial = |source, block: &ClaimedBlock| {
-        silence(source, block).or(Some(BlockOutcome::absent(Absence::NotHeld)))
-    };
-    for behavior in [&silence as Behavior, &denial] {
-        let mut scenario = Scenario::new_unacknowledged();
-        scenario
-            .worker
-            .handle_earlier_failure(get_source(1).address);
-        scenario.status = None;
-        scenario.run(Duration::from_secs(22), behavior);
-        scenario.worker.handle_attached();
-        scenario.status = Some(SourceStatus::default());
-        scenario.assign(1, 0..25, &[0]);
-        scenario.assign(2, 25..65, &[1]);
-        scenario.run(Duration::from_secs(5), behavior);
-        let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
-        assert_eq!(scenario.list_unavailable().0, expected);
-    }
-}
-
-#[test]
-fn damaged_group_is_reported_exactly() {
-    let mut scenario = Scenario::new();
-    scenario.assign(1, 0..25, &[0]);
-    scenario.assign(2, 25..65, &[1]);
-    scenario.run(Duration::from_secs(22), &|_, block| {
-        let served = block.leaves.subtract(&(64..128).into());
-        Some(if served == block.leaves {
-            BlockOutcome::Complete
-        } else {
-            BlockOutcome::Partial {
-                served,
-                reason: Absence::Damaged,
-            }
-        })
-    });
-    let expected = scenario.layout.get_selected_bytes(0, 16_384..32_768);
-    assert_eq!(
-        scenario.list_unavailable(),
-        (expected, vec![UnavailableReason::Corrupt])
-    );
-    assert_eq!(
-        scenario.worker.get_completion(),
-        Some(Completion::Unavailable)
-    );
-}
-
-#[test]
-fn pause_of_the_worker_is_no_evidence_against_holders() {
-    let mut scenario = Scenario::new();
-    scenario.status = None;
-    scenario.now += Duration::from_secs(60);
-    scenario.run(Duration::from_secs(5), &|_, _| None);
-    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
-}
-
-#[test]
 fn resumed_leaves_are_pulled_again_only_if_corrupt() {
     let mut scenario = Scenario::new();
     let resumed = scenario.layout.get_selected_leaves(0, 0..FILE_BYTES);
@@ -471,37 +317,4 @@ fn resumed_leaves_are_pulled_again_only_if_corrupt() {
     scenario.assign(2, ALL_CELLS, &[2]);
     scenario.run(Duration::from_secs(1), &serve_all);
     scenario.assert_complete();
-}
-
-#[test]
-fn denial_that_the_holder_does_not_repeat_is_not_reported() {
-    let mut scenario = Scenario::new();
-    scenario.assign(1, 0..25, &[0]);
-    scenario.run(TICK, &|_, _| Some(BlockOutcome::absent(Absence::Damaged)));
-    // The holder answers probes, but has not come to the repeated pulls.
-    scenario.run(Duration::from_secs(25), &|_, block| {
-        block.leaves.is_empty().then_some(BlockOutcome::Complete)
-    });
-    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
-}
-
-#[test]
-fn range_that_two_replicas_have_lost_is_reported() {
-    let mut scenario = Scenario::new();
-    let mut segments = scenario.layout.segments().to_vec();
-    for segment in &mut segments {
-        segment.holders = vec![NodeId(0), NodeId(1)];
-    }
-    scenario.worker.set_holders(scenario.now, &segments, []);
-    // The lost range fits one pull, which the first holder's retry claims entirely.
-    scenario.assign(1, 1..65, &[0]);
-    scenario.run(TICK, &serve_all);
-    scenario.assign(2, 0..1, &[0, 1]);
-    scenario.run(Duration::from_secs(25), &|_, _| {
-        Some(BlockOutcome::absent(Absence::NotHeld))
-    });
-    assert_eq!(
-        scenario.worker.get_completion(),
-        Some(Completion::Unavailable)
-    );
 }
