@@ -64,7 +64,7 @@ impl WorkerStore {
             }
             self.check_all_if_cheap();
             self.check_complete()?;
-            output.install_output(&output.paths.payload)?;
+            output.install_output(&output.paths.payload, None)?;
             output.complete()?;
         }
         durability.is_finished = true;
@@ -129,8 +129,15 @@ impl OutputLock {
         .try_for_each(|directory| sync_directory(directory).context("fsync", directory))?)
     }
 
-    /// Durably renames `source` to the output.
-    pub(super) fn install_output(&self, source: &Path) -> Result<(), StoreError> {
+    /// Durably renames `source` to the output, and `index` to its index.
+    ///
+    /// Only its index reveals that a packed output is partial, so the index changes only while there
+    /// is no output.
+    pub(super) fn install_output(
+        &self,
+        source: &Path,
+        index: Option<&Path>,
+    ) -> Result<(), StoreError> {
         let output = &self.paths.output;
         let replaced_path = self.paths.directory.join("replaced");
         let existing = get_metadata(output)?;
@@ -138,11 +145,15 @@ impl OutputLock {
             let path = output.clone();
             return Err(StoreError::OutputExists { path });
         }
-        self.remove_output_index()?;
+        let changes_index = index.is_some() || self.has_output_index();
         // Only a file can replace another one in a single rename.
-        if existing.is_some_and(|metadata| metadata.is_dir() || source.is_dir()) {
+        if existing.is_some_and(|metadata| changes_index || metadata.is_dir() || source.is_dir()) {
             remove_path(&replaced_path)?;
             fs::rename(output, &replaced_path).context("replace", output)?;
+            self.sync_directories()?;
+        }
+        if changes_index {
+            self.replace_index(index)?;
         }
         fs::rename(source, output).context("create", output)?;
         self.sync_directories()?;

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cep_layout::{FileId, FileRecord, LEAF_BYTES, RangeSet, SegmentRecord};
 use cep_proof::get_leaf_bytes;
@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::WorkerStore;
 use super::error::StoreError;
 use super::payload::Payload;
-use super::state::{OutputLock, get_metadata, remove_path};
+use super::state::{OutputLock, get_metadata};
 use crate::files::{append_suffix, get_parent_directory, sync_directory};
 use crate::io_error::IoContext;
 
@@ -106,8 +106,14 @@ impl<'a, W: Write> EntryWriter<'a, W> {
 }
 
 impl WorkerStore {
-    /// Atomically writes the index of a finished packed output, and returns its path.
-    pub fn write_index(&self) -> Result<PathBuf, StoreError> {
+    /// Atomically writes the index of a finished packed output.
+    pub fn write_index(&self) -> Result<(), StoreError> {
+        self.get_output()?
+            .replace_index(Some(&self.prepare_index()?))
+    }
+
+    /// Writes and syncs the index of the held bytes in the state directory, and returns its path.
+    pub(super) fn prepare_index(&self) -> Result<PathBuf, StoreError> {
         let output = self.get_output()?;
         if !matches!(self.payload, Payload::Packed(_)) {
             return Err(StoreError::Unsupported("only a packed output has an index"));
@@ -135,10 +141,8 @@ impl WorkerStore {
         entries
             .finish()
             .and_then(|()| file.sync_all())
-            .and_then(|()| fs::rename(&temporary_path, &path))
-            .and_then(|()| sync_directory(get_parent_directory(&path)))
             .context("write", &path)?;
-        Ok(path)
+        Ok(temporary_path)
     }
 
     fn write_index_header(&self, writer: &mut impl Write) -> io::Result<()> {
@@ -201,19 +205,23 @@ impl OutputLock {
         append_suffix(&self.paths.output, ".index.json")
     }
 
-    fn has_output_index(&self) -> bool {
+    pub(super) fn has_output_index(&self) -> bool {
         let mut header = [0; HEADER.len()];
         let result =
             File::open(self.get_index_path()).and_then(|mut file| file.read_exact(&mut header));
         result.is_ok() && header == HEADER.as_bytes()
     }
 
-    /// Removes the index of the previous output, which would not describe the next one.
-    pub(super) fn remove_output_index(&self) -> Result<(), StoreError> {
-        if self.has_output_index() {
-            remove_path(&self.get_index_path())
-        } else {
-            Ok(())
-        }
+    /// Durably renames `source` to the index. Without a source, it removes the index.
+    pub(super) fn replace_index(&self, source: Option<&Path>) -> Result<(), StoreError> {
+        let path = self.get_index_path();
+        source
+            .map_or_else(
+                || fs::remove_file(&path),
+                |source| fs::rename(source, &path),
+            )
+            .and_then(|()| sync_directory(get_parent_directory(&path)))
+            .context("replace", &path)?;
+        Ok(())
     }
 }

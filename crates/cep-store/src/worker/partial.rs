@@ -31,15 +31,15 @@ impl WorkerStore {
         self.sync()?;
         let copy_path = output.get_copy_path();
         remove_path(&copy_path)?;
-        let byte_count = match &self.payload {
-            Payload::Tree(tree) => self.copy_complete_files(tree, output, &copy_path)?,
-            _ => self.copy_held_bytes(output, &copy_path)?,
+        let (byte_count, index_path) = match &self.payload {
+            Payload::Tree(tree) => (self.copy_complete_files(tree, output, &copy_path)?, None),
+            _ => (
+                self.copy_held_bytes(output, &copy_path)?,
+                Some(self.prepare_index()?),
+            ),
         };
         output.record_partial_output(&copy_path)?;
-        output.install_output(&copy_path)?;
-        if matches!(self.payload, Payload::Packed(_)) {
-            self.write_index()?;
-        }
+        output.install_output(&copy_path, index_path.as_deref())?;
         Ok(byte_count)
     }
 

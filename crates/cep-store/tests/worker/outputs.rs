@@ -115,7 +115,7 @@ fn rerun_accepts_an_intact_output_and_refuses_a_modified_one() {
 fn foreign_output_is_replaced_only_with_overwrite_and_only_at_the_end() {
     let version = Version::generate_file(1);
     let (layout, output) = (version.select(None), Output::new(OutputForm::Packed));
-    fs::write(&output.path, "precious").unwrap();
+    fs::write(&output.path, "user data").unwrap();
     assert!(matches!(
         output.try_open(&layout, false),
         Err(StoreError::OutputExists { .. })
@@ -128,7 +128,7 @@ fn foreign_output_is_replaced_only_with_overwrite_and_only_at_the_end() {
         output.try_open(&layout, false),
         Err(StoreError::OutputExists { .. })
     ));
-    assert_eq!(output.read(), b"precious");
+    assert_eq!(output.read(), b"user data");
     assert_eq!(
         complete(&output.try_open(&layout, true).unwrap(), &version),
         (200_000, 0)
@@ -142,12 +142,12 @@ fn output_that_appears_during_the_transfer_is_kept() {
     let output = Output::new(OutputForm::Packed);
     let store = output.open(&version.select(None));
     pull_missing(&store, &version);
-    fs::write(&output.path, "precious").unwrap();
+    fs::write(&output.path, "user data").unwrap();
     assert!(matches!(
         store.finish(),
         Err(StoreError::OutputExists { .. })
     ));
-    assert_eq!(output.read(), b"precious");
+    assert_eq!(output.read(), b"user data");
 }
 
 #[test]
@@ -254,11 +254,26 @@ fn partial_packed_output_has_the_held_ranges_and_a_later_run_completes_it() {
 }
 
 #[test]
+fn partial_output_never_appears_without_its_index() {
+    let version = Version::generate_file(1);
+    let (layout, output) = (version.select(None), Output::new(OutputForm::Packed));
+    let index_path = output.path.with_file_name("out.index.json");
+    // A directory makes the rename of the index fail, which stops the run where a kill would.
+    fs::create_dir(&index_path).unwrap();
+    let store = output.try_open(&layout, true).unwrap();
+    pull_segment(&store, &version, 1);
+
+    assert!(store.finish_partial().is_err());
+
+    assert!(!output.path.exists());
+}
+
+#[test]
 fn modified_partial_output_is_kept() {
     let version = Version::generate_file(1);
     let (layout, output) = (version.select(None), Output::new(OutputForm::Packed));
     output.open(&layout).finish_partial().unwrap();
-    fs::write(&output.path, "precious").unwrap();
+    fs::write(&output.path, "user data").unwrap();
     assert!(matches!(
         output.try_open(&layout, false),
         Err(StoreError::OutputExists { .. })
