@@ -2,9 +2,10 @@
 
 A model that wrote none of the code read all product crates except the planner and the simulators,
 and the Python package. It looked for wrong results, lost data, silent hangs, panics on foreign bytes
-and unbounded growth under default settings.
+and unbounded growth under default settings. A second model repeated that later, and also tried the
+libraries around the Python package in other versions and file formats.
 
-## Faults, all fixed
+## Faults of the first audit, all fixed
 
 *Reproduced* means with real processes and the executable from before the fix.
 
@@ -23,6 +24,31 @@ and unbounded growth under default settings.
 | Hashing a large existing output used up the 22 s for the acknowledgement | Read; no test | The registration gets at least 5 s |
 | A panic in a transfer made an embedding process wait forever | Read; no test | It reaches the caller |
 | `publish` synced only the direct parent of a published file | Read; no test | It syncs all directories above it |
+
+## Faults of the second audit, all fixed
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| **`read_dataset` returned wrong values without an error** for a NetCDF-4 variable whose only unlimited dimension is not the first, in the file format of HDF5 1.10. `H5Dchunk_iter` of HDF5 2.0 reports its chunks under permuted coordinates | Reproduced. Of 216 combinations of format, maximum shape, filter and allocation time, exactly those 32 differ from `read_direct_chunk` | h5netcdf reads such a variable |
+| **zarr-python 2 read an unavailable chunk as NaN.** Its store takes every `OSError` for an absent key. The first audit had read only version 3 | Reproduced with 2.18.7 | While that version is imported, `cat` raises `RuntimeError`. The errors stay `OSError`s otherwise, since callers of a file expect that |
+| **A node deleted all its hashes when the scheduler started on an empty disk**, such as an unmounted volume, or when it got another cluster's configuration. The right disk then had a catalog without any holder | Read | It deletes only what the catalog knows as removed, or what has lost its name or ID to a new version. The directory records its authority |
+| A node on a scheduler's data directory took the file `identity` for damaged, and overwrote it | Read, after `cep publish` had called that file damaged | A record with a valid checksum that does not decode is an error |
+| Any node credential could register any node ID, and deliver the task results that decide what is sealed | Known | A node belongs to the name that registered it, until `cep forget-node` |
+| A partial output was renamed before its index, so a kill left a short file that looked complete | The chaos checker: 4 requests in 20,500 faults | The index changes only while there is no output |
+| The files of a partial tree were hard links to the payload. After the user had moved the tree and edited a file, a rerun wrote into it | Read | They are copies |
+| After a write timeout, a source could write the next response into the middle of a frame. The `select!` arm for failed tasks had a refutable pattern, and tokio disables such an arm at the first value that does not match | Read | The connection ends at the timeout |
+| The list of unavailable ranges had one entry per run | 9 million runs took 1.0 GB, and 2.4 s without a progress line | It stays symbolic |
+| `cep ls > FILE` on a full disk exited with 0 | Read | Status 1, except for `get` and for a closed pipe |
+| `seal --ignore-lost-parts` could drop whole files unnoticed | A caveat in the manual | It requires an expected total |
+| `publish` followed links out of the directory silently. With many files it did not sync a target on another file system, and redirecting a link changed the published file | A caveat in the manual | It warns, and records the target |
+| `get --dry-run` called a segment available when its only live holder had a part of it | A caveat in the manual | It warns. An exact answer needs a new message to every holder |
+| A reversed slice of a curvilinear coordinate selected nothing, and a coordinate `lon` in kilometers wrapped at 360 | The first reproduced | As documented; only degrees wrap |
+| `--output new/` created a file named `new`; fsspec's `rmdir` did nothing and succeeded | Reproduced | Errors |
+| The thread that calls `fork` kept its parent's random state if another thread created the runtime | Read; no test | Each thread reseeds in a new process |
+
+Of 88 variants of three selection files, as spreadsheets and people save them, none was misread.
+Columns separated by spaces and exact exponents, which `numpy.savetxt` writes, were refused and are
+now read.
 
 ## Replicas of a part of a segment
 
@@ -54,7 +80,7 @@ operation keeps the writer's lock, and later tasks fail within seconds without u
 |---|---|
 | openraft | A purge waits for its snapshot (`Command::condition`). Truncation and purge are not awaited, but pass through the queue of the appends. Files are rewritten and synced at every start. A failed write stops the log. Votes and pre-votes pass the recovery rule in both directions |
 | rustls | The custom verifier checks the chain, the expiry and the handshake signature. Roles are checked at both ends for the negotiated service. Resumption is off |
-| tokio | Frame reads and flushes keep their state outside the future. The one write that is not cancel-safe ends its connection. A `Notified` is created before its condition is checked |
+| tokio | Frame reads and flushes keep their state outside the future. A `Notified` is created before its condition is checked |
 | blake3 | The flags and block counts of `hash_many` are those of a keyed root hash of one chunk |
 | fsspec, zarr | The inherited methods that turn any `OSError` into absence are overridden. Only errors about a path become fill values |
 | Peers' bytes | Decoders validate before they construct. 3,000 random block requests, with leaves up to the largest index and invalid anchors, caused no panic in a holder or a relay; that is now a test |
@@ -65,7 +91,10 @@ operation keeps the writer's lock, and later tasks fail within seconds without u
 
 - A worker writes blocks on its runtime threads. If its own output disk blocks, it prints nothing and
   handles no SIGTERM until the write returns. The other workers route around it.
-- The list of unavailable ranges is built in memory, with one entry per run of a strided selection.
-- Any node credential can act for any node ID. Nodes are trusted with publication anyway.
+- Credentials cannot be revoked, and last 10 years by default. A shorter default would stop a cluster
+  whose operator never renews them; `--valid-for` is the remedy.
+- All hosts with the `node.toml` of `cep init` have one name, and can act for each other.
+- `--overwrite` deletes a directory with all files in it. The option's help and the manual say so.
+- A single line of text before the first range of a selection file is a title, even if it is also
+  the name of a file.
 - A single scheduler cannot distinguish a damaged last log record from a torn one.
-- `get --dry-run` counts a replica of a part of a segment as a holder of all of it.
