@@ -110,6 +110,7 @@ impl Planner {
         let id = AssignmentId { term, sequence };
         let order = if draft.is_replacement { 0 } else { sequence };
         let request = &mut self.requests[key];
+        request.coverages.get_mut().record_assignment();
         let cells = request.collect_cells(&draft.pieces);
         request.unsent_assignments.push(Assignment {
             id,
@@ -132,9 +133,9 @@ impl Planner {
         parent: Option<Parent>,
     ) {
         let link_owner = self
-            .peers
+            .uplinks
             .get(source)
-            .map_or(source, |peer| peer.link_owner);
+            .map_or(source, |uplink| uplink.owner);
         let mut assignment = ActiveAssignment {
             id,
             source,
@@ -152,13 +153,13 @@ impl Planner {
         if self.peers.contains_key(source) {
             rounds = rounds.max(self.get_upload_rounds(source));
             self.peers[source].receivers.push(key);
-            self.requests[key].record_connection(source);
+            self.requests[key].record_connection(source, self.now);
         }
         assignment.due_at = self.now + rounds * self.pace.round_s;
         if let Some(parent) = parent {
             let forwarded_at =
                 self.estimate_forwarded_at(source, parent.due_at, assignment.count_bytes() as f64);
-            self.peers[link_owner].uplink.forwarded_at = forwarded_at;
+            self.peers[link_owner].forwarded_at = forwarded_at;
             assignment.due_at = assignment.due_at.max(forwarded_at);
         }
         for piece in &assignment.pieces {
@@ -173,8 +174,8 @@ impl Planner {
     pub(crate) fn estimate_forwarded_at(&self, relay: PeerKey, due_at: f64, bytes: f64) -> f64 {
         let rate = self.get_upload_rate(relay);
         let hop_s = self.settings.hop_rounds * self.pace.round_s + bytes.min(BLOCK_BYTES) / rate;
-        let uplink = &self.peers[self.peers[relay].link_owner].uplink;
-        (due_at + hop_s).max(uplink.forwarded_at + bytes / rate)
+        let owner = &self.peers[self.uplinks[relay].owner];
+        (due_at + hop_s).max(owner.forwarded_at + bytes / rate)
     }
 
     /// Removes the assignments of `key` that satisfy `predicate`, and returns them. Their cells are
@@ -235,7 +236,7 @@ impl Planner {
     /// Stretches the expected duration of every assignment by `factor`.
     pub(crate) fn scale_due_times(&mut self, factor: f64) {
         for peer in self.peers.values_mut() {
-            peer.uplink.forwarded_at = self.now + (peer.uplink.forwarded_at - self.now) * factor;
+            peer.forwarded_at = self.now + (peer.forwarded_at - self.now) * factor;
         }
         for assignment in self
             .requests
@@ -267,8 +268,13 @@ impl Planner {
         let direct_bytes = if assignment.is_direct { bytes } else { 0 };
         self.requests[key].assigned_bytes += bytes;
         self.requests[key].direct_bytes += direct_bytes;
-        if let Some(owner) = self.peers.get_mut(assignment.link_owner) {
-            owner.uplink.add_backlog(self.now, bytes);
+        if let Some(uplink) = self.uplinks.get_mut(assignment.link_owner) {
+            if uplink.backlog_bytes == 0 {
+                self.peers[assignment.link_owner]
+                    .meter
+                    .end_idle_time(self.now);
+            }
+            uplink.backlog_bytes += bytes;
         }
         if let Some(holder) = self.holders.get_mut(assignment.source) {
             holder.direct_bytes += bytes;
@@ -283,8 +289,8 @@ impl Planner {
     }
 
     fn subtract_backlog(&mut self, assignment: &ActiveAssignment, bytes: u64) {
-        if let Some(owner) = self.peers.get_mut(assignment.link_owner) {
-            owner.uplink.backlog_bytes -= bytes;
+        if let Some(uplink) = self.uplinks.get_mut(assignment.link_owner) {
+            uplink.backlog_bytes -= bytes;
         }
         if let Some(holder) = self.holders.get_mut(assignment.link_owner) {
             holder.direct_bytes -= if assignment.is_direct { bytes } else { 0 };
@@ -298,7 +304,7 @@ impl Planner {
     pub(crate) fn release_stalled_assignments(&mut self, silent_since: f64) {
         let deadline = self.now - STALLED_ROUNDS * self.pace.round_s;
         let has_capacity = |owner: &Peer| {
-            owner.uplink.report_expected_since > deadline && !owner.uplink.is_saturated()
+            owner.meter.report_expected_since > deadline && !owner.meter.is_saturated()
         };
         let mut released = Vec::new();
         for request in self.requests.values_mut() {

@@ -135,11 +135,14 @@ impl MaskList {
 #[derive(Clone, Debug, Default)]
 pub struct CellCounts {
     planes: SmallVec<[CellMask; 2]>,
+    /// The union of the planes, which may be on the heap.
+    positive: CellMask,
 }
 
 impl CellCounts {
     /// Increments the counters of `cells`.
     pub fn add(&mut self, mut cells: CellMask) {
+        self.positive |= cells;
         for plane in &mut self.planes {
             if cells == 0 {
                 return;
@@ -153,11 +156,13 @@ impl CellCounts {
 
     /// Decrements the counters of `cells`, which must be positive.
     pub fn subtract(&mut self, mut cells: CellMask) {
+        if cells == 0 {
+            return;
+        }
+        self.positive = 0;
         for plane in &mut self.planes {
-            if cells == 0 {
-                return;
-            }
             (*plane, cells) = (*plane ^ cells, !*plane & cells);
+            self.positive |= *plane;
         }
         assert_eq!(cells, 0, "the counters of cells {cells:#x} are 0");
     }
@@ -176,7 +181,7 @@ impl CellCounts {
 
     /// Returns the cells whose counter is positive.
     pub fn select_positive(&self) -> CellMask {
-        self.select_at_least(0)
+        self.positive
     }
 
     /// Returns those of the non-empty `cells` whose counter is largest, and that counter.

@@ -23,7 +23,9 @@ mod reports;
 mod request;
 mod settings;
 mod status;
+mod storage;
 mod tick;
+mod uplink;
 mod version;
 
 pub use planner::{Output, Planner};

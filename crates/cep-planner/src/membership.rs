@@ -7,10 +7,10 @@ use std::time::Duration;
 use cep_layout::{Manifest, NodeId, PeerId, Placement, Selection, VersionId};
 use cep_messages::dispatch::Holdings;
 
-use crate::flow::FirstCopies;
 use crate::peer::{Holder, Peer, PeerKey};
 use crate::planner::Planner;
 use crate::request::Request;
+use crate::uplink::Uplink;
 use crate::version::Version;
 
 impl Planner {
@@ -23,10 +23,7 @@ impl Planner {
     ) {
         match self.versions.get_mut(&id) {
             Some(version) if Arc::ptr_eq(&version.placement, &placement) => {}
-            Some(version) => {
-                version.placement = placement;
-                version.first_copies = FirstCopies::default();
-            }
+            Some(version) => version.set_placement(placement),
             None => self.versions.insert(id, Version::new(manifest, placement)),
         }
     }
@@ -53,6 +50,7 @@ impl Planner {
         }
         let key = self.insert_peer(now, peer, Some(address));
         self.peers[key].node = Some(node);
+        self.uplinks[key].is_holder = true;
         self.holders.insert(key, Holder::default());
         self.nodes.insert(node, key);
     }
@@ -60,11 +58,11 @@ impl Planner {
     /// Replaces what a holder serves of one version.
     pub fn handle_holdings(&mut self, now: Duration, peer: PeerId, holdings: &Holdings) {
         self.set_time(now);
-        let Some(key) = self.find_holder(peer) else {
-            return;
-        };
-        if let Some(version) = self.versions.get_mut(&holdings.version) {
-            version.set_share(key, holdings);
+        if let Some(key) = self.find_holder(peer)
+            && let Some(node) = self.peers[key].node
+            && let Some(version) = self.versions.get_mut(&holdings.version)
+        {
+            version.set_share(node, key, holdings);
             self.queue_holder(key);
         }
     }
@@ -107,7 +105,7 @@ impl Planner {
             return;
         }
         let key = self.insert_peer(now, peer, self.peers[holder_key].address);
-        self.peers[key].link_owner = holder_key;
+        self.uplinks[key].owner = holder_key;
         let mut request = Request::new(version, selection, true);
         request.is_stage = true;
         self.requests.insert(key, request);
@@ -129,9 +127,8 @@ impl Planner {
 
     fn insert_peer(&mut self, now: Duration, id: PeerId, address: Option<SocketAddr>) -> PeerKey {
         self.remove_peer(now, id);
-        let key = self
-            .peers
-            .insert_with_key(|key| Peer::new(key, id, address));
+        let key = self.peers.insert(Peer::new(id, address));
+        self.uplinks.insert(key, Uplink::new(key));
         self.keys.insert(id, key);
         key
     }
@@ -148,10 +145,12 @@ impl Planner {
             self.remove_assignments(key, |_| true);
             self.remove_entries(key);
             self.requests.remove(key);
+            self.waiting_receivers.remove(key);
         }
         let Some(mut peer) = self.peers.remove(key) else {
             return;
         };
+        self.uplinks.remove(key);
         self.keys.remove(&peer.id);
         if let Some(node) = peer.node {
             self.nodes.remove(&node);

@@ -42,7 +42,7 @@ pub struct Pace {
     /// The shortest time that a receiver has waited for the dispatcher since the last tick.
     min_queue_delay_s: Option<f64>,
     /// The factor by which rounds are longer because the leader is short of CPU time.
-    overload_factor: f64,
+    pub overload_factor: f64,
 }
 
 impl Default for Pace {
@@ -110,6 +110,11 @@ impl Planner {
 
     pub(crate) fn is_critical(&self, request: &Request) -> bool {
         request.is_stage || self.get_urgency(request) >= self.settings.critical_urgency
+    }
+
+    /// Returns whether `request` will finish after nearly all others, even at its full rate.
+    pub(crate) fn is_late(&self, request: &Request) -> bool {
+        self.get_urgency(request) > 1.0
     }
 
     pub(crate) fn is_small(&self, request: &Request) -> bool {

@@ -15,10 +15,8 @@ use crate::rates::TypicalRates;
 use crate::request::Request;
 use crate::settings::Settings;
 use crate::tick::Ticks;
+use crate::uplink::Uplink;
 use crate::version::Versions;
-
-/// The number of holders or receivers that one step serves.
-const STEP_DISPATCH_COUNT: usize = 8;
 
 /// A command for one peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +44,7 @@ pub struct Planner {
     pub(crate) active_versions: Vec<VersionId>,
 
     pub(crate) peers: SlotMap<PeerKey, Peer>,
+    pub(crate) uplinks: SecondaryMap<PeerKey, Uplink>,
     pub(crate) holders: SecondaryMap<PeerKey, Holder>,
     pub(crate) requests: SecondaryMap<PeerKey, Request>,
     pub(crate) keys: FxHashMap<PeerId, PeerKey>,
@@ -53,6 +52,8 @@ pub struct Planner {
     /// The workers that accept connections, by IP address.
     pub(crate) hosts: FxHashMap<std::net::IpAddr, Vec<PeerKey>>,
 
+    /// The receivers whose last search left them underfilled, and that are not queued.
+    pub(crate) waiting_receivers: SecondaryMap<PeerKey, ()>,
     /// Receivers with assignments from a removed source.
     pub(crate) orphan_queue: VecDeque<PeerKey>,
     pub(crate) index_queue: VecDeque<PeerKey>,
@@ -84,11 +85,13 @@ impl Planner {
             versions: Versions::default(),
             active_versions: Vec::new(),
             peers: SlotMap::default(),
+            uplinks: SecondaryMap::default(),
             holders: SecondaryMap::default(),
             requests: SecondaryMap::default(),
             keys: FxHashMap::default(),
             nodes: FxHashMap::default(),
             hosts: FxHashMap::default(),
+            waiting_receivers: SecondaryMap::default(),
             orphan_queue: VecDeque::new(),
             index_queue: VecDeque::new(),
             flow_queue: VecDeque::new(),
@@ -116,9 +119,7 @@ impl Planner {
             if let Some(version) = self.flow_queue.pop_front() {
                 self.run_flow_step(version);
             }
-            for _ in 0..STEP_DISPATCH_COUNT {
-                self.run_dispatch_step();
-            }
+            self.run_dispatch_step();
         }
         let peer_queues = [
             &self.orphan_queue,
@@ -169,6 +170,17 @@ impl Planner {
                 index - items.len()
             }]
         })
+    }
+
+    /// Iterates over up to `limit` consecutive items from a pseudo-random start, wrapping around.
+    /// Filtering them finds rare items, and reads fewer cache lines per item than a sample.
+    pub(crate) fn scan<'a, T>(
+        &self,
+        items: &'a [T],
+        limit: usize,
+    ) -> impl Iterator<Item = &'a T> + Clone + use<'a, T> {
+        let (head, tail) = items.split_at(self.draw_index(items.len()));
+        tail.iter().chain(head).take(limit)
     }
 
     /// Returns a pseudo-random index below `length`, or 0 if `length` is 0.

@@ -10,6 +10,7 @@ use crate::pace::get_quantile;
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
+use crate::uplink::Uplink;
 
 /// Until a rate has been observed, a request of mean size is assumed to take this long, within
 /// these rates. The first assignments are a fixed share of a request whatever these values are.
@@ -88,17 +89,21 @@ impl Planner {
     }
 
     pub(crate) fn get_upload_rate(&self, source: PeerKey) -> f64 {
-        let owner = &self.peers[self.peers[source].link_owner];
-        owner.uplink.get_rate(match owner.node {
-            Some(_) => self.typical.holder_bytes_per_s,
-            None => self.typical.worker_bytes_per_s,
+        self.get_link_rate(&self.uplinks[self.uplinks[source].owner])
+    }
+
+    fn get_link_rate(&self, uplink: &Uplink) -> f64 {
+        uplink.get_rate(if uplink.is_holder {
+            self.typical.holder_bytes_per_s
+        } else {
+            self.typical.worker_bytes_per_s
         })
     }
 
     /// Returns the rounds of work that are assigned to the link of `source`.
     pub(crate) fn get_upload_rounds(&self, source: PeerKey) -> f64 {
-        let uplink = &self.peers[self.peers[source].link_owner].uplink;
-        uplink.backlog_bytes as f64 / (self.get_upload_rate(source) * self.pace.round_s)
+        let uplink = &self.uplinks[self.uplinks[source].owner];
+        uplink.backlog_bytes as f64 / (self.get_link_rate(uplink) * self.pace.round_s)
     }
 
     /// Returns the rounds in which `request` downloads `bytes`.
@@ -121,7 +126,10 @@ impl Planner {
 
     pub(crate) fn record_upload_load(&mut self, key: PeerKey, load: UploadLoad) {
         let window_s = MIN_UPLOAD_WINDOW_S.max(UPLOAD_WINDOW_ROUNDS * self.pace.round_s);
-        self.peers[key].uplink.record_load(self.now, load, window_s);
+        let (meter, uplink) = (&mut self.peers[key].meter, &mut self.uplinks[key]);
+        meter.record_load(self.now, load, window_s);
+        uplink.update_rate(meter, window_s);
+        uplink.silent_until = 0.0;
     }
 
     /// Updates the estimate of a download link. Call it before `progress` is otherwise applied.
@@ -151,11 +159,13 @@ impl Planner {
     /// Returns whether `request` has plenty of work, and is late with a source that has capacity.
     fn is_downlink_limiting(&self, request: &Request) -> bool {
         let is_late = |assignment: &ActiveAssignment| {
-            let source = self.peers.get(assignment.source);
-            let owner = source.and_then(|source| self.peers.get(source.link_owner));
+            let has_capacity = |uplink: &Uplink| !self.peers[uplink.owner].meter.is_saturated();
             assignment.depth == 0
                 && self.now > assignment.due_at + LATE_ROUNDS * self.pace.round_s
-                && owner.is_some_and(|owner| !owner.uplink.is_saturated())
+                && self
+                    .uplinks
+                    .get(assignment.source)
+                    .is_some_and(has_capacity)
         };
         !self.is_underfilled(request) && request.assignments.iter().any(is_late)
     }
@@ -181,7 +191,7 @@ impl Planner {
         let holder_rates = self
             .holders
             .keys()
-            .filter_map(|key| self.peers[key].uplink.get_measured_rate());
+            .filter_map(|key| self.uplinks[key].get_measured_rate());
         let holder_rate = get_quantile(holder_rates, TYPICAL_QUANTILE).unwrap_or(0.0);
         TypicalRates {
             worker_bytes_per_s,

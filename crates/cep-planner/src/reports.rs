@@ -172,7 +172,7 @@ impl Planner {
             .iter()
             .any(|assignment| !self.peers.contains_key(assignment.source));
         self.reassign(key, &incomplete, (!has_orphan).then_some(limit_rounds));
-        if has_failure {
+        if has_failure || has_orphan {
             self.flush_commands(key);
         }
         self.resume_indexing(key);
@@ -196,6 +196,7 @@ impl Planner {
             request.failures.remove(&source);
             if let Some(peer) = self.peers.get_mut(source) {
                 peer.failures = Backoff::default();
+                self.uplinks[source].failing_until = 0.0;
             }
         }
         for shortfall in &result.shortfalls {
@@ -214,7 +215,7 @@ impl Planner {
                 let backoff = failures.entry(source).or_default();
                 if !backoff.is_active(now) {
                     backoff.record_failure(now);
-                    self.peers[source].failures.record_failure(now);
+                    self.uplinks[source].failing_until = self.peers[source].record_failure(now);
                 }
                 return;
             }

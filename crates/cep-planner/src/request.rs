@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::assignments::{ActiveAssignment, Piece};
 use crate::cells::{self, CellCounts, CellMask, RegionId};
-use crate::index::{Entry, EntryIndex, Shape};
+use crate::index::{Coverages, Entry, EntryIndex, Shape};
 use crate::peer::{Backoff, PeerKey};
 use crate::rates::Downlink;
 
@@ -31,6 +31,10 @@ pub struct Request {
 
     pub entries: Vec<Entry>,
     pub entry_indexes: FxHashMap<RegionId, EntryIndex>,
+    /// The region of the first entry, and the number of entries whose regions follow it without a
+    /// gap. Finding those takes no lookup in `entry_indexes`.
+    pub first_region: RegionId,
+    pub consecutive_entry_count: u32,
     /// The entries that have needed cells, in any order.
     pub open_entries: Vec<EntryIndex>,
     /// The entries without missing cells, oldest first, and those that are not in use.
@@ -53,10 +57,11 @@ pub struct Request {
 
     /// The recent sources, latest last.
     pub connections: Vec<PeerKey>,
+    /// The time at which `connections` last gained a source.
+    pub connected_at: f64,
     pub failures: FxHashMap<PeerKey, Backoff>,
     pub exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
-    /// The estimated share of this request's bytes in a cell that each other request selects.
-    pub coverages: RefCell<FxHashMap<PeerKey, f32>>,
+    pub coverages: RefCell<Coverages>,
 
     pub dispatch: DispatchState,
 }
@@ -82,8 +87,6 @@ pub struct Exclusion {
 pub struct DispatchState {
     pub is_queued: bool,
     pub queued_at: f64,
-    /// Whether the last search ended without a source while the receiver had free capacity.
-    pub is_underfilled: bool,
     /// The number of consecutive searches without a result.
     pub miss_count: u32,
     pub retry_at: f64,
@@ -91,7 +94,7 @@ pub struct DispatchState {
     pub last_active_at: f64,
     /// A relay with free capacity, and a region in which it has needed cells.
     pub offer: Option<(PeerKey, RegionId)>,
-    /// Whether the receiver is queued for a search, and not only for `offer` and its commands.
+    /// Whether the receiver is queued for a search, and not only for `offer`.
     pub needs_search: bool,
 }
 
@@ -105,6 +108,8 @@ impl Request {
             shape: None,
             entries: Vec::new(),
             entry_indexes: FxHashMap::default(),
+            first_region: 0,
+            consecutive_entry_count: 0,
             open_entries: Vec::new(),
             complete_entries: VecDeque::new(),
             free_entries: Vec::new(),
@@ -119,6 +124,7 @@ impl Request {
             unsent_revocations: Vec::new(),
             downlink: Downlink::default(),
             connections: Vec::new(),
+            connected_at: 0.0,
             failures: FxHashMap::default(),
             exclusions: FxHashMap::default(),
             coverages: RefCell::default(),
@@ -131,7 +137,16 @@ impl Request {
     }
 
     pub fn find_entry(&self, region: RegionId) -> Option<&Entry> {
-        Some(&self.entries[*self.entry_indexes.get(&region)? as usize])
+        Some(&self.entries[self.find_entry_index(region)? as usize])
+    }
+
+    pub fn find_entry_index(&self, region: RegionId) -> Option<EntryIndex> {
+        let index = region.wrapping_sub(self.first_region);
+        if index < self.consecutive_entry_count {
+            Some(index)
+        } else {
+            self.entry_indexes.get(&region).copied()
+        }
     }
 
     /// Returns the IDs of the cells of `pieces`.
@@ -186,8 +201,15 @@ impl Request {
         }
     }
 
-    pub fn record_connection(&mut self, source: PeerKey) {
-        self.connections.retain(|&connection| connection != source);
+    pub fn record_connection(&mut self, source: PeerKey, now: f64) {
+        match self
+            .connections
+            .iter()
+            .position(|&connection| connection == source)
+        {
+            Some(index) => drop(self.connections.remove(index)),
+            None => self.connected_at = now,
+        }
         if self.connections.len() == MAX_CONNECTION_COUNT {
             self.connections.remove(0);
         }

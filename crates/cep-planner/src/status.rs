@@ -94,10 +94,10 @@ impl Planner {
             .filter_map(|stage| self.peers.get(stage.peer?));
         let receivers = stage_peers.chain([peer]).flat_map(|peer| &peer.receivers);
         Some(NodeLoad {
-            sent_bytes: peer.uplink.load.sent_bytes,
-            assigned_bytes: peer.uplink.backlog_bytes,
+            sent_bytes: peer.meter.load.sent_bytes,
+            assigned_bytes: self.uplinks[key].backlog_bytes,
             first_copy_bytes: self.get_first_copy_bytes(key),
-            upload_bytes_per_s: peer.uplink.get_current_rate(self.now) as u64,
+            upload_bytes_per_s: peer.meter.get_current_rate(self.now) as u64,
             receiver_count: count_distinct(receivers.copied()),
             stage_count: stages.len() as u32,
         })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::peer::PeerKey;
+use crate::peer::{Peer, PeerKey};
 use crate::planner::Planner;
 
 /// The interval of the ticks, unless that is below 1/16 or above 1/2 of a round, and the least one.
@@ -77,8 +77,9 @@ impl Planner {
     fn handle_silent_peers(&mut self) {
         let silence_s = MIN_SILENCE_S.max(SILENCE_ROUNDS * self.pace.round_s);
         self.release_stalled_assignments(self.now - silence_s);
-        for uplink in self.peers.values_mut().map(|peer| &mut peer.uplink) {
-            if uplink.backlog_bytes > 0 && self.now - uplink.report_expected_since > silence_s {
+        for (key, uplink) in &mut self.uplinks {
+            let is_silent = |peer: &Peer| self.now - peer.meter.report_expected_since > silence_s;
+            if uplink.backlog_bytes > 0 && is_silent(&self.peers[key]) {
                 uplink.silent_until = self.now + 2.0 * silence_s;
             }
         }

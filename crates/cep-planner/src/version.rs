@@ -1,19 +1,19 @@
-//! The state of one version: its layout, its regions and what each holder can serve.
+//! The state of one version: its layout and its regions.
 
 use std::iter;
 use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
 
 use cep_layout::{
-    Cell, CellId, ClassId, Manifest, Placement, RangeSet, SegmentId, Selection, VersionId,
+    Cell, CellId, Manifest, NodeId, Placement, RangeSet, SegmentId, Selection, VersionId,
 };
-use cep_messages::dispatch::Holdings;
 use rustc_hash::FxHashMap;
 
-use crate::cells::{self, CellCounts, CellMask, MaskList, RegionId};
+use crate::cells::{self, CellCounts, CellMask, RegionId};
 use crate::flow::FirstCopies;
 use crate::index::Region;
 use crate::peer::PeerKey;
+use crate::storage::{RegionStorage, Share};
 
 #[derive(Debug)]
 pub struct Version {
@@ -24,18 +24,9 @@ pub struct Version {
     /// The number of live holders with an intact copy of each cell.
     pub replica_counts: Vec<CellCounts>,
     pub shares: FxHashMap<PeerKey, Share>,
+    /// The keys of `shares` by node.
+    pub share_holders: FxHashMap<NodeId, PeerKey>,
     pub first_copies: FirstCopies,
-}
-
-/// The cells of a version that one holder serves.
-#[derive(Debug, Default)]
-pub struct Share {
-    pub intact: MaskList,
-    pub damaged: MaskList,
-    /// The index in `intact` at which the next search for first copies starts.
-    pub cursor: usize,
-    /// The indexes in `intact` of the best regions so far, each with its last known value.
-    pub best_regions: Vec<(usize, f64)>,
 }
 
 impl Version {
@@ -47,6 +38,7 @@ impl Version {
             regions: iter::repeat_with(|| None).take(region_count).collect(),
             replica_counts: vec![CellCounts::default(); region_count],
             shares: FxHashMap::default(),
+            share_holders: FxHashMap::default(),
             first_copies: FirstCopies::default(),
         }
     }
@@ -78,39 +70,44 @@ impl Version {
         self.regions[region as usize].get_or_insert_default()
     }
 
-    /// Replaces what `holder` serves. Segments and cells that do not exist are ignored.
-    pub fn set_share(&mut self, holder: PeerKey, holdings: &Holdings) {
-        self.remove_share(holder);
-        let mut stored = RangeSet::new();
-        let segment_ids = 0..self.manifest.segment_count().into();
-        for segments in holdings.segments.iter_within(segment_ids) {
-            let first = self.manifest.get_segment_cells(segments.start as SegmentId);
-            let last = self
-                .manifest
-                .get_segment_cells(segments.end as SegmentId - 1);
-            stored.push(first.start.into()..last.end.into());
-        }
-        let share = Share {
-            intact: MaskList::new(stored.subtract(&holdings.damaged_cells).iter()),
-            damaged: MaskList::new(stored.intersect(&holdings.damaged_cells).iter()),
-            ..Share::default()
-        };
-        for (region, cells) in share.intact.iter() {
-            self.replica_counts[region as usize].add(cells);
-        }
-        self.shares.insert(holder, share);
-    }
-
-    pub fn remove_share(&mut self, holder: PeerKey) {
-        let share = self.shares.remove(&holder).unwrap_or_default();
-        for (region, cells) in share.intact.iter() {
-            self.replica_counts[region as usize].subtract(cells);
+    pub fn set_placement(&mut self, placement: Arc<Placement>) {
+        self.placement = placement;
+        self.first_copies = FirstCopies::default();
+        for region in self.regions.iter_mut().flatten() {
+            region.storage = RegionStorage::default();
         }
     }
 
-    /// Returns the cells of `region` of which some live holder has an intact copy.
-    pub fn get_stored_cells(&self, region: RegionId) -> CellMask {
-        self.replica_counts[region as usize].select_positive()
+    /// Returns the cells of `region` that exist.
+    pub fn get_region_mask(&self, region: RegionId) -> CellMask {
+        cells::get_range_mask(region, self.get_cells())
+    }
+
+    /// Returns the bytes of the lowest of `cells`, which must not be empty.
+    pub fn get_first_cell(&self, region: RegionId, cells: CellMask) -> Cell<'_> {
+        let cell = cells::get_first_cell(region, cells);
+        self.manifest
+            .get_cell_range(self.find_segment(region, cell), cell..cell + 1)
+    }
+
+    fn find_segment(&self, region: RegionId, cell: CellId) -> SegmentId {
+        let starts = &self.get_region(region).segment_starts;
+        let (first_segment, later_starts) =
+            *starts.get_or_init(|| self.find_segment_starts(region));
+        let passed = later_starts & cells::get_range_mask(region, 0..u64::from(cell) + 1);
+        first_segment + passed.count_ones()
+    }
+
+    /// Returns the segment of the first cell of `region`, and the first cells of its other segments.
+    fn find_segment_starts(&self, region: RegionId) -> (SegmentId, CellMask) {
+        let first = self
+            .manifest
+            .find_cell_segment(cells::get_first_cell(region, CellMask::MAX));
+        let starts = (first + 1..self.manifest.segment_count())
+            .map(|segment| u64::from(self.manifest.get_segment_cells(segment).start))
+            .map(|cell| cells::get_range_mask(region, cell..cell + 1))
+            .take_while(|&start| start != 0);
+        (first, starts.sum())
     }
 
     /// Splits `cells` by segment.
@@ -119,24 +116,14 @@ impl Version {
         region: RegionId,
         mut cells: CellMask,
     ) -> impl Iterator<Item = (SegmentId, CellMask)> {
-        let mut next_segment: Option<SegmentId> = None;
         iter::from_fn(move || {
             let cell = (cells != 0).then(|| cells::get_first_cell(region, cells))?;
-            let get_cells = |segment| self.manifest.get_segment_cells(segment);
-            let segment = next_segment
-                .filter(|&segment| get_cells(segment).contains(&cell))
-                .unwrap_or_else(|| self.manifest.find_cell_segment(cell));
-            next_segment = Some(segment + 1);
-            let end = get_cells(segment).end.into();
+            let segment = self.find_segment(region, cell);
+            let end = self.manifest.get_segment_cells(segment).end.into();
             let part = cells & cells::get_range_mask(region, cell.into()..end);
             cells &= !part;
             Some((segment, part))
         })
-    }
-
-    pub fn get_class(&self, segment: SegmentId) -> Option<ClassId> {
-        let classes = self.placement.segment_classes();
-        classes.get(segment as usize).copied()
     }
 
     /// Iterates over the runs of `cells` within one segment, each as if it were one cell.

@@ -12,13 +12,13 @@ use crate::request::Request;
 const SMALL_PRIORITY: u8 = 0;
 const BULK_PRIORITY: u8 = 1;
 
-/// The number of further entries in which an assignment that is too small looks for cells.
+/// The number of entries on each side in which an assignment that is too small looks for cells.
 const MAX_EXTENSION_COUNT: usize = 32;
 /// The share of its target size from which an assignment is not extended.
 const FULL_SHARE: f64 = 0.7;
 
 impl Planner {
-    /// Assigns about one assignment's worth of the cells of `pick`, and of the following entries.
+    /// Assigns about one assignment's worth of the cells of `pick`, and of the nearby entries.
     pub(super) fn assign_pick(&mut self, key: PeerKey, pick: Pick) {
         let request = &self.requests[key];
         let rate = self
@@ -68,10 +68,7 @@ impl Planner {
                 relay.find_entry(region).map_or(0, |entry| entry.held)
                     & !request.select_remainders(region)
             }
-            None => self.versions[&request.version]
-                .shares
-                .get(&source)
-                .map_or(0, |share| share.intact.get_mask(region)),
+            None => self.versions[&request.version].get_intact_cells(source, region),
         };
         held & !request.get_excluded_cells(source, region, self.now)
     }
@@ -140,11 +137,12 @@ impl Planner {
         }
     }
 
-    /// Adds cells of the entries after that of `pick` until `draft` has about `target_bytes`.
+    /// Adds cells of the entries around that of `pick` until `draft` has about `target_bytes`.
     fn extend_draft(&self, key: PeerKey, pick: &Pick, draft: &mut Draft, target_bytes: f64) {
         let request = &self.requests[key];
-        let indexes = pick.entry + 1..request.entries.len() as EntryIndex;
-        for index in indexes.take(MAX_EXTENSION_COUNT) {
+        let later = (pick.entry + 1..request.entries.len() as EntryIndex).take(MAX_EXTENSION_COUNT);
+        let earlier = (0..pick.entry).rev().take(MAX_EXTENSION_COUNT);
+        for index in later.chain(earlier) {
             let free_bytes =
                 target_bytes - draft.pieces.iter().map(Piece::count_bytes).sum::<u64>() as f64;
             if free_bytes < (1.0 - FULL_SHARE) * target_bytes {
@@ -191,7 +189,7 @@ impl Planner {
     fn commit_draft(&mut self, key: PeerKey, kind: PickKind, draft: Draft) {
         let (source, pieces) = (draft.source, draft.pieces.clone());
         for &holder in &draft.fallbacks {
-            self.requests[key].record_connection(holder);
+            self.requests[key].record_connection(holder, self.now);
         }
         if draft.parent.is_some() {
             self.flush_commands(source);

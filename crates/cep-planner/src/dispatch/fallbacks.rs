@@ -80,7 +80,7 @@ impl Planner {
         };
         // The edges of thousands of slightly different ranges would saturate a hot holder.
         self.iter_holders(request, id, cells)
-            .filter(|&(holder, _)| !self.peers[holder].is_suspended(self.now))
+            .filter(|&(holder, _)| !self.uplinks[holder].is_suspended(self.now))
             .filter(|&(holder, _)| !relay.get_shape().is_dense() || !self.is_hot(holder, region))
             .min_by(|left, right| get_cost(left).total_cmp(&get_cost(right)))
             .map(|(holder, _)| holder)

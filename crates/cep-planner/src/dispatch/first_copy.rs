@@ -66,13 +66,14 @@ impl SearchResult {
 
 impl Planner {
     /// Gives a holder one assignment and queues it again, if it has free capacity and demand.
-    pub(super) fn serve_holder(&mut self, holder: PeerKey) {
+    /// Returns the receiver.
+    pub(super) fn serve_holder(&mut self, holder: PeerKey) -> Option<PeerKey> {
         let round_bytes = self.get_upload_rate(holder) * self.pace.round_s;
         if self.holders[holder].direct_bytes as f64 >= self.settings.holder_rounds * round_bytes
-            || self.peers[holder].is_suspended(self.now)
+            || self.uplinks[holder].is_suspended(self.now)
             || self.now < self.holders[holder].retry_at
         {
-            return;
+            return None;
         }
         let versions = self
             .sample(&self.active_versions, VERSION_SAMPLE_COUNT)
@@ -90,8 +91,7 @@ impl Planner {
                     cost: 0.0,
                 };
                 self.assign_pick(candidate.receiver.request, pick);
-                self.queue_flush(candidate.receiver.request);
-                return;
+                return Some(candidate.receiver.request);
             }
             underfilled = underfilled.or(result.underfilled);
         }
@@ -104,6 +104,7 @@ impl Planner {
         {
             self.queue_receiver(key);
         }
+        None
     }
 
     /// Evaluates the next regions of the holder's share, and then those remembered regions whose
@@ -165,7 +166,7 @@ impl Planner {
             let spare = demanded & !self.select_hot_cells(holder, region);
             let is_waiting = |waiter: &&Waiter| {
                 waiter.needed & spare != 0
-                    && self.requests[waiter.entry.request].dispatch.is_underfilled
+                    && self.waiting_receivers.contains_key(waiter.entry.request)
             };
             let waiter = self.sample(&region.waiters, 2).find(is_waiting);
             result.underfilled = waiter.map(|waiter| waiter.entry.request);

@@ -2,42 +2,27 @@
 
 use super::{Pick, PickKind, select_cheapest};
 use crate::cells::{CellMask, RegionId};
-use crate::index::{EntryIndex, Region};
+use crate::index::{EntryIndex, MIN_COVERAGE, Region};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
-use crate::version::{Share, Version};
 
 const ENTRY_SAMPLE_COUNT: usize = 8;
-/// The number of (holder, segment) pairs of one entry that are evaluated.
+/// The number of holders of one entry that are evaluated.
 const HOLDER_SAMPLE_COUNT: usize = 8;
 /// The penalty, in rounds, for cells that a relay offers or that the flow gives to other holders.
 const EXTRA_COPY_COST: f64 = 2.0;
 const UNPLANNED_COST: f64 = 1.0;
+/// The number of waiters from which a holder sends a region early by its own choice.
+const MIN_POPULAR_WAITER_COUNT: usize = 16;
 /// The share of the job's remaining time from which a holder's first copies leave it no slack.
 const BOTTLENECK_SHARE: f64 = 0.85;
 /// The demand for a region, in multiples of a holder's rate, from which it is hot.
 const HOT_DEMAND_FACTOR: f64 = 100.0;
 /// The number of assignments from which a holder takes no more of a hot region.
-const MAX_HOT_ASSIGNMENT_COUNT: usize = 32;
+const MAX_HOT_ASSIGNMENT_COUNT: f64 = 32.0;
 
 impl Planner {
-    /// Iterates over the live holders of the segments of `cells`, each with its share.
-    pub(super) fn iter_shares<'a>(
-        &'a self,
-        version: &'a Version,
-        region: RegionId,
-        cells: CellMask,
-    ) -> impl Iterator<Item = (PeerKey, &'a Share)> {
-        version
-            .iter_segments(region, cells)
-            .flat_map(|(segment, _)| version.placement.get_holders(segment))
-            .filter_map(|node| {
-                let holder = *self.nodes.get(node)?;
-                Some((holder, version.shares.get(&holder)?))
-            })
-    }
-
     /// Iterates over some holders with an intact copy of some of `cells` that `request` may ask
     /// them for, each with those cells.
     pub(super) fn iter_holders<'a>(
@@ -46,12 +31,11 @@ impl Planner {
         region: RegionId,
         cells: CellMask,
     ) -> impl Iterator<Item = (PeerKey, CellMask)> {
-        let version = &self.versions[&request.version];
-        let stored = cells & version.get_stored_cells(region);
-        self.iter_shares(version, region, stored)
-            .map(move |(holder, share)| {
+        let holders = self.versions[&request.version].get_holders(region).iter();
+        holders
+            .map(move |&(holder, intact)| {
                 let excluded = request.get_excluded_cells(holder, region, self.now);
-                (holder, cells & share.intact.get_mask(region) & !excluded)
+                (holder, cells & intact & !excluded)
             })
             .filter(|&(_, cells)| cells != 0)
             .take(HOLDER_SAMPLE_COUNT)
@@ -64,14 +48,17 @@ impl Planner {
     }
 
     /// Returns the cells that `holder` does not send to a sparse `request`, because it cannot afford
-    /// to send the same bytes again to a dense one.
+    /// to send the same bytes again to a dense one. A late request does not wait for that one.
     pub(super) fn select_reserved_cells(
         &self,
         holder: PeerKey,
         request: &Request,
         region: &Region,
     ) -> CellMask {
-        if self.is_bottleneck(holder) && !request.get_shape().is_dense() && !self.is_small(request)
+        if self.is_bottleneck(holder)
+            && request.get_shape().density < MIN_COVERAGE
+            && !self.is_small(request)
+            && !self.is_late(request)
         {
             region.dense_waiting.select_positive() & !region.dense_copies.select_positive()
         } else {
@@ -87,12 +74,13 @@ impl Planner {
 
     /// Returns whether `source` is a holder of a hot `region` that must not get more of its requests
     /// now. Thousands of them would saturate its link with handshakes and delay its lease.
-    pub(super) fn is_hot_and_full(&self, source: PeerKey, region: &Region) -> bool {
+    /// `factor` multiplies the limits.
+    pub(super) fn is_hot_and_full(&self, source: PeerKey, region: &Region, factor: f64) -> bool {
         self.holders.contains_key(source)
             && self.is_hot(source, region)
-            && (self.peers[source].receivers.len() >= MAX_HOT_ASSIGNMENT_COUNT
+            && (self.peers[source].receivers.len() as f64 >= MAX_HOT_ASSIGNMENT_COUNT * factor
                 || self.get_upload_rounds(source)
-                    >= self.settings.holder_rounds * self.settings.overbooking)
+                    >= self.settings.holder_rounds * self.settings.overbooking * factor)
     }
 
     /// Returns the cells of a hot region that the holders have sent twice, and leave to the relays.
@@ -107,13 +95,17 @@ impl Planner {
     /// Returns the cheapest holder with free capacity for some needed cells of `key`.
     pub(super) fn search_holders(&self, key: PeerKey) -> Option<Pick> {
         let request = &self.requests[key];
-        let limit_rounds = self.settings.holder_rounds * self.get_overbooking(request);
+        let version = &self.versions[&request.version];
         let entries = self.sample(
             &request.open_entries,
             self.pace.scale_search(ENTRY_SAMPLE_COUNT),
         );
         select_cheapest(entries.flat_map(|&index| {
             let entry = &request.entries[index as usize];
+            let waiter_count = version.get_region(entry.region).waiters.len();
+            let overbooking =
+                self.get_overbooking(request, waiter_count < MIN_POPULAR_WAITER_COUNT);
+            let limit_rounds = self.settings.holder_rounds * overbooking;
             self.iter_holders(request, entry.region, entry.get_needed())
                 .filter_map(move |(holder, cells)| {
                     let backlog_rounds = self.get_admitted_rounds(holder, limit_rounds)?;
@@ -135,7 +127,7 @@ impl Planner {
         let version = &self.versions[&request.version];
         let entry = &request.entries[index as usize];
         let region = version.get_region(entry.region);
-        if self.is_hot_and_full(holder, region) && !self.is_small(request) {
+        if self.is_hot_and_full(holder, region, 1.0) && !self.is_small(request) {
             return None;
         }
         let cells = cells & !self.select_reserved_cells(holder, request, region);

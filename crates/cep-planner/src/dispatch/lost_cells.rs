@@ -105,7 +105,7 @@ impl Planner {
     }
 
     fn is_working_source(&self, request: &Request, source: PeerKey) -> bool {
-        !request.failures.contains_key(&source) && !self.peers[source].is_suspended(self.now)
+        !request.failures.contains_key(&source) && !self.uplinks[source].is_suspended(self.now)
     }
 
     /// Iterates over the relays of `id`, starting with those most likely to have the bytes of
@@ -113,7 +113,7 @@ impl Planner {
     fn iter_likely_relays(&self, request: &Request, id: RegionId) -> impl Iterator<Item = Relay> {
         let region = self.versions[&request.version].get_region(id);
         let all = || region.stages.iter().chain(&region.relays).copied();
-        let is_dense = |relay: &Relay| self.requests[relay.entry.request].get_shape().is_dense();
+        let is_dense = |relay: &Relay| relay.is_dense;
         let connected = request.connections.iter().rev();
         let connected = connected.filter_map(move |&source| self.find_relay(request, source, id));
         let others = all().filter(|relay| !request.connections.contains(&relay.entry.request));

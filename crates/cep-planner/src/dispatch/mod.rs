@@ -15,6 +15,8 @@ mod relay_search;
 mod sharing;
 mod staging;
 
+use smallvec::SmallVec;
+
 use crate::cells::CellMask;
 use crate::index::EntryIndex;
 use crate::peer::PeerKey;
@@ -22,10 +24,16 @@ use crate::planner::Planner;
 use crate::request::Request;
 pub(crate) use lost_cells::SPARE_COMPARISON_COUNT;
 
+/// The number of holders and of receivers that one step serves at most.
+const STEP_HOLDER_COUNT: usize = 8;
+const STEP_RECEIVER_COUNT: usize = 4;
 /// The share of its limit below which a receiver's assigned work may let its link go idle.
 const UNDERFILLED_SHARE: f64 = 0.6;
 /// The factor by which a small request may exceed a source's limit.
 const SMALL_OVERBOOKING: f64 = 3.0;
+/// The time between two further connections of an underfilled receiver, and of an idle one.
+const CONNECTION_PAUSE_ROUNDS: f64 = 1.5;
+const IDLE_CONNECTION_PAUSE_ROUNDS: f64 = 0.75;
 /// The limit of the assignments of one receiver.
 const MAX_ASSIGNMENT_COUNT: usize = 96;
 /// The longest pause between two unsuccessful searches, in rounds, and in seconds unless
@@ -65,20 +73,36 @@ fn select_cheapest(picks: impl IntoIterator<Item = Pick>) -> Option<Pick> {
 }
 
 impl Planner {
+    /// Serves some queued holders and receivers, and sends the holders' first copies. Holders go
+    /// first, but neither queue starves the other.
     pub(crate) fn run_dispatch_step(&mut self) {
-        if let Some(key) = self.holder_queue.pop_front() {
-            if let Some(holder) = self.holders.get_mut(key) {
+        let mut recipients = SmallVec::<[PeerKey; STEP_HOLDER_COUNT]>::new();
+        for _ in 0..STEP_HOLDER_COUNT {
+            if let Some(key) = self.holder_queue.pop_front()
+                && let Some(holder) = self.holders.get_mut(key)
+            {
                 holder.is_queued = false;
-                self.serve_holder(key);
+                recipients.extend(self.serve_holder(key));
             }
-        } else if let Some(key) = self.receiver_queue.pop_front()
-            && let Some(request) = self.requests.get_mut(key)
-        {
-            request.dispatch.is_queued = false;
-            self.pace
-                .record_queue_delay(self.now - request.dispatch.queued_at);
-            self.serve_receiver(key);
         }
+        let receiver_count = if self.holder_queue.is_empty() {
+            STEP_RECEIVER_COUNT
+        } else {
+            1
+        };
+        for _ in 0..receiver_count {
+            if let Some(key) = self.receiver_queue.pop_front()
+                && let Some(request) = self.requests.get_mut(key)
+            {
+                request.dispatch.is_queued = false;
+                self.pace
+                    .record_queue_delay(self.now - request.dispatch.queued_at);
+                self.serve_receiver(key);
+            }
+        }
+        recipients
+            .into_iter()
+            .for_each(|key| self.finish_dispatch(key));
     }
 
     pub(crate) fn queue_holder(&mut self, key: PeerKey) {
@@ -89,12 +113,13 @@ impl Planner {
 
     pub(crate) fn queue_receiver(&mut self, key: PeerKey) {
         self.requests[key].dispatch.needs_search = true;
-        self.queue_flush(key);
+        self.queue_offer(key);
     }
 
-    /// Queues a receiver for its offer and its unsent commands, without a search.
-    fn queue_flush(&mut self, key: PeerKey) {
+    /// Queues a receiver for its offer, without a search.
+    fn queue_offer(&mut self, key: PeerKey) {
         if !std::mem::replace(&mut self.requests[key].dispatch.is_queued, true) {
+            self.waiting_receivers.remove(key);
             self.requests[key].dispatch.queued_at = self.now;
             self.receiver_queue.push_back(key);
         }
@@ -138,27 +163,38 @@ impl Planner {
             self.assign_pick(key, pick);
         }
         if !std::mem::take(&mut self.requests[key].dispatch.needs_search) {
-            self.requests[key].dispatch.is_underfilled = self.is_underfilled(&self.requests[key]);
-            return self.flush_commands(key);
+            return self.finish_dispatch(key);
         }
         while self.share_late_assignment(key) {}
         while self.assign_needed_cells(key) {
             self.requests[key].dispatch.miss_count = 0;
             // Receivers without data take turns, which keeps the first forwarding trees shallow.
             if self.requests[key].held_bytes == 0 {
+                if self.requests[key].assignments.len() == 1 {
+                    self.flush_commands(key);
+                }
                 return self.queue_receiver(key);
             }
         }
         self.assign_to_idle_receiver(key);
-        let request = &self.requests[key];
-        let is_underfilled = !request.open_entries.is_empty() && self.is_underfilled(request);
         let min_retry_s = self.pace.active_count as f64 / MAX_RETRIES_PER_S;
         let max_retry_s = self.get_max_retry_s();
         let dispatch = &mut self.requests[key].dispatch;
-        dispatch.is_underfilled = is_underfilled;
         dispatch.miss_count = MAX_RETRY_ROUNDS.min(dispatch.miss_count + 1);
         let pause_s = f64::from(dispatch.miss_count) * self.pace.round_s;
         dispatch.retry_at = self.now + pause_s.min(max_retry_s).max(min_retry_s);
+        self.finish_dispatch(key);
+    }
+
+    /// Sends the commands of a receiver, and lets it get offers if it is short of work.
+    fn finish_dispatch(&mut self, key: PeerKey) {
+        let request = &self.requests[key];
+        let is_waiting = !request.open_entries.is_empty() && self.is_underfilled(request);
+        if is_waiting && !request.dispatch.is_queued {
+            self.waiting_receivers.insert(key, ());
+        } else {
+            self.waiting_receivers.remove(key);
+        }
         self.flush_commands(key);
     }
 
@@ -209,23 +245,58 @@ impl Planner {
         self.get_assigned_share(request) < UNDERFILLED_SHARE
     }
 
-    /// Returns the factor by which `request` may exceed the limit of a source.
-    fn get_overbooking(&self, request: &Request) -> f64 {
+    /// Returns the factor by which `request` may exceed the limit of a source, for cells that few
+    /// others need if `is_unpopular`. A holder sends those last, and each of their assignments waits
+    /// for its whole backlog, so only a full queue keeps their receiver's link busy.
+    fn get_overbooking(&self, request: &Request, is_unpopular: bool) -> f64 {
         if self.is_small(request) {
             SMALL_OVERBOOKING
-        } else if self.is_critical(request) && self.is_underfilled(request) {
+        } else if self.is_critical(request) && (is_unpopular || self.is_underfilled(request)) {
             self.settings.overbooking
         } else {
             1.0
         }
     }
 
+    /// Returns the rounds of work of `source`, or infinity if it is removed or suspended.
+    fn get_source_rounds(&self, source: PeerKey) -> f64 {
+        match self.uplinks.get(source) {
+            Some(uplink) if !uplink.is_suspended(self.now) => self.get_upload_rounds(source),
+            _ => f64::INFINITY,
+        }
+    }
+
     /// Returns the rounds of work of `source` if it is in service and has fewer than `limit`.
     fn get_admitted_rounds(&self, source: PeerKey, limit: f64) -> Option<f64> {
-        let peer = self.peers.get(source)?;
-        let rounds = (self.peers.contains_key(peer.link_owner) && !peer.is_suspended(self.now))
-            .then(|| self.get_upload_rounds(source))?;
-        (rounds < limit).then_some(rounds)
+        Some(self.get_source_rounds(source)).filter(|&rounds| rounds < limit)
+    }
+
+    /// Returns whether `request` may open another connection where it has many relays to choose from.
+    /// A handshake costs both peers CPU time and round trips, mostly when the job starts.
+    fn may_connect(&self, request: &Request) -> bool {
+        let pause_rounds = if request.assignments.is_empty() {
+            IDLE_CONNECTION_PAUSE_ROUNDS
+        } else {
+            CONNECTION_PAUSE_ROUNDS
+        };
+        let is_due = self.now >= request.connected_at + pause_rounds * self.pace.round_s;
+        request.is_stage
+            || self.is_late(request)
+            || is_due && self.is_underfilled(request)
+            || self.count_connected_workers(request) < self.settings.free_connections
+    }
+
+    /// Counts the workers among the connections of `request`, a slower one as a fraction.
+    fn count_connected_workers(&self, request: &Request) -> f64 {
+        let is_worker = |&&source: &&PeerKey| {
+            let uplink = self.uplinks.get(source);
+            uplink.is_some_and(|uplink| !uplink.is_holder && uplink.owner == source)
+        };
+        let rate = self.get_download_rate(request);
+        let workers = request.connections.iter().filter(is_worker);
+        workers
+            .map(|&worker| (self.get_upload_rate(worker) / rate).min(1.0))
+            .sum()
     }
 
     /// Returns the penalty for a new connection, or for further assignments on an open one.

@@ -13,7 +13,7 @@ impl Planner {
     pub(crate) fn offer_source(&mut self, source: PeerKey, region: RegionId) {
         if let Some(key) = self.find_waiting_receiver(source, region) {
             self.requests[key].dispatch.offer = Some((source, region));
-            self.queue_flush(key);
+            self.queue_offer(key);
         }
     }
 
@@ -30,18 +30,13 @@ impl Planner {
         let waiters = [&lists.stage_waiters, &lists.waiters].into_iter();
         let sample = waiters.flat_map(|waiters| self.sample(waiters, WAITER_SAMPLE_COUNT));
         let candidates = sample.filter(|waiter| {
-            if waiter.needed & offered == 0 {
-                return false;
-            }
-            let request = &self.requests[waiter.entry.request];
-            request.dispatch.is_underfilled
-                && !request.dispatch.is_queued
-                && self.get_coverage(
-                    request,
-                    source,
-                    region,
-                    self.get_entry(waiter.entry).missing & offered,
-                ) >= MIN_COVERAGE
+            let key = waiter.entry.request;
+            let get_cells = || self.get_entry(waiter.entry).missing & offered;
+            waiter.needed & offered != 0
+                && self.waiting_receivers.contains_key(key)
+                && (relay.get_shape().is_dense()
+                    || self.get_coverage(&self.requests[key], source, region, get_cells())
+                        >= MIN_COVERAGE)
         });
         let get_urgency = |key: &PeerKey| self.get_urgency(&self.requests[*key]);
         candidates

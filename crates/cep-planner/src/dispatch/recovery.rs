@@ -81,7 +81,7 @@ impl Planner {
                         break;
                     };
                     let Some(pick) = pick.filter(|pick| {
-                        limit_rounds.is_none_or(|limit| self.can_take_more(key, pick, limit))
+                        limit_rounds.is_none_or(|limit| self.can_take_more(key, pick, limit, 1.0))
                     }) else {
                         self.route_through_stage(target);
                         break;
@@ -95,14 +95,14 @@ impl Planner {
     }
 
     /// Returns whether the source of `pick` is below `limit_rounds`, and below the limits of a hot
-    /// holder if a relay offers some of the cells.
-    fn can_take_more(&self, key: PeerKey, pick: &Pick, limit_rounds: f64) -> bool {
+    /// holder if a relay offers some of the cells. `factor` multiplies all limits.
+    fn can_take_more(&self, key: PeerKey, pick: &Pick, limit_rounds: f64, factor: f64) -> bool {
         let request = &self.requests[key];
         let id = request.entries[pick.entry as usize].region;
         let region = self.versions[&request.version].get_region(id);
         let has_relays = pick.cells & region.copies.select_positive() != 0;
-        self.get_upload_rounds(pick.source) < limit_rounds
-            && !(has_relays && self.is_hot_and_full(pick.source, region))
+        self.get_upload_rounds(pick.source) < limit_rounds * factor
+            && !(has_relays && self.is_hot_and_full(pick.source, region, factor))
     }
 
     fn select_needed_pieces(&self, key: PeerKey, pieces: &[Piece]) -> Pieces {
@@ -125,7 +125,15 @@ impl Planner {
             return self.assign_pick(key, pick);
         }
         let timeout_s = IDLE_S.max(IDLE_ROUNDS * self.pace.round_s);
-        let is_overdue = self.now - request.dispatch.last_active_at >= timeout_s;
+        let timeout_share = (self.now - request.dispatch.last_active_at) / timeout_s;
+        let is_overdue = timeout_share >= 1.0;
+        // The limits grow with the wait, or a few last bytes would wait for a hot holder until its
+        // demand ends. Receivers without any data wait for relays instead.
+        let factor = if request.held_bytes > 0 {
+            1.0 + timeout_share
+        } else {
+            1.0
+        };
         let version = &self.versions[&request.version];
         let allows_busy_holders = is_overdue || !request.failures.is_empty();
         let mut is_waiting_for_holder = false;
@@ -145,7 +153,7 @@ impl Planner {
                 (cells != 0).then(|| self.search_any_source(EntryRef::new(key, index), cells))?
             });
         match pick {
-            Some(pick) if self.can_take_more(key, &pick, MAX_BUSY_SOURCE_ROUNDS) => {
+            Some(pick) if self.can_take_more(key, &pick, MAX_BUSY_SOURCE_ROUNDS, factor) => {
                 self.assign_pick(key, pick);
             }
             // No indexed cell has a source, but a later one may.
@@ -293,7 +301,7 @@ impl Planner {
             &self.requests[target.request],
             self.get_entry(target).region,
         );
-        let mut shares = self.iter_shares(&self.versions[&request.version], region, cells);
+        let mut shares = self.versions[&request.version].iter_shares(region, cells);
         shares.find_map(|(holder, share)| {
             let excluded = request.get_excluded_cells(holder, region, self.now);
             let cells = cells & share.damaged.get_mask(region) & !excluded;
@@ -311,7 +319,7 @@ impl Planner {
         let request = &self.requests[target.request];
         let failure_cost = if request.failures.contains_key(&source) {
             FAILING_COST
-        } else if self.peers[source].is_suspended(self.now) {
+        } else if self.uplinks[source].is_suspended(self.now) {
             SUSPENDED_COST
         } else {
             0.0

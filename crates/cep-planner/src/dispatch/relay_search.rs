@@ -25,6 +25,12 @@ const LATEST_CONNECTION_COUNT: usize = 16;
 const CONNECTED_SAMPLE_COUNT: usize = 5;
 const RELAY_SAMPLE_COUNT: usize = 8;
 const STAGE_SAMPLE_COUNT: usize = 16;
+/// The number of a region's relays among which those with needed cells are looked for, and that
+/// number for a late receiver.
+const SCAN_LIMIT: usize = 128;
+const LATE_SCAN_LIMIT: usize = 4096;
+/// The number of candidates that are compared without an allocation.
+const INLINE_CANDIDATE_COUNT: usize = 32;
 /// The delay from which an assignment is not forwarded while it is in progress.
 const MAX_PARENT_DELAY_ROUNDS: f64 = 0.25;
 /// The rounds beyond a relay's limit by which it must have forwarded the cells.
@@ -41,6 +47,9 @@ const FRAGMENT_COST: f64 = 1.0;
 const MAX_LOCAL_RELAY_COUNT: usize = 256;
 /// The factor by which a relay on the receiver's host may exceed its limit.
 const LOCAL_OVERBOOKING: f64 = 4.0;
+
+/// Relays, each with its rounds of work.
+type Candidates = SmallVec<[(f64, Relay); INLINE_CANDIDATE_COUNT]>;
 
 /// Some needed cells of one entry.
 #[derive(Clone, Copy)]
@@ -69,12 +78,20 @@ struct Search<'a> {
     /// The smallest admissible assignment is a full one divided by this.
     fragment_divisor: u32,
     allows_cut_through: bool,
+    /// The number of a region's relays among which usable ones are looked for.
+    scan_limit: usize,
+    /// Whether a large region's workers without an open connection are candidates.
+    may_connect: bool,
     /// The time by which a relay must have forwarded cells that it is still receiving.
     latest_due_at: f64,
     /// The least loaded relays with an open connection, once a large region has needed them.
     connected: Option<SmallVec<[PeerKey; CONNECTED_SAMPLE_COUNT]>>,
     evaluation_count: usize,
     best: Option<Pick>,
+}
+
+fn is_large(region: &Region) -> bool {
+    region.relays.len() > MAX_SCANNED_RELAY_COUNT
 }
 
 impl<'a> Search<'a> {
@@ -108,6 +125,12 @@ impl<'a> Search<'a> {
                 count if count < 4 * MAX_FRAGMENT_COUNT && planner.is_underfilled(request) => 8,
                 _ => 2,
             },
+            scan_limit: if planner.is_late(request) {
+                LATE_SCAN_LIMIT
+            } else {
+                SCAN_LIMIT
+            },
+            may_connect: planner.may_connect(request),
             connected: None,
             evaluation_count: 0,
             best: None,
@@ -157,14 +180,11 @@ impl<'a> Search<'a> {
             .rev()
             .take(LATEST_CONNECTION_COUNT);
         let mut admitted: SmallVec<[_; LATEST_CONNECTION_COUNT]> = latest
-            .filter_map(|&source| {
-                Some((
-                    planner.get_admitted_rounds(source, self.limit_rounds)?,
-                    source,
-                ))
-            })
-            .filter(|&(_, source)| planner.peers[source].node.is_none())
+            .map(|&source| (planner.get_source_rounds(source), source))
             .collect();
+        admitted.retain(|(rounds, source)| {
+            *rounds < self.limit_rounds && !planner.uplinks[*source].is_holder
+        });
         admitted.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         let sources = admitted.into_iter().map(|(_, source)| source);
         sources.take(CONNECTED_SAMPLE_COUNT).collect()
@@ -174,7 +194,7 @@ impl<'a> Search<'a> {
     fn visit_region(&mut self, demand: Demand<'a>) {
         let (planner, region) = (self.planner, demand.region);
         let mut sample_count = MAX_SCANNED_RELAY_COUNT;
-        if region.relays.len() > MAX_SCANNED_RELAY_COUNT {
+        if is_large(region) {
             let connected = self
                 .connected
                 .take()
@@ -182,51 +202,74 @@ impl<'a> Search<'a> {
             self.visit_sources(demand, connected.iter().copied());
             self.connected = Some(connected);
             let min_cost = demand.min_rarity_cost + planner.settings.connection_cost;
-            sample_count = if min_cost < self.get_best_cost() {
+            let can_be_best = min_cost < self.get_best_cost();
+            sample_count = if self.may_connect && can_be_best {
                 RELAY_SAMPLE_COUNT
             } else {
                 0
             };
         }
-        let stages = planner.sample(&region.stages, STAGE_SAMPLE_COUNT);
-        for &relay in planner.sample(&region.relays, sample_count).chain(stages) {
-            self.visit_relay(demand, relay);
+        let mut candidates = Candidates::new();
+        for (relays, count) in [
+            (&region.relays, sample_count),
+            (&region.stages, STAGE_SAMPLE_COUNT),
+        ] {
+            let relays = planner.scan(relays, self.scan_limit);
+            let usable = relays.filter(|relay| self.is_usable(demand, relay));
+            usable
+                .take(count)
+                .for_each(|&relay| candidates.push((0.0, relay)));
         }
+        self.visit_relays(demand, candidates);
     }
 
     fn visit_sources(&mut self, demand: Demand<'a>, sources: impl IntoIterator<Item = PeerKey>) {
-        for source in sources {
-            if let Some(relay) = self
-                .planner
-                .find_relay(self.request, source, demand.entry.region)
-            {
-                self.visit_relay(demand, relay);
-            }
-        }
+        let (planner, request) = (self.planner, self.request);
+        let find_relay = |source| planner.find_relay(request, source, demand.entry.region);
+        let relays = sources.into_iter().filter_map(find_relay);
+        let usable = relays.filter(|relay| self.is_usable(demand, relay));
+        self.visit_relays(demand, usable.map(|relay| (0.0, relay)).collect());
     }
 
-    fn visit_relay(&mut self, demand: Demand<'a>, relay: Relay) {
-        let usable = if self.allows_cut_through {
-            relay.offered
-        } else {
-            relay.held
-        };
-        if (demand.cells & usable).count_ones() >= demand.min_count {
-            self.evaluation_count += 1;
-            let pick = self.evaluate_relay(demand, relay, demand.cells & usable);
+    /// Evaluates the admitted `relays` from the least loaded one on, while one may be the best.
+    /// Each pass has independent memory accesses, whose cache misses therefore overlap.
+    fn visit_relays(&mut self, demand: Demand<'a>, mut candidates: Candidates) {
+        self.evaluation_count += candidates.len();
+        for (rounds, relay) in &mut candidates {
+            *rounds = self.planner.get_source_rounds(relay.entry.request);
+        }
+        candidates.retain(|(rounds, _)| *rounds < self.limit_rounds);
+        candidates.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        for &(rounds, relay) in &candidates {
+            if rounds + demand.min_rarity_cost >= self.get_best_cost() {
+                break;
+            }
+            let pick = self.evaluate_relay(demand, relay, rounds);
             self.best = select_cheapest(self.best.into_iter().chain(pick));
         }
     }
 
-    /// Returns the pick of `relay` for some of `cells`, if it is admissible and may be the best.
-    fn evaluate_relay(&self, demand: Demand<'a>, relay: Relay, cells: CellMask) -> Option<Pick> {
+    fn is_usable(&self, demand: Demand<'a>, relay: &Relay) -> bool {
+        self.select_usable_cells(demand, relay).count_ones() >= demand.min_count
+    }
+
+    fn select_usable_cells(&self, demand: Demand<'a>, relay: &Relay) -> CellMask {
+        demand.cells
+            & if self.allows_cut_through {
+                relay.offered
+            } else {
+                relay.held
+            }
+    }
+
+    /// Returns the pick of `relay`, which has `rounds` of work, if it is admissible and may be the best.
+    fn evaluate_relay(&self, demand: Demand<'a>, relay: Relay, rounds: f64) -> Option<Pick> {
         let (planner, settings) = (self.planner, &self.planner.settings);
         let (source, region) = (relay.entry.request, demand.entry.region);
         let can_be_best = |cost: &f64| cost + demand.min_rarity_cost < self.get_best_cost();
-        let mut cost = planner
-            .get_admitted_rounds(source, self.limit_rounds)
-            .filter(can_be_best)?;
-        cost += planner.get_connection_cost(self.request, source)
+        let cells = self.select_usable_cells(demand, &relay);
+        let mut cost = rounds
+            + planner.get_connection_cost(self.request, source)
             + self.request.get_shape().cell_bytes
                 / (planner.get_upload_rate(source) * planner.pace.round_s);
         let allowed = cells & !self.request.get_excluded_cells(source, region, planner.now);
@@ -255,12 +298,12 @@ impl<'a> Search<'a> {
             return None;
         }
         cost += self.get_rarity_cost(demand.region, cells);
-        let coverage = planner.get_coverage(
-            self.request,
-            source,
-            region,
-            demand.entry.missing & relay.offered,
-        );
+        let common = demand.entry.missing & relay.offered;
+        let coverage = if relay.is_dense {
+            1.0
+        } else {
+            planner.get_coverage(self.request, source, region, common)
+        };
         (coverage >= MIN_COVERAGE).then_some(Pick {
             source,
             entry: demand.index,
@@ -293,10 +336,11 @@ impl<'a> Search<'a> {
 
 impl Planner {
     /// Returns whether an assignment has enough blocks to be pipelined, and is short enough for a
-    /// child to wait for it.
+    /// child to wait for it. An overloaded leader never turns it on, since its searches cost more.
     pub(super) fn allows_cut_through(&self) -> bool {
         self.settings.cut_through
             && self.get_assignment_bytes(self.typical.worker_bytes_per_s)
+                / self.pace.overload_factor
                 >= self.settings.cut_through_blocks * BLOCK_BYTES
             && self.settings.assignment_rounds * self.pace.round_s < MAX_WAIT_S
     }
@@ -304,7 +348,7 @@ impl Planner {
     /// Returns the cheapest relay with free capacity for some needed cells of `key`.
     pub(super) fn search_relays(&self, key: PeerKey) -> Option<Pick> {
         let request = &self.requests[key];
-        let mut search = Search::new(self, key, self.get_overbooking(request));
+        let mut search = Search::new(self, key, self.get_overbooking(request, false));
         let mut result_count = 0;
         for &index in self.sample(
             &request.open_entries,
@@ -329,8 +373,12 @@ impl Planner {
         region: RegionId,
     ) -> Option<Pick> {
         let request = &self.requests[key];
-        let mut search = Search::new(self, key, self.get_overbooking(request));
-        let demand = search.find_demand(*request.entry_indexes.get(&region)?, CellMask::MAX)?;
+        let mut search = Search::new(self, key, self.get_overbooking(request, false));
+        let demand = search.find_demand(request.find_entry_index(region)?, CellMask::MAX)?;
+        if is_large(demand.region) && !search.may_connect && !request.connections.contains(&source)
+        {
+            return None;
+        }
         search.visit_sources(demand, [source]);
         search.best
     }

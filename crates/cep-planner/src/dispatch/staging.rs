@@ -85,10 +85,12 @@ impl Planner {
         let hot_count = count_mask_cells(&hot_cells) as f64;
         let total_spare_bytes: f64 = holders.iter().map(|&(_, bytes)| bytes).sum();
         let mut pending = hot_cells.repeat(copy_count as usize);
+        let mut fair_count = 0.0;
         for (holder, spare_bytes) in holders {
-            let fair_count = hot_count * f64::from(copy_count) * spare_bytes / total_spare_bytes;
-            let cell_count = fair_count
-                .ceil()
+            // Rounding the running sum gives the last holders their share too.
+            let previous_count = f64::round(fair_count);
+            fair_count += hot_count * f64::from(copy_count) * spare_bytes / total_spare_bytes;
+            let cell_count = (fair_count.round() - previous_count)
                 .min(hot_count)
                 .min(spare_bytes / MIN_SEND_COUNT / cell_bytes) as u64;
             let free_count = self.count_free_stage_cells(holder, id);
@@ -180,8 +182,8 @@ impl Planner {
                 .get(holder)
                 .is_some_and(|backoff| backoff.count >= ROUTING_FAILURE_COUNT)
         };
-        let Some((_, share)) = self
-            .iter_shares(version, entry.region, entry.get_needed())
+        let Some((_, share)) = version
+            .iter_shares(entry.region, entry.get_needed())
             .find(|(holder, _)| is_unreachable(holder))
         else {
             return;
@@ -276,7 +278,7 @@ impl Planner {
 
     /// Records the cells of a stage that an earlier leader has started.
     pub(crate) fn adopt_stage_cells(&mut self, key: PeerKey, cells: &RangeSet) {
-        let holder = self.peers[key].link_owner;
+        let holder = self.uplinks[key].owner;
         let is_unknown = |stage: &Stage| stage.peer == Some(key) && stage.cells.is_empty();
         if let Some(index) = self.holders[holder].stages.iter().position(is_unknown) {
             self.set_stage_cells(holder, index, cells);

@@ -5,7 +5,7 @@
 
 mod network;
 
-use cep_layout::{NodeId, VersionId};
+use cep_layout::VersionId;
 use rustc_hash::FxHashMap;
 
 use crate::cells::{CellMask, RegionId};
@@ -14,7 +14,7 @@ use crate::planner::Planner;
 use crate::version::Version;
 use network::Network;
 
-/// The number of regions, segments, classes or edges that one step visits.
+/// The number of regions, classes or edges that one step visits.
 const STEP_VISIT_COUNT: usize = 10_000;
 /// The assumed share of the sparse demand for a cell that its sparse copies do not cover.
 const PARTLY_COPIED_SHARE: f64 = 0.3;
@@ -61,10 +61,9 @@ impl Version {
         let Some(&index) = plan.holder_indexes.get(&holder) else {
             return cells;
         };
-        let get_flow = |segment| plan.network.get_flow(self.get_class(segment)?, index);
-        self.iter_segments(region, cells)
-            .filter(|&(segment, _)| get_flow(segment) != Some(0))
-            .fold(0, |planned, (_, part)| planned | part)
+        self.iter_classes(region, cells)
+            .filter(|part| plan.network.get_flow(part.class, index) != Some(0))
+            .fold(0, |planned, part| planned | part.cells)
     }
 
     /// Deducts first copies that `holder` has been assigned from the flow.
@@ -72,12 +71,11 @@ impl Version {
         let Some(mut plan) = self.first_copies.plan.take() else {
             return;
         };
-        for (segment, part) in self.iter_segments(region, cells) {
-            let part_bytes = bytes * u64::from(part.count_ones()) / u64::from(cells.count_ones());
-            if let (Some(class), Some(&index)) =
-                (self.get_class(segment), plan.holder_indexes.get(&holder))
-            {
-                plan.network.consume(class, index, part_bytes);
+        if let Some(&index) = plan.holder_indexes.get(&holder) {
+            for part in self.iter_classes(region, cells) {
+                let part_bytes =
+                    bytes * u64::from(part.cells.count_ones()) / u64::from(cells.count_ones());
+                plan.network.consume(part.class, index, part_bytes);
             }
         }
         self.first_copies.plan = Some(plan);
@@ -86,14 +84,14 @@ impl Version {
 
 impl Solve {
     /// Does a bounded amount of work, and returns whether the plan is complete.
-    fn run_step(&mut self, version: &Version, nodes: &FxHashMap<NodeId, PeerKey>) -> bool {
+    fn run_step(&mut self, version: &Version) -> bool {
         self.step_count += 1;
         let mut visit_count = 0;
         while visit_count < STEP_VISIT_COUNT {
             visit_count += if self.next_region < version.regions.len() {
                 self.add_region(version)
             } else if self.plan.network.class_count() < self.class_bytes.len() {
-                self.add_class(version, nodes)
+                self.add_class(version)
             } else {
                 return self.plan.network.solve(STEP_VISIT_COUNT - visit_count);
             };
@@ -110,31 +108,34 @@ impl Solve {
         let uncopied = region.waiting.select_positive() & !region.dense_copies.select_positive();
         let dense = region.dense_waiting.select_positive();
         let partly_copied = region.copies.select_positive();
+        if uncopied == 0 {
+            return 1;
+        }
         let mut visit_count = 1;
-        for (segment, cells) in version.iter_segments(id, uncopied) {
-            let grid = version.manifest.get_cell_grid(segment);
-            let run = version.manifest.get_cell_range(segment, grid.get_cells());
-            let cell_bytes = run.count_bytes() as f64 / grid.get_cells().len() as f64;
-            let count_cells = |mask: CellMask| f64::from((cells & mask).count_ones());
+        for part in version.iter_classes(id, uncopied) {
+            let count_cells = |mask: CellMask| f64::from((part.cells & mask).count_ones());
             let sparse_count = count_cells(!dense & !partly_copied)
                 + PARTLY_COPIED_SHARE * count_cells(!dense & partly_copied);
-            let bytes =
-                cell_bytes * (count_cells(dense) + sparse_count * f64::from(region.max_density));
-            if let Some(class) = version.get_class(segment) {
-                self.class_bytes[class as usize] += bytes as u64;
-            }
+            let cell_count = count_cells(dense) + sparse_count * f64::from(region.max_density);
+            self.class_bytes[part.class as usize] +=
+                (f64::from(part.cell_bytes) * cell_count) as u64;
             visit_count += 2;
         }
         visit_count
     }
 
-    fn add_class(&mut self, version: &Version, nodes: &FxHashMap<NodeId, PeerKey>) -> usize {
+    fn add_class(&mut self, version: &Version) -> usize {
         let class = self.plan.network.class_count();
         let byte_count = self.class_bytes[class];
         let holders = version.placement.classes()[class]
             .iter()
             .filter(|_| byte_count > 0)
-            .filter_map(|node| self.plan.holder_indexes.get(nodes.get(node)?).copied());
+            .filter_map(|node| {
+                self.plan
+                    .holder_indexes
+                    .get(version.share_holders.get(node)?)
+                    .copied()
+            });
         self.plan.network.add_class(byte_count, holders);
         1
     }
@@ -169,7 +170,7 @@ impl Planner {
         let Some(mut solve) = version.first_copies.solve.take() else {
             return;
         };
-        if solve.run_step(version, &self.nodes) {
+        if solve.run_step(version) {
             let pause_s = f64::from(solve.step_count) * PAUSE_S_PER_STEP;
             let next_solve_at = self.now + pause_s.max(PAUSE_ROUNDS * self.pace.round_s);
             version.first_copies.plan = Some(solve.plan);

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cep_layout::{Cell, Extent, Selection};
+use rustc_hash::FxHashMap;
 
 use super::{Entry, EntryRef, Region};
 use crate::cells::{self, CellMask, RegionId};
@@ -25,7 +26,55 @@ const MAX_MEASURED_RUN_COUNT: usize = 4;
 const MIN_CACHED_CELL_COUNT: u32 = 3;
 const MAX_CACHED_COVERAGE_COUNT: usize = 896;
 
+/// A request's credit of estimates: at the start, at most, and what it gains from each cached
+/// estimate of a sufficient coverage and from each assignment.
+const FIRST_CREDIT: u32 = 64;
+const MAX_CREDIT: u32 = 512;
+const MATCH_CREDIT: u32 = 32;
+const ASSIGNMENT_CREDIT: u32 = 2;
+
 const MAX_ORIGIN_COUNT: usize = 48;
+
+/// The estimated share of one request's bytes in a cell that each other request selects.
+#[derive(Debug)]
+pub struct Coverages {
+    estimates: FxHashMap<PeerKey, f32>,
+    /// The number of further estimates. Without credit, only selections of equal size are compared,
+    /// so irregular requests that share no bytes do not compare themselves with thousands of others.
+    credit: u32,
+}
+
+impl Default for Coverages {
+    fn default() -> Self {
+        Self {
+            estimates: FxHashMap::default(),
+            credit: FIRST_CREDIT,
+        }
+    }
+}
+
+impl Coverages {
+    pub fn record_assignment(&mut self) {
+        self.add_credit(ASSIGNMENT_CREDIT);
+    }
+
+    fn add_credit(&mut self, credit: u32) {
+        self.credit = MAX_CREDIT.min(self.credit + credit);
+    }
+
+    fn record_estimate(&mut self, relay: PeerKey, cells: CellMask, coverage: f32) {
+        self.credit = self.credit.saturating_sub(1);
+        if cells.count_ones() >= MIN_CACHED_CELL_COUNT {
+            if coverage >= MIN_COVERAGE {
+                self.add_credit(MATCH_CREDIT);
+            }
+            if self.estimates.len() == MAX_CACHED_COVERAGE_COUNT {
+                self.estimates.clear();
+            }
+            self.estimates.insert(relay, coverage);
+        }
+    }
+}
 
 /// The latest first copies of a region that went to sparse relays. They tell which bytes of a cell
 /// without a dense copy have left the holders.
@@ -40,6 +89,7 @@ pub struct Origins {
 struct Origin {
     relay: PeerKey,
     selection: Arc<Selection>,
+    selected_bytes: u64,
     cells: CellMask,
 }
 
@@ -61,6 +111,7 @@ impl Planner {
         origins.latest.push_back(Origin {
             relay: target.request,
             selection: request.selection.clone(),
+            selected_bytes: request.get_shape().selected_bytes,
             cells,
         });
     }
@@ -77,29 +128,32 @@ impl Planner {
         if request.get_shape().is_dense() {
             1.0
         } else {
-            self.get_sparse_coverage(receiver, (relay, &request.selection), region, cells)
+            let relay = (
+                relay,
+                &*request.selection,
+                request.get_shape().selected_bytes,
+            );
+            self.get_sparse_coverage(receiver, relay, region, cells)
         }
     }
 
     fn get_sparse_coverage(
         &self,
         receiver: &Request,
-        (relay, selection): (PeerKey, &Selection),
+        (relay, selection, selected_bytes): (PeerKey, &Selection, u64),
         region: RegionId,
         cells: CellMask,
     ) -> f32 {
         let mut coverages = receiver.coverages.borrow_mut();
-        if let Some(&coverage) = coverages.get(&relay) {
+        if let Some(&coverage) = coverages.estimates.get(&relay) {
             return coverage;
+        }
+        if coverages.credit == 0 && selected_bytes != receiver.get_shape().selected_bytes {
+            return 0.0;
         }
         let version = &self.versions[&receiver.version];
         let coverage = sample_coverage(version, [&receiver.selection, selection], region, cells);
-        if cells.count_ones() >= MIN_CACHED_CELL_COUNT {
-            if coverages.len() == MAX_CACHED_COVERAGE_COUNT {
-                coverages.clear();
-            }
-            coverages.insert(relay, coverage);
-        }
+        coverages.record_estimate(relay, cells, coverage);
         coverage
     }
 
@@ -116,7 +170,7 @@ impl Planner {
         let new_count = origins.total_count.wrapping_sub(checked_count) as usize;
         for origin in origins.latest.iter().rev().take(new_count) {
             let common = origin.cells & entry.missing;
-            let relay = (origin.relay, &*origin.selection);
+            let relay = (origin.relay, &*origin.selection, origin.selected_bytes);
             if common & !copied & !entry.assigned != 0
                 && self.get_sparse_coverage(receiver, relay, entry.region, common) >= MIN_COVERAGE
             {
@@ -137,9 +191,7 @@ fn sample_coverage(
     cells: CellMask,
 ) -> f32 {
     if cells.is_power_of_two() {
-        let cell = version
-            .manifest
-            .get_cell(cells::get_first_cell(region, cells));
+        let cell = version.get_first_cell(region, cells);
         if let Some(coverage) = measure_few_runs(&cell, [receiver, relay]) {
             return coverage;
         }
@@ -150,9 +202,7 @@ fn sample_coverage(
             return 0.0;
         }
         let skipped = cells::take_cells(cells, 0, sample * cells.count_ones() / SAMPLE_COUNT);
-        let cell = version
-            .manifest
-            .get_cell(cells::get_first_cell(region, cells & !skipped));
+        let cell = version.get_first_cell(region, cells & !skipped);
         let Some(extent) = receiver.get_extent(cell.file) else {
             continue;
         };

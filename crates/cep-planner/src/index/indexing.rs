@@ -115,6 +115,7 @@ impl Planner {
         let region = request.entries[index as usize].region;
         if region < next_region {
             request.entry_indexes.remove(&region);
+            request.consecutive_entry_count = request.consecutive_entry_count.min(index);
             request.free_entries.push(index);
             self.update_entry(EntryRef::new(key, index), |entry| entry.held = 0);
         }
@@ -123,7 +124,7 @@ impl Planner {
     /// Returns the entry of a request in `region`. A new one has the cells of the last snapshot.
     pub(crate) fn get_or_insert_entry(&mut self, key: PeerKey, region: RegionId) -> EntryRef {
         let request = &mut self.requests[key];
-        if let Some(&index) = request.entry_indexes.get(&region) {
+        if let Some(index) = request.find_entry_index(region) {
             return EntryRef::new(key, index);
         }
         let unindexed = request
@@ -143,6 +144,12 @@ impl Planner {
             None => request.entries.push(Entry::new(region)),
         }
         request.entry_indexes.insert(region, index);
+        if index == 0 {
+            request.first_region = region;
+        }
+        if index == request.consecutive_entry_count && region == request.first_region + index {
+            request.consecutive_entry_count += 1;
+        }
         if missing == 0 {
             request.complete_entries.push_back(index);
         }
@@ -162,6 +169,7 @@ impl Planner {
         let request = &mut self.requests[key];
         request.entries.clear();
         request.entry_indexes.clear();
+        request.consecutive_entry_count = 0;
         request.complete_entries.clear();
         request.free_entries.clear();
     }

@@ -8,16 +8,18 @@ mod coverage;
 mod indexing;
 mod shape;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 
-pub use coverage::MIN_COVERAGE;
+use cep_layout::SegmentId;
 use coverage::Origins;
+pub use coverage::{Coverages, MIN_COVERAGE};
 pub use shape::Shape;
 
 use crate::cells::{CellCounts, CellMask, RegionId};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
+use crate::storage::RegionStorage;
 
 /// The index of an entry in its request.
 pub type EntryIndex = u32;
@@ -93,6 +95,7 @@ pub struct Waiter {
 #[derive(Clone, Copy, Debug)]
 pub struct Relay {
     pub entry: EntryRef,
+    pub is_dense: bool,
     pub offered: CellMask,
     pub held: CellMask,
 }
@@ -119,6 +122,9 @@ pub struct Region {
     pub origins: Origins,
     /// The highest density of a sparse request in this region.
     pub max_density: f32,
+    pub storage: RegionStorage,
+    /// The region's first segment and the first cells of its others, once a search has needed them.
+    pub segment_starts: OnceCell<(SegmentId, CellMask)>,
 }
 
 impl Region {
@@ -195,6 +201,7 @@ impl Planner {
         });
         let relay = (offered != 0).then_some(Relay {
             entry: target,
+            is_dense: shape.is_dense(),
             offered,
             held: entry.held,
         });
@@ -234,10 +241,11 @@ impl Planner {
         region: RegionId,
     ) -> Option<Relay> {
         let request = self.requests.get(key)?;
-        let index = *request.entry_indexes.get(&region)?;
+        let index = request.find_entry_index(region)?;
         let entry = &request.entries[index as usize];
         (request.is_relay && request.version == receiver.version).then_some(Relay {
             entry: EntryRef::new(key, index),
+            is_dense: request.get_shape().is_dense(),
             offered: entry.get_offered(),
             held: entry.held,
         })

@@ -14,6 +14,7 @@ const RUN_OVERHEAD_BYTES: f64 = LEAF_BYTES as f64 + 128.0;
 /// The averages of a request over its cells.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shape {
+    pub selected_bytes: u64,
     /// The wire bytes per cell.
     pub cell_bytes: f64,
     /// The wire bytes of the whole request.
@@ -53,6 +54,7 @@ impl Shape {
         let overhead_factor = 1.0 + RUN_OVERHEAD_BYTES * run_count / f64::max(selected_bytes, 1.0);
         let total_bytes = (requested_bytes * overhead_factor).max(1.0);
         Self {
+            selected_bytes: requested_bytes as u64,
             cell_bytes: total_bytes / cell_count,
             total_bytes,
             overhead_factor,

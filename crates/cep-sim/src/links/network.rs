@@ -20,8 +20,10 @@ use super::pull::{Outcome, Pull, Response};
 
 /// The certificates and keys of a TLS handshake in one direction.
 const HANDSHAKE_BYTES: u64 = 2000;
-/// The one-way trips of a TCP and a TLS handshake.
-const HANDSHAKE_TRIP_COUNT: u32 = 4;
+/// The round trips of a TCP and a TLS handshake, and the longest time for which each waits behind
+/// the payload in the receiver's download queue.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 2;
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 
 /// The two links of one machine.
 #[derive(Default)]
@@ -52,10 +54,15 @@ pub(super) struct DeferredPull {
 
 impl Simulation<'_> {
     pub(super) fn send_pull(&mut self, pull: Pull) {
-        let trip_count = 1 + HANDSHAKE_TRIP_COUNT * u32::from(pull.is_first_on_connection);
-        self.statistics.connection_count += u64::from(pull.is_first_on_connection);
-        self.queue
-            .schedule_after(self.options.latency * trip_count, Event::PullArrival(pull));
+        let mut delay = self.options.latency;
+        if pull.is_first_on_connection {
+            self.statistics.connection_count += 1;
+            let links = &self.hosts[self.peers[pull.receiver].host].links;
+            let queue_delay = links.download_idle_at.saturating_sub(self.queue.now());
+            let round_trip = 2 * self.options.latency + queue_delay.min(MAX_QUEUE_DELAY);
+            delay += HANDSHAKE_ROUND_TRIP_COUNT * round_trip;
+        }
+        self.queue.schedule_after(delay, Event::PullArrival(pull));
     }
 
     pub(super) fn handle_pull(&mut self, pull: Pull) {

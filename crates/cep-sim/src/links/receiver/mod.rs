@@ -119,18 +119,17 @@ impl Receiver {
     /// Iterates over the assignments whose first source is `source`, and yields their missing cells
     /// that no other source has been assigned.
     pub fn list_orphaned_cells(&self, source: PeerIndex) -> impl Iterator<Item = RangeSet> {
-        let (orphans, others): (Vec<_>, Vec<_>) = self
-            .assignments
+        let is_orphan = move |assignment: &&ActiveAssignment| assignment.sources[0].peer == source;
+        self.assignments
             .iter()
-            .partition(|assignment| assignment.sources[0].peer == source);
-        let shared: RangeSet = others
-            .iter()
-            .flat_map(|other| other.message.cells.iter())
-            .collect();
-        orphans.into_iter().map(move |orphan| {
-            self.coverage
-                .filter_missing(&orphan.message.cells.subtract(&shared))
-        })
+            .filter(is_orphan)
+            .map(move |orphan| {
+                let others = self.assignments.iter().filter(|other| !is_orphan(other));
+                let unshared = others.fold(orphan.message.cells.clone(), |cells, other| {
+                    cells.subtract(&other.message.cells)
+                });
+                self.coverage.filter_missing(&unshared)
+            })
     }
 }
 

@@ -143,7 +143,7 @@ impl Receiver {
             ..message.clone()
         };
         WorkerReport::Snapshot(Snapshot {
-            held_cells: list_ranges(&self.coverage.selected).subtract(&missing_cells),
+            held_cells: list_ranges(&(&self.coverage.selected - &self.coverage.missing)),
             assignments: self.assignments.iter().map(restrict).collect(),
             missing_cells,
             last_assignment: self.last_assignment,
