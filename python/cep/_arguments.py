@@ -3,7 +3,7 @@
 import operator
 import os
 from collections.abc import Iterable, Sequence
-from typing import TypeAlias, TypeVar
+from typing import TypeAlias
 
 from cep.errors import InvalidRequestError
 
@@ -13,8 +13,6 @@ Pattern: TypeAlias = Sequence[int]
 
 NativePattern: TypeAlias = tuple[int, int, list[tuple[int, int]]]
 NativeRead: TypeAlias = tuple[str, int, int, list[NativePattern] | None]
-
-_Value = TypeVar("_Value")
 
 CONFIG_VARIABLE = "CEP_CONFIG"
 _MAX_OFFSET = 2**63 - 1
@@ -63,13 +61,6 @@ def convert_patterns(patterns: Iterable[Pattern]) -> list[NativePattern]:
             )
         converted.append((fields[0], fields[1], list(zip(fields[2::2], fields[3::2], strict=True))))
     return converted
-
-
-def get_value(result: _Value | BaseException) -> _Value:
-    """Returns the result of one read of a batch, or raises it if it is an exception."""
-    if isinstance(result, BaseException):
-        raise result
-    return result
 
 
 def _clamp_offset(offset: int | None, default: int) -> int:

@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from cep._arguments import build_pattern_read, get_value, split_url
+from cep._arguments import build_pattern_read, split_url
 from cep.client import Client
 from cep.errors import InvalidRequestError
 
@@ -81,11 +81,9 @@ def read_stored_arrays(
     """Returns the outer product of the indexes in each array of one file, with one request."""
     version, path = split_url(url)
     reads = [build_pattern_read(path, array.build_patterns(axes)) for array, axes in selections]
-    results = client.binding.read_many(version, reads, True).wait()
+    results = client.binding.read_all(version, reads, True).wait()
     return [
-        np.frombuffer(get_value(result), array.dtype).reshape(
-            list(map(len, axes)), order=array.order
-        )
+        np.frombuffer(result, array.dtype).reshape(list(map(len, axes)), order=array.order)
         for result, (array, axes) in zip(results, selections, strict=True)
     ]
 

@@ -11,7 +11,6 @@ from cep._arguments import (
     build_slice_read,
     convert_patterns,
     find_config,
-    get_value,
     join_url,
     split_url,
 )
@@ -146,8 +145,7 @@ class Client:
         """Returns `content[start:end]` for each of `ranges`, in their order, with one request."""
         version, path = split_url(url)
         reads = [build_slice_read(path, start, end) for start, end in ranges]
-        results = self.binding.read_many(version, reads, False).wait()
-        return [get_value(result) for result in results]
+        return self.binding.read_all(version, reads, False).wait()
 
     def read_patterns(self, url: str, patterns: Iterable[Pattern]) -> bytes:
         """Returns the union of `patterns` in ascending order of offset, with one request.
@@ -156,7 +154,7 @@ class Client:
         """
         version, path = split_url(url)
         read = build_pattern_read(path, patterns)
-        content: bytes = get_value(self.binding.read_many(version, [read], False).wait()[0])
+        content: bytes = self.binding.read_all(version, [read], False).wait()[0]
         return content
 
     def download(

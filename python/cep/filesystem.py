@@ -23,7 +23,6 @@ from cep._arguments import (
     PathArgument,
     build_slice_read,
     find_config,
-    get_value,
     join_url,
     split_url,
 )
@@ -130,8 +129,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         version, name = split_url(path)
         reads = [build_slice_read(name, start, end)]
         with _prevent_zarr_2_fill_values():
-            results = await run_operation(self.client.binding.read_many(version, reads, False))
-            content: bytes = get_value(results[0])
+            results = await run_operation(self.client.binding.read_all(version, reads, False))
+        content: bytes = results[0]
         return content
 
     def cat_file(
@@ -161,15 +160,21 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         results: dict[int, bytes | CepError] = {}
 
         async def read_batch(version: str, reads: dict[int, NativeRead]) -> None:
+            binding, values = self.client.binding, list(reads.values())
             try:
-                operation = self.client.binding.read_many(version, list(reads.values()), False)
+                operation = (
+                    binding.read_many(version, values)
+                    if on_error == "return"
+                    else binding.read_all(version, values, False)
+                )
                 results.update(zip(reads, await run_operation(operation), strict=True))
             except CepError as error:
+                if on_error != "return":
+                    raise
                 results.update(dict.fromkeys(reads, error))
 
         await asyncio.gather(*(read_batch(*batch) for batch in batches.items()))
-        ordered = [results[index] for index in range(len(paths))]
-        return ordered if on_error == "return" else [get_value(result) for result in ordered]
+        return [results[index] for index in range(len(paths))]
 
     async def _get_file(
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **options: Any

@@ -14,6 +14,7 @@ mod stage;
 mod stall;
 mod transfer;
 
+pub use cep_core::worker::{UnavailableExtent, UnavailableReason};
 pub use cep_layout::{NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 pub use cep_store::holder::PublicationSource;
@@ -28,5 +29,5 @@ pub use scheduler_client::{
 };
 pub use transfer::{
     Destination, GetRequest, Query, ResolvedQuery, Summary, Transfer, TransferEvent,
-    UnavailableRange,
+    UnavailableRange, UnavailableRanges,
 };

@@ -128,7 +128,23 @@ impl Client {
         }))
     }
 
+    /// The result has the exception of each failed read.
     fn read_many(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        reads: Vec<ReadFields>,
+    ) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        let reads = reads.into_iter().map(build_read).collect::<PyResult<_>>()?;
+        Ok(Operation::with_conversion(
+            async move { client.read_many(&version, reads).await },
+            |py, results| convert_results(py, results, false),
+        ))
+    }
+
+    /// Raises the exception of the first read that fails.
+    fn read_all(
         &self,
         py: Python<'_>,
         version: &str,
@@ -138,8 +154,8 @@ impl Client {
         let (client, version) = (self.get_client(py)?, parse_version(version)?);
         let reads = reads.into_iter().map(build_read).collect::<PyResult<_>>()?;
         Ok(Operation::with_conversion(
-            async move { client.read_many(&version, reads).await },
-            move |py, results| convert_results(py, results, is_mutable),
+            async move { client.read_all(&version, reads).await },
+            move |py, results| convert_results(py, results.into_iter().map(Ok), is_mutable),
         ))
     }
 

@@ -65,7 +65,7 @@ pub fn convert_seal(version: VersionInfo) -> SealFields {
 /// Returns a list with the exception or the bytes of each read, as `bytearray` if `is_mutable`.
 pub fn convert_results(
     py: Python<'_>,
-    results: Vec<Result<Bytes, ClientError>>,
+    results: impl IntoIterator<Item = Result<Bytes, ClientError>>,
     is_mutable: bool,
 ) -> PyResult<Py<PyAny>> {
     let convert = |result: Result<Bytes, ClientError>| match result {

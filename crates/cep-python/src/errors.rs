@@ -14,6 +14,9 @@ import_exception!(cep.errors, RetryError);
 import_exception!(cep.errors, UnavailableError);
 import_exception!(cep.errors, VersionNotFoundError);
 
+/// The most entries of `UnavailableError.ranges`.
+const MAX_RANGE_COUNT: usize = 100_000;
+
 pub fn convert_error(error: &ClientError) -> PyErr {
     let message = error.to_string();
     match error {
@@ -22,6 +25,7 @@ pub fn convert_error(error: &ClientError) -> PyErr {
         ClientError::Unavailable { ranges, .. } => {
             let ranges: Vec<_> = ranges
                 .iter()
+                .take(MAX_RANGE_COUNT)
                 .map(|range| {
                     (
                         range.file.to_string(),

@@ -225,13 +225,7 @@ fn find_node<'a>(
         .ok_or_else(|| {
             CallError::NotFound(format!("incarnation {peer} of node {node} has ended"))
         })?;
-    if record.owner != caller {
-        let message = format!(
-            "node {node} was registered by {:?}, not by {caller:?}",
-            record.owner
-        );
-        return Err(CallError::Denied(message));
-    }
+    record.check_owner(node, caller)?;
     Ok(record)
 }
 

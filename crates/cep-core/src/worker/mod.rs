@@ -38,7 +38,7 @@ pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 use reporter::Reporter;
 use sources::Sources;
-pub use supervision::UnavailableRange;
+pub use supervision::UnavailableExtent;
 use window::{DeliveryWindow, RateMeter};
 
 /// What the driver must do.

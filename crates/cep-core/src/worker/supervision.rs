@@ -1,10 +1,9 @@
 //! The periodic check for stalled sources and unavailable ranges.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
-use cep_layout::{FileId, LEAF_BYTES, RangeSet};
+use cep_layout::{Extent, FileId, LEAF_BYTES, RangeSet};
 
 use super::assignment::ActiveAssignment;
 use super::sources::Silence;
@@ -17,14 +16,12 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 /// The interval at which the holder list is fetched again while ranges lack evidence.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// The leaves that are expanded at once when unavailable ranges are listed.
-const LISTING_LEAF_COUNT: u64 = 1 << 18;
 
-/// Selected bytes without a reachable, intact source.
+/// Selected bytes of one segment without a reachable, intact source.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct UnavailableRange {
+pub struct UnavailableExtent {
     pub file: FileId,
-    pub bytes: Range<u64>,
+    pub bytes: Extent,
     pub reason: UnavailableReason,
 }
 
@@ -53,35 +50,33 @@ impl Worker {
         self.availability.handle_earlier_failure(address);
     }
 
-    /// Calls `visit` with the unavailable selected bytes. The ranges are disjoint, but neither
-    /// sorted nor merged.
-    pub fn list_unavailable(&self, mut visit: impl FnMut(UnavailableRange)) {
+    /// Returns the unavailable selected bytes as disjoint extents, in no particular order.
+    pub fn list_unavailable(&self) -> Vec<UnavailableExtent> {
         let positions = &self.coverage.positions;
+        let mut extents = Vec::new();
         for (reason, set) in &self.unavailable {
             let missing = self.coverage.intersect_missing(set);
-            for (segment, range) in missing
-                .ranges()
+            let parts: Vec<_> = missing
                 .iter()
-                .flat_map(|range| positions.split(range.clone()))
-            {
-                let leaves = segment.to_leaves(&range);
-                for start in leaves.clone().step_by(LISTING_LEAF_COUNT as usize) {
-                    let window =
-                        start * LEAF_BYTES..leaves.end.min(start + LISTING_LEAF_COUNT) * LEAF_BYTES;
-                    for bytes in positions
-                        .layout()
-                        .get_selected_bytes(segment.record.id, window)
-                        .ranges()
-                    {
-                        visit(UnavailableRange {
-                            file: segment.record.file,
-                            bytes: bytes.clone(),
-                            reason: *reason,
-                        });
-                    }
-                }
+                .flat_map(|range| positions.split(range))
+                .collect();
+            for parts in parts.chunk_by(|left, right| left.0.record.id == right.0.record.id) {
+                let segment = parts[0].0;
+                let selected = positions.layout().get_selected_extent(segment.record.id);
+                let clipped = parts.iter().map(|(_, range)| {
+                    let leaves = segment.to_leaves(range);
+                    selected.clip(leaves.start * LEAF_BYTES..leaves.end * LEAF_BYTES)
+                });
+                let clipped = clipped.filter(|extent| !extent.is_empty()).collect();
+                extents.push(UnavailableExtent {
+                    file: segment.record.file,
+                    bytes: Extent::from_extents(clipped).expect("their bounds are disjoint"),
+                    reason: *reason,
+                });
             }
         }
+        extents.retain(|extent| !extent.bytes.is_empty());
+        extents
     }
 
     pub(super) fn get_next_check(&self) -> Duration {

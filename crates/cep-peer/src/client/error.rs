@@ -1,10 +1,8 @@
 //! The errors of a client, which keep absent data apart from unavailable data.
 
-use std::sync::Arc;
-
 use cep_layout::VersionName;
 
-use crate::{Error, ErrorKind, Summary, UnavailableRange};
+use crate::{Error, ErrorKind, Summary, UnavailableRanges};
 
 /// Why an operation of a [`Client`](super::Client) has failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -18,8 +16,7 @@ pub enum ClientError {
     #[error("{message}")]
     Unavailable {
         message: String,
-        /// Sorted and merged.
-        ranges: Arc<[UnavailableRange]>,
+        ranges: UnavailableRanges,
     },
     /// Any other failure. [`ErrorKind::NotFound`] means that the version is unknown or not sealed.
     #[error(transparent)]
@@ -28,8 +25,8 @@ pub enum ClientError {
 
 impl ClientError {
     /// Returns the error for the nonempty list `ranges` of `version`.
-    pub(super) fn unavailable(version: &VersionName, ranges: Arc<[UnavailableRange]>) -> Self {
-        let message = crate::transfer::describe_unavailable(version, &ranges);
+    pub(super) fn unavailable(version: &VersionName, ranges: UnavailableRanges) -> Self {
+        let message = ranges.describe(version);
         Self::Unavailable { message, ranges }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::Completion;
+use cep_core::worker::{Completion, Worker};
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_store::worker::{StoreError, WorkerStore};
@@ -12,10 +12,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
-use super::summary::{describe_unavailable, list_unavailable};
 use super::{
     Attachment, AttachmentEvent, Destination, GetRequest, PriorWait, StoreCell, Summary,
-    TransferEvent, resume_panic, run_blocking, startup,
+    TransferEvent, UnavailableRanges, resume_panic, run_blocking, startup,
 };
 use crate::pull::Receiver;
 use crate::scheduler_client::LEADER_TIMEOUT;
@@ -307,7 +306,7 @@ impl Driver {
         match run_blocking(finish).await {
             Ok(()) => {
                 self.summary.durable_bytes = self.summary.requested_bytes;
-                self.summary.unavailable = Arc::default();
+                self.summary.unavailable = UnavailableRanges::default();
                 Ok(true)
             }
             Err(_) if self.requeue_lost_leaves() => Ok(false),
@@ -369,10 +368,8 @@ impl Driver {
     }
 
     fn update_unavailable(&mut self) {
-        self.summary.unavailable = self
-            .attachment
-            .receiver
-            .inspect(|worker| list_unavailable(worker, &self.layout));
+        let extents = self.attachment.receiver.inspect(Worker::list_unavailable);
+        self.summary.unavailable = UnavailableRanges::new(&self.layout, extents);
     }
 
     fn announce_unavailable(&mut self) {
@@ -394,7 +391,10 @@ impl Driver {
         if self.summary.unavailable != announced {
             self.emit(TransferEvent::Unavailable);
         }
-        let message = describe_unavailable(&self.layout.version().name, &self.summary.unavailable);
+        let message = self
+            .summary
+            .unavailable
+            .describe(&self.layout.version().name);
         Error::new(ErrorKind::Unavailable, message)
     }
 

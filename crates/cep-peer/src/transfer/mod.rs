@@ -5,6 +5,7 @@ mod driver;
 mod request;
 mod startup;
 mod summary;
+mod unavailable;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -20,8 +21,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{Error, PeerOptions};
 pub(crate) use attachment::{Attachment, AttachmentEvent};
 pub use request::{Destination, Query, ResolvedQuery};
-pub(crate) use summary::describe_unavailable;
-pub use summary::{Summary, TransferEvent, UnavailableRange};
+pub use summary::{Summary, TransferEvent};
+pub use unavailable::{UnavailableRange, UnavailableRanges};
 
 /// The parameters of a [`Transfer`].
 #[derive(Clone, Debug)]

@@ -280,11 +280,12 @@ impl World {
     }
 
     fn list_unavailable(&self, process: ProcessId) -> Leaves {
-        let mut leaves = Vec::new();
-        self.receivers[&process].worker.list_unavailable(|range| {
-            leaves.extend(self.dataset.find_leaves(range.file, &range.bytes.into()));
+        let extents = self.receivers[&process].worker.list_unavailable();
+        let leaves = extents.iter().flat_map(|extent| {
+            let bytes = extent.bytes.expand(extent.bytes.bounds());
+            self.dataset.find_leaves(extent.file, &bytes)
         });
-        leaves.into_iter().collect()
+        leaves.collect()
     }
 
     fn get_request_state(&self, host: HostId) -> Option<RequestState> {

@@ -208,10 +208,10 @@ impl Scenario {
 
     fn list_unavailable(&self) -> (RangeSet, Vec<UnavailableReason>) {
         let (mut bytes, mut reasons) = (RangeSet::new(), Vec::new());
-        self.worker.list_unavailable(|range| {
-            bytes.insert(range.bytes);
-            reasons.push(range.reason);
-        });
+        for extent in self.worker.list_unavailable() {
+            bytes = bytes.union(&extent.bytes.expand(0..FILE_BYTES));
+            reasons.push(extent.reason);
+        }
         reasons.dedup();
         (bytes, reasons)
     }

@@ -1,14 +1,15 @@
 //! `cep get --dry-run`: sizes a request and checks its holders' leases, without registering it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentRecord, VersionInfo};
+use cep_layout::{NodeId, VersionInfo};
 use cep_messages::admin::Overview;
-use cep_peer::{Error, ErrorKind, Query, SchedulerClient, Summary, UnavailableRange};
+use cep_peer::{
+    Error, ErrorKind, Query, SchedulerClient, Summary, UnavailableExtent, UnavailableRanges,
+    UnavailableReason,
+};
 use cep_transport::Config;
 
-use super::json::MAX_UNAVAILABLE_ENTRIES;
 use crate::terminal::print_diagnostic;
 
 /// Returns the summary that a transfer of `query` is expected to end with.
@@ -20,20 +21,17 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
         .iter()
         .filter(|node| node.is_alive == Some(true));
     let live_nodes: BTreeSet<NodeId> = live_nodes.map(|node| node.id).collect();
-    let lost_segments: Vec<&SegmentRecord> = layout
-        .segments()
-        .iter()
-        .filter(|segment| {
-            !segment
-                .holders
-                .iter()
-                .any(|holder| live_nodes.contains(holder))
-        })
-        .collect();
-    let lost_bytes: u64 = lost_segments
-        .iter()
-        .map(|segment| layout.get_selected_extent(segment.id).byte_count())
-        .sum();
+    let lost_segments = layout.segments().iter().filter(|segment| {
+        let mut holders = segment.holders.iter();
+        !holders.any(|holder| live_nodes.contains(holder))
+    });
+    let lost_extents = lost_segments.map(|segment| UnavailableExtent {
+        file: segment.file,
+        bytes: layout.get_selected_extent(segment.id).clone(),
+        reason: UnavailableReason::Unreachable,
+    });
+    let unavailable = UnavailableRanges::new(&layout, lost_extents);
+    let lost_bytes = unavailable.count_bytes();
     if lost_bytes == 0 {
         warn_about_incomplete_copies(&overview, layout.version());
     }
@@ -45,7 +43,7 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
     });
     Ok(Summary {
         requested_bytes,
-        unavailable: list_ranges(&layout, &lost_segments).into(),
+        unavailable,
         error,
         ..Summary::default()
     })
@@ -78,32 +76,4 @@ fn warn_about_incomplete_copies(overview: &Overview, version: &VersionInfo) {
             version.name
         ));
     }
-}
-
-/// Returns the selected bytes of `segments`, sorted and merged. A strided selection can have
-/// billions of runs, so only the first [`MAX_UNAVAILABLE_ENTRIES`] are expanded.
-fn list_ranges(layout: &RequestLayout, segments: &[&SegmentRecord]) -> Vec<UnavailableRange> {
-    let mut ranges = Vec::new();
-    for file_segments in segments.chunk_by(|left, right| left.file == right.file) {
-        let runs: RangeSet = file_segments
-            .iter()
-            .flat_map(|segment| {
-                layout
-                    .get_selected_extent(segment.id)
-                    .iter_runs(segment.extent.bounds())
-            })
-            .take(MAX_UNAVAILABLE_ENTRIES - ranges.len())
-            .collect();
-        let file: Arc<str> = layout
-            .get_file(file_segments[0].file)
-            .map_or("", |file| &file.name)
-            .into();
-        ranges.extend(runs.iter().map(|run| UnavailableRange {
-            file: file.clone(),
-            offset: run.start,
-            length: run.end - run.start,
-            reason: "unreachable",
-        }));
-    }
-    ranges
 }

@@ -1,16 +1,18 @@
 //! The lines of `cep get --json`.
 
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use cep_peer::{ErrorKind, Summary, UnavailableRange};
-use cep_store::files::write_atomically;
+use cep_peer::{ErrorKind, Summary, UnavailableRange, UnavailableRanges};
+use cep_store::files::replace_file;
 use cep_store::worker::get_state_directory;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::terminal::{print_diagnostic, print_json};
 
 /// The most entries of `unavailable` in one line.
-pub const MAX_UNAVAILABLE_ENTRIES: usize = 100_000;
+const MAX_UNAVAILABLE_ENTRIES: usize = 100_000;
 
 /// An event if it has `event`, and the summary if it has `state`.
 #[derive(Serialize)]
@@ -26,16 +28,16 @@ struct Line<'a> {
     relayed_bytes: u64,
     durable_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
-    unavailable: Option<&'a [UnavailableRange]>,
+    unavailable: Option<Vec<UnavailableRange>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     unavailable_path: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
 
-impl<'a> Line<'a> {
-    fn new(summary: &'a Summary, has_unavailable: bool) -> Self {
-        let listed_count = summary.unavailable.len().min(MAX_UNAVAILABLE_ENTRIES);
+impl Line<'_> {
+    fn new(summary: &Summary, has_unavailable: bool) -> Self {
+        let listed = summary.unavailable.iter().take(MAX_UNAVAILABLE_ENTRIES);
         Self {
             event: None,
             state: None,
@@ -45,7 +47,7 @@ impl<'a> Line<'a> {
             resumed_bytes: summary.resumed_bytes,
             relayed_bytes: summary.relayed_bytes,
             durable_bytes: summary.durable_bytes,
-            unavailable: has_unavailable.then(|| &summary.unavailable[..listed_count]),
+            unavailable: has_unavailable.then(|| listed.collect()),
             unavailable_path: None,
             error: summary.error.as_ref().map(ToString::to_string),
         }
@@ -71,7 +73,13 @@ pub fn print_summary(summary: &Summary, output: Option<&Path>) {
         Some(ErrorKind::Other) => "error",
     };
     let unavailable_path = output
-        .filter(|_| summary.unavailable.len() > MAX_UNAVAILABLE_ENTRIES)
+        .filter(|_| {
+            summary
+                .unavailable
+                .iter()
+                .nth(MAX_UNAVAILABLE_ENTRIES)
+                .is_some()
+        })
         .and_then(|output| save_unavailable(&summary.unavailable, output));
     print_json(&Line {
         state: Some(state),
@@ -81,10 +89,14 @@ pub fn print_summary(summary: &Summary, output: Option<&Path>) {
 }
 
 /// Writes `ranges` as a JSON array, and returns the absolute path of that file.
-fn save_unavailable(ranges: &[UnavailableRange], output: &Path) -> Option<String> {
+fn save_unavailable(ranges: &UnavailableRanges, output: &Path) -> Option<String> {
     let path = get_state_directory(output).ok()?.join("unavailable.json");
-    let content = serde_json::to_vec(ranges).expect("a range has only strings and numbers");
-    if let Err(error) = write_atomically(&path, &content) {
+    let write_ranges = |file: &mut File| {
+        let mut writer = BufWriter::new(file);
+        serde_json::Serializer::new(&mut writer).collect_seq(ranges.iter())?;
+        writer.flush()
+    };
+    if let Err(error) = replace_file(&path, write_ranges) {
         print_diagnostic(format_args!(
             "warning: cannot write {}: {error}",
             path.display()

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cep_peer::{Summary, UnavailableRange};
+use cep_peer::{Summary, UnavailableRange, UnavailableRanges};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::Instant;
 
@@ -87,7 +87,7 @@ impl Reporter {
         } else if summary.unavailable.is_empty() {
             self.print_notice("all ranges are available again");
         } else {
-            let byte_count: u64 = summary.unavailable.iter().map(|range| range.length).sum();
+            let byte_count = summary.unavailable.count_bytes();
             self.print_notice(format_args!("warning: {byte_count} bytes are unavailable"));
         }
     }
@@ -126,19 +126,20 @@ impl Reporter {
     }
 }
 
-fn print_ranges(ranges: &[UnavailableRange]) {
+fn print_ranges(ranges: &UnavailableRanges) {
+    let mut ranges = ranges.iter();
     for UnavailableRange {
         file,
         offset,
         length,
         reason,
-    } in ranges.iter().take(MAX_LISTED_RANGES)
+    } in ranges.by_ref().take(MAX_LISTED_RANGES)
     {
         print_diagnostic(format_args!(
             "unavailable: {file:?} {offset}:{length} ({reason})"
         ));
     }
-    if ranges.len() > MAX_LISTED_RANGES {
+    if ranges.next().is_some() {
         print_diagnostic("unavailable: further ranges, which --json lists");
     }
 }
