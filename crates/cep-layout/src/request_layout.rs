@@ -1,6 +1,7 @@
 //! A worker's view of a version: its selection and the records that the selection touches.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -20,7 +21,7 @@ type Fields = (VersionInfo, Selection, Vec<FileRecord>, Vec<SegmentRecord>);
 #[serde(try_from = "Fields")]
 pub struct RequestLayout {
     version: VersionInfo,
-    selection: Selection,
+    selection: Arc<Selection>,
     files: Vec<FileRecord>,
     segments: Vec<SegmentRecord>,
     /// The number of selected bytes before each file, and then their total.
@@ -34,7 +35,7 @@ impl RequestLayout {
     /// `segments` cover it. The records may come in any order.
     pub fn new(
         version: VersionInfo,
-        selection: Selection,
+        selection: impl Into<Arc<Selection>>,
         mut files: Vec<FileRecord>,
         mut segments: Vec<SegmentRecord>,
     ) -> Result<Self, LayoutError> {
@@ -43,6 +44,7 @@ impl RequestLayout {
             version.cell_shift.into(),
             MAX_SEGMENT_BYTES.ilog2().into(),
         )?;
+        let selection = selection.into();
         files.sort_by_key(|file| file.id);
         segments.sort_by_key(|segment| segment.id);
         let packed_starts = compute_packed_starts(&selection, &files)?;
@@ -111,7 +113,7 @@ impl RequestLayout {
     }
 
     /// Returns the selection.
-    pub fn selection(&self) -> &Selection {
+    pub fn selection(&self) -> &Arc<Selection> {
         &self.selection
     }
 

@@ -102,7 +102,7 @@ impl StageContext {
         let client = SchedulerClient::with_endpoint(&self.config, self.endpoint.clone());
         let selection = Arc::new(selection);
         let records = catalog::fetch_records(&client, version, &selection).await?;
-        let query = ResolvedQuery::new(Selection::clone(&selection), records, OutputForm::Packed)?;
+        let query = ResolvedQuery::new(selection.clone(), records, OutputForm::Packed)?;
         let byte_count = query.layout.requested_bytes();
         let permit = u32::try_from(byte_count)
             .ok()

@@ -60,7 +60,7 @@ impl Attachment {
             events,
             client,
             server,
-            selection: Arc::new(query.layout.selection().clone()),
+            selection: query.layout.selection().clone(),
             refresh: JoinSet::new(),
         }
     }

@@ -55,7 +55,7 @@ pub struct ResolvedQuery {
 impl ResolvedQuery {
     /// Checks `selection` against its `records`.
     pub(crate) fn new(
-        selection: Selection,
+        selection: Arc<Selection>,
         records: RecordPage,
         form: OutputForm,
     ) -> Result<Self, Error> {
@@ -105,13 +105,10 @@ impl Query {
             .iter()
             .zip(extents)
             .map(|(entry, extent)| SelectionItem::new(entry.files.clone(), extent));
-        let selection = Selection::new(items).map_err(Error::invalid)?;
+        let selection = Arc::new(Selection::new(items).map_err(Error::invalid)?);
         let records = match resolution.records {
             Some(records) => records,
-            None => {
-                catalog::fetch_records(client, resolution.version.id, &Arc::new(selection.clone()))
-                    .await?
-            }
+            None => catalog::fetch_records(client, resolution.version.id, &selection).await?,
         };
         ResolvedQuery::new(
             selection,

@@ -54,10 +54,7 @@ pub(super) async fn start(
             Opened::VerifiedOffline(started) => return Ok(started),
         };
     let layout = query.layout.clone();
-    let request_id = match request.destination {
-        Destination::Memory => RequestId(rand::random()),
-        Destination::Path { .. } => store.get_request_id(),
-    };
+    let request_id = store.get_request_id();
     let runtime = select_runtime(layout.requested_bytes());
     let (receiver, events) = Receiver::new(
         layout.clone(),
@@ -79,7 +76,7 @@ pub(super) async fn start(
     let registration = Registration::Worker(WorkerRegistration {
         request: request_id,
         version: layout.version().id,
-        selection: Arc::new(layout.selection().clone()),
+        selection: layout.selection().clone(),
         address,
     });
     let attachment = Attachment::new(client, registration, &query, (receiver, events), server);

@@ -94,7 +94,10 @@ impl WorkerStore {
     /// Returns a store that packs the requested bytes in memory. The caller bounds their number.
     pub fn in_memory(layout: Arc<RequestLayout>) -> Self {
         let payload = Payload::in_memory(layout.requested_bytes());
-        Self::new(layout, payload, Journal::in_memory())
+        Self {
+            request_id: RequestId(rand::random()),
+            ..Self::new(layout, payload, Journal::in_memory())
+        }
     }
 
     /// Returns the packed bytes of a complete store in memory, which keeps relaying them.
@@ -108,7 +111,7 @@ impl WorkerStore {
         &self.layout
     }
 
-    /// Returns the ID that the first run of this request stored.
+    /// Returns the ID that the first run of this request stored. A store in memory has a new one.
     pub fn get_request_id(&self) -> RequestId {
         self.request_id
     }

@@ -232,6 +232,27 @@ fn exceeded_file_size_limit_is_reported_and_a_rerun_completes() {
 }
 
 #[test]
+fn worker_whose_disk_blocks_prints_progress_and_ends_on_sigterm() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    // Opening a FIFO without a writer blocks, like any call on a file system that hangs.
+    let script = "mkdir output.cep && mkfifo output.cep/request";
+    cluster.build_script(script).expect_success();
+    let mut worker = cluster.cep("get ocean@v1 --output output --json").spawn();
+
+    for _ in 0..3 {
+        assert_eq!(worker.wait_for_progress(0), 0);
+    }
+    worker.send_signal(Signal::TERM);
+
+    let outcome = worker.wait();
+    assert_eq!(outcome.status, Some(4), "{outcome}");
+    assert!(
+        outcome.stderr.contains("the disk has not completed"),
+        "{outcome}"
+    );
+}
+
+#[test]
 fn closed_stdout_does_not_stop_a_transfer() {
     let content = generate_bytes(4, FILE_BYTES);
     let cluster = Cluster::start_with_replicas(1, &content);

@@ -5,6 +5,7 @@ mod command;
 mod dry_run;
 mod json;
 mod reporter;
+mod runtime;
 
 use std::ffi::OsString;
 use std::time::Duration;
@@ -24,6 +25,8 @@ use crate::process::{Termination, get_signal_name};
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a process that was told to terminate waits for the leader to record its outcome.
 const OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// How long an interrupted process waits for its disk to make the received data durable.
+const SYNC_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let mut termination = Termination::listen()?;
@@ -41,7 +44,11 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         Err(interruption) => tokio::select! {
             summary = interrupt(transfer.take(), interruption.clone()) => summary,
             // A further signal stops waiting for a disk that does not complete the fsync.
-            _ = termination.wait() => summarize_error(interruption),
+            _ = termination.wait() => reporter.summarize_latest(interruption),
+            () = sleep(SYNC_GRACE_PERIOD) => reporter.summarize_latest(Error::retry(format_args!(
+                "{interruption}; the disk has not completed its writes within {SYNC_GRACE_PERIOD:?}"
+            ))),
+            never = reporter.repeat_progress() => match never {},
         },
     };
     reporter.print_summary(&summary);
@@ -98,10 +105,11 @@ async fn download(
     else {
         return Ok(dry_run::assess_query(&config, &query).await?);
     };
-    let transfer = transfer.insert(Transfer::start(
-        &config,
-        arguments.build_request(query, output),
-    ));
+    let transfer = transfer.insert({
+        let runtime = runtime::start_transfer_runtime();
+        let _guard = runtime.enter();
+        Transfer::start(&config, arguments.build_request(query, output))
+    });
     loop {
         match transfer.next_event().await {
             TransferEvent::Acknowledged(summary) => reporter.print_acknowledgement(summary),

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cep_peer::{Summary, UnavailableRange, UnavailableRanges};
+use cep_peer::{Error, Summary, UnavailableRange, UnavailableRanges};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::Instant;
 
@@ -48,7 +48,7 @@ impl Reporter {
     }
 
     /// Repeats the last progress whenever the transfer is silent, as it is before the
-    /// acknowledgement and during the final fsync.
+    /// acknowledgement, during the final fsync, and while its disk blocks.
     pub async fn repeat_progress(&self) -> Infallible {
         loop {
             let (summary, reported_at) = self.latest.borrow().clone();
@@ -58,6 +58,15 @@ impl Reporter {
             } else {
                 tokio::time::sleep_until(deadline).await;
             }
+        }
+    }
+
+    /// Returns the last progress as the summary of a transfer that cannot give its own.
+    pub fn summarize_latest(&self, error: Error) -> Summary {
+        Summary {
+            error: Some(error),
+            unavailable: UnavailableRanges::default(),
+            ..self.latest.borrow().0.clone()
         }
     }
 
