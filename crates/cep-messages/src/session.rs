@@ -4,6 +4,7 @@
 //! [`FromScheduler::Leadership`] when the connection opens and whenever that changes, so a client
 //! that stays connected to a follower learns of a new leader without polling.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,8 +60,8 @@ pub struct Leadership {
     pub is_serving: bool,
     /// The name of the leader, if known.
     pub leader: Option<String>,
-    /// The leader's `HOST:PORT`, which differs from the configuration if it has been replaced.
-    pub leader_address: Option<String>,
+    /// The `HOST:PORT` of each replica by name. That of a replaced one differs from the configuration.
+    pub addresses: BTreeMap<String, String>,
 }
 
 /// A request that has a reply. Every call is idempotent, so a client may repeat it.

@@ -9,7 +9,6 @@ use cep_layout::{PeerId, Selection, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
 use cep_messages::session::{Registration, StageRegistration};
 use cep_store::worker::{OutputForm, WorkerStore};
-use cep_transport::{Config, Endpoint};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -31,8 +30,8 @@ pub(crate) struct Stages {
 }
 
 struct StageContext {
-    config: Config,
-    endpoint: Endpoint,
+    /// The holder's client. Each stage has a sibling of it.
+    client: SchedulerClient,
     server: RangeServer,
     download_limit: Option<u64>,
     /// One permit per byte of memory.
@@ -40,16 +39,10 @@ struct StageContext {
 }
 
 impl Stages {
-    pub fn new(
-        config: &Config,
-        endpoint: Endpoint,
-        server: RangeServer,
-        download_limit: Option<u64>,
-    ) -> Self {
+    pub fn new(client: SchedulerClient, server: RangeServer, download_limit: Option<u64>) -> Self {
         let memory = Semaphore::new(MAX_STAGED_BYTES as usize);
         let context = StageContext {
-            config: config.clone(),
-            endpoint,
+            client,
             server,
             download_limit,
             memory,
@@ -99,7 +92,7 @@ impl StageContext {
         version: VersionId,
         selection: Selection,
     ) -> Result<(), Error> {
-        let client = SchedulerClient::with_endpoint(&self.config, self.endpoint.clone());
+        let client = self.client.start_sibling();
         let selection = Arc::new(selection);
         let records = catalog::fetch_records(&client, version, &selection).await?;
         let query = ResolvedQuery::new(selection.clone(), records, OutputForm::Packed)?;
@@ -116,7 +109,7 @@ impl StageContext {
         let receiver = Receiver::new(
             query.layout.clone(),
             store,
-            self.endpoint.clone(),
+            client.endpoint().clone(),
             Handle::current(),
             self.download_limit,
             Instant::now(),

@@ -21,6 +21,7 @@ use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 use cep_transport::{Config, Endpoint, Role};
 
+use crate::transfer::PriorWait;
 use crate::{
     Destination, Error, GetRequest, PeerOptions, PublishOptions, PublishSummary, Query,
     SchedulerClient, Summary, Transfer, TransferEvent, catalog,
@@ -81,7 +82,7 @@ impl Client {
         Ok(Self(Arc::new(ClientState {
             locations: Locations::new(scheduler.clone()),
             holders: HolderPool::new(endpoint, statistics.clone()),
-            scheduled: ScheduledReader::new(config.clone(), peer.clone(), statistics.clone()),
+            scheduled: ScheduledReader::new(scheduler.clone(), peer.clone(), statistics.clone()),
             config,
             peer,
             scheduler,
@@ -181,7 +182,7 @@ impl Client {
             peer: self.0.peer.clone(),
             is_relay: true,
         };
-        let mut transfer = Transfer::start(&self.0.config, request);
+        let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
         while !matches!(transfer.next_event().await, TransferEvent::Finished(_)) {}
         let summary = transfer.shutdown().await;
         ClientError::check_summary(&summary)?;

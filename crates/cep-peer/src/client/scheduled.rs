@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cep_layout::{NamedPattern, VersionName};
-use cep_transport::Config;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
@@ -21,7 +20,10 @@ use super::partial::PartialDelivery;
 use super::read::FailurePolicy;
 use super::statistics::SharedStatistics;
 use crate::transfer::PriorWait;
-use crate::{Destination, Error, GetRequest, PeerOptions, Query, Summary, Transfer, TransferEvent};
+use crate::{
+    Destination, Error, GetRequest, PeerOptions, Query, SchedulerClient, Summary, Transfer,
+    TransferEvent,
+};
 
 /// How long a small request waits for other reads to join it.
 const MERGE_DELAY: Duration = Duration::from_millis(2);
@@ -66,7 +68,7 @@ struct OpenRequest {
 
 /// What every request needs.
 struct Submitter {
-    config: Config,
+    scheduler: SchedulerClient,
     peer: PeerOptions,
     statistics: SharedStatistics,
     relay_budget: Arc<Semaphore>,
@@ -78,9 +80,13 @@ pub(super) struct ScheduledReader {
 }
 
 impl ScheduledReader {
-    pub fn new(config: Config, peer: PeerOptions, statistics: SharedStatistics) -> Self {
+    pub fn new(
+        scheduler: SchedulerClient,
+        peer: PeerOptions,
+        statistics: SharedStatistics,
+    ) -> Self {
         let submitter = Submitter {
-            config,
+            scheduler,
             peer,
             statistics,
             relay_budget: Arc::new(Semaphore::new(RELAY_BUDGET_BYTES)),
@@ -206,7 +212,7 @@ impl Submitter {
             is_relay: true,
         };
         self.statistics.lock().scheduled_request_count += 1;
-        let mut transfer = Transfer::start_after(&self.config, request, prior_wait);
+        let mut transfer = Transfer::start_with(&self.scheduler, request, prior_wait);
         let summary = self.follow_transfer(&mut transfer, partial).await;
         if let Err(error) = ClientError::check_summary(&summary) {
             // The scheduler learns of the outcome while the caller goes on.

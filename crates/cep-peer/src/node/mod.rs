@@ -58,12 +58,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
         .name
         .unwrap_or_else(|| get_default_name(&options.data_directory));
     tracing::info!(%node, name, %address, "serving");
-    let stages = Stages::new(
-        config,
-        endpoint.clone(),
-        server.clone(),
-        options.peer.download_limit,
-    );
+    let stages = Stages::new(client.clone(), server.clone(), options.peer.download_limit);
     let tasks = TaskRunner::new(
         client.clone(),
         endpoint,

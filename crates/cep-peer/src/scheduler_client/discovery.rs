@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_messages::session::Leadership;
-use cep_transport::{Endpoint, SchedulerAddress};
+use cep_transport::SchedulerAddress;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::link::{Link, connect_replica, run_link};
+use super::addresses::ReplicaAddresses;
+use super::link::{Link, run_link};
 use super::locator::{Claim, Locator};
 use crate::Error;
 
@@ -46,11 +47,8 @@ enum Observation {
 }
 
 struct Discovery {
-    endpoint: Endpoint,
-    schedulers: Vec<SchedulerAddress>,
+    addresses: Arc<ReplicaAddresses>,
     observations: Vec<Option<Observation>>,
-    /// The address of each replica according to the other replicas.
-    hinted_addresses: Vec<Option<String>>,
     locator: Locator,
     origin: Instant,
     /// Dropping it closes the links.
@@ -58,17 +56,13 @@ struct Discovery {
 }
 
 /// Starts the task. It ends when the last receiver is dropped.
-pub(super) fn start_discovery(
-    endpoint: Endpoint,
-    schedulers: Vec<SchedulerAddress>,
-) -> watch::Receiver<LeaderView> {
+pub(super) fn start_discovery(addresses: Arc<ReplicaAddresses>) -> watch::Receiver<LeaderView> {
     let (sender, receiver) = watch::channel(LeaderView::default());
+    let schedulers = addresses.configured();
     let discovery = Discovery {
-        endpoint,
         observations: schedulers.iter().map(|_| None).collect(),
-        hinted_addresses: vec![None; schedulers.len()],
         locator: Locator::new(schedulers.len(), rand::random()),
-        schedulers,
+        addresses,
         origin: Instant::now(),
         tasks: JoinSet::new(),
     };
@@ -101,24 +95,17 @@ impl Discovery {
     }
 
     fn start_link(&mut self, index: usize, sender: mpsc::UnboundedSender<(usize, Observation)>) {
-        let endpoint = self.endpoint.clone();
-        // The replicas' address may be newer, but only the configured one may be routable from here.
-        let has_failed = matches!(self.observations[index], Some(Observation::Failed(_)));
-        let hinted_address = self.hinted_addresses[index]
-            .as_ref()
-            .filter(|_| has_failed && rand::random());
-        let address = hinted_address
-            .unwrap_or(&self.schedulers[index].address)
-            .clone();
+        let addresses = self.addresses.clone();
         self.tasks.spawn(async move {
             let report = |observation| drop(sender.send((index, observation)));
             let report_leadership =
                 |link: &Arc<Link>, leadership| report(Observation::Open(link.clone(), leadership));
-            let error = match connect_replica(&endpoint, &address).await {
+            let error = match addresses.connect(index).await {
                 Ok(connection) => run_link(connection, report_leadership).await,
                 Err(error) => error,
             };
-            tracing::debug!("connection to scheduler {address} ended: {error}");
+            let scheduler = &addresses.configured()[index];
+            tracing::debug!("connection to scheduler {scheduler} ended: {error}");
             report(Observation::Failed(error));
         });
     }
@@ -128,11 +115,11 @@ impl Discovery {
         match &observation {
             Observation::Open(
                 _,
-                Leadership {
+                leadership @ Leadership {
                     term,
                     is_serving,
                     leader,
-                    leader_address,
+                    ..
                 },
             ) => {
                 let is_leader =
@@ -140,11 +127,9 @@ impl Discovery {
                 let leader = if *is_serving {
                     Some(index)
                 } else {
-                    self.schedulers.iter().position(is_leader)
+                    self.addresses.configured().iter().position(is_leader)
                 };
-                if let (Some(leader), Some(address), false) = (leader, leader_address, is_serving) {
-                    self.hinted_addresses[leader] = Some(address.clone());
-                }
+                self.addresses.handle_leadership(leadership);
                 self.locator.handle_claim(
                     now,
                     index,
@@ -187,7 +172,8 @@ impl Discovery {
     /// some with one. A single one may be another cluster's process on a reused address.
     fn find_rejection(&self) -> Option<Error> {
         let failures: Vec<_> = self
-            .schedulers
+            .addresses
+            .configured()
             .iter()
             .zip(&self.observations)
             .filter_map(|(scheduler, observation)| match observation {
@@ -197,8 +183,8 @@ impl Discovery {
             .collect();
         let mut rejections = failures.iter().filter(|(_, error)| error.is_permanent());
         let (scheduler, error) = rejections.next()?;
-        let is_majority = 2 * (1 + rejections.count()) > self.schedulers.len();
-        (is_majority || failures.len() == self.schedulers.len())
+        let is_majority = 2 * (1 + rejections.count()) > self.addresses.configured().len();
+        (is_majority || failures.len() == self.addresses.configured().len())
             .then(|| Error::failed(format_args!("connect to {scheduler}"), error))
     }
 
@@ -218,7 +204,8 @@ impl Discovery {
                 }
             };
         let descriptions: Vec<_> = self
-            .schedulers
+            .addresses
+            .configured()
             .iter()
             .zip(&self.observations)
             .map(describe)

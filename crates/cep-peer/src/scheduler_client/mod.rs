@@ -3,6 +3,7 @@
 //! A background task ([`discovery`]) keeps a [`link`] to the leader, as the [`locator`] directs.
 //! Calls and the [`session`] wait for that link and start again when it is replaced.
 
+mod addresses;
 mod admin;
 mod discovery;
 mod link;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use addresses::ReplicaAddresses;
 pub use admin::{ClusterStatus, ReplicaEntry, get_cluster_status};
 use discovery::{LeaderLink, LeaderView};
 pub use session::{Session, SessionEnd, SessionEvent};
@@ -37,6 +39,7 @@ const MAX_CALL_BYTES: usize = MAX_FRAME_BYTES - 64;
 /// A handle to the scheduler replicas. Its connections close when the last clone is dropped.
 #[derive(Clone)]
 pub struct SchedulerClient {
+    addresses: Arc<ReplicaAddresses>,
     view: watch::Receiver<LeaderView>,
     /// The rest of a [`LEADER_TIMEOUT`] that all calls share, or `None` if each has its own.
     shared_budget: Option<WaitBudget>,
@@ -70,18 +73,36 @@ impl SchedulerClient {
 
     /// Like [`Self::new`], with an `endpoint` that was already built from `config`.
     pub fn with_endpoint(config: &Config, endpoint: Endpoint) -> Self {
+        Self::start(Arc::new(ReplicaAddresses::new(
+            endpoint,
+            config.schedulers.clone(),
+        )))
+    }
+
+    /// Returns a client with connections and a session of its own, which shares what this one
+    /// learns about the addresses of replaced replicas.
+    pub(crate) fn start_sibling(&self) -> Self {
+        Self::start(self.addresses.clone())
+    }
+
+    fn start(addresses: Arc<ReplicaAddresses>) -> Self {
         Self {
-            view: discovery::start_discovery(endpoint, config.schedulers.clone()),
+            view: discovery::start_discovery(addresses.clone()),
+            addresses,
             shared_budget: None,
         }
+    }
+
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        self.addresses.endpoint()
     }
 
     /// Returns a handle whose calls share one [`LEADER_TIMEOUT`], of which `spent` has passed. An
     /// operation of several calls then waits no longer than a single call.
     pub(crate) fn limit_total_wait(&self, spent: Duration) -> Self {
         Self {
-            view: self.view.clone(),
             shared_budget: Some(WaitBudget::new(LEADER_TIMEOUT.saturating_sub(spent))),
+            ..self.clone()
         }
     }
 

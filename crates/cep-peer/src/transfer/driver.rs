@@ -7,7 +7,6 @@ use cep_core::worker::{Completion, Worker};
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_store::worker::{StoreError, WorkerStore};
-use cep_transport::Config;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
@@ -18,7 +17,7 @@ use super::{
 };
 use crate::pull::Receiver;
 use crate::scheduler_client::LEADER_TIMEOUT;
-use crate::{Error, ErrorKind};
+use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The interval of syncs and progress events. Received bytes are durable within a second.
 const SYNC_INTERVAL: Duration = Duration::from_millis(450);
@@ -62,7 +61,7 @@ struct Driver {
 
 /// Runs a transfer until `stop`. Returns its final state.
 pub(super) async fn run_transfer(
-    config: Config,
+    client: Result<SchedulerClient, Error>,
     request: GetRequest,
     prior_wait: PriorWait,
     events: mpsc::UnboundedSender<TransferEvent>,
@@ -71,7 +70,7 @@ pub(super) async fn run_transfer(
 ) -> Summary {
     let deadline = Instant::from(prior_wait.started_at) + ACKNOWLEDGEMENT_TIMEOUT;
     let started = tokio::select! {
-        started = startup::start(&config, &request, &prior_wait) => started,
+        started = async { startup::start(client?, &request, &prior_wait).await } => started,
         _ = &mut stop => Err(describe_interruption()),
     };
     let mut summary = Summary::default();

@@ -18,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Error, PeerOptions};
+use crate::{Error, PeerOptions, SchedulerClient};
 pub(crate) use attachment::{Attachment, AttachmentEvent};
 pub use request::{Destination, Query, ResolvedQuery};
 pub use summary::{Summary, TransferEvent};
@@ -40,6 +40,15 @@ pub(crate) struct PriorWait {
     pub started_at: Instant,
     /// The holders that the caller has failed to reach.
     pub failed_holders: Vec<SocketAddr>,
+}
+
+impl Default for PriorWait {
+    fn default() -> Self {
+        Self {
+            started_at: Instant::now(),
+            failed_holders: Vec::new(),
+        }
+    }
 }
 
 impl PriorWait {
@@ -66,20 +75,29 @@ type StoreCell = Arc<OnceLock<Arc<WorkerStore>>>;
 impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
-        let prior_wait = PriorWait {
-            started_at: Instant::now(),
-            failed_holders: Vec::new(),
-        };
-        Self::start_after(config, request, prior_wait)
+        Self::spawn(SchedulerClient::new(config), request, PriorWait::default())
     }
 
-    /// Like [`Self::start`], for a caller that has already been waiting for the same bytes.
-    pub(crate) fn start_after(config: &Config, request: GetRequest, prior_wait: PriorWait) -> Self {
+    /// Like [`Self::start`], for a caller that has a `client` of the cluster, and may have been
+    /// waiting for the same bytes.
+    pub(crate) fn start_with(
+        client: &SchedulerClient,
+        request: GetRequest,
+        prior_wait: PriorWait,
+    ) -> Self {
+        Self::spawn(Ok(client.start_sibling()), request, prior_wait)
+    }
+
+    fn spawn(
+        client: Result<SchedulerClient, Error>,
+        request: GetRequest,
+        prior_wait: PriorWait,
+    ) -> Self {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (stop, stop_receiver) = oneshot::channel();
         let store = StoreCell::default();
         let task = tokio::spawn(driver::run_transfer(
-            config.clone(),
+            client,
             request,
             prior_wait,
             event_sender,

@@ -9,7 +9,7 @@ use cep_layout::{RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
-use cep_transport::{Config, Endpoint};
+use cep_transport::Endpoint;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use super::{Attachment, Destination, GetRequest, PriorWait, ResolvedQuery, run_blocking};
@@ -41,12 +41,11 @@ enum Opened {
 }
 
 pub(super) async fn start(
-    config: &Config,
+    client: SchedulerClient,
     request: &GetRequest,
     prior_wait: &PriorWait,
 ) -> Result<Started, Error> {
-    let endpoint = Endpoint::new(config).map_err(Error::other)?;
-    let client = SchedulerClient::with_endpoint(config, endpoint.clone());
+    let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(prior_wait.started_at.elapsed());
     let (query, store) =
         match open_store(&startup_client, &endpoint.identity().name, request).await? {

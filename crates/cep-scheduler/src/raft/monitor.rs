@@ -82,7 +82,9 @@ fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Le
         term: encode_term(&metrics.vote.leader_id),
         is_serving,
         leader: leader.and_then(|leader| context.get_name(leader)),
-        leader_address: leader.map(|leader| context.get_address(leader)),
+        addresses: (context.peers.keys().chain([&context.id]))
+            .filter_map(|&id| Some((context.get_name(id)?, context.get_address(id))))
+            .collect(),
     }
 }
 

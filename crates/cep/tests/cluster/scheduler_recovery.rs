@@ -5,6 +5,7 @@ use std::io::Read;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
+use cep_peer::{Client, Destination, Query};
 use cep_transport::Config;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -272,6 +273,51 @@ fn override_states_the_risk_and_then_ends_the_wait_for_a_lost_replica() {
     assert_readable(&cluster, "ocean@v1");
 }
 
+/// Gives the replica `name` a free port in `config`, and returns the command that commits the move.
+fn move_replica(config: &mut Config, name: &str) -> String {
+    let mut entries = config.schedulers.iter_mut();
+    let entry = entries.find(|entry| entry.name == name).unwrap();
+    let host = entry.address.parse::<SocketAddr>().unwrap().ip();
+    let listener = TcpListener::bind((host, 0)).unwrap();
+    entry.address = listener.local_addr().unwrap().to_string();
+    format!("replace-scheduler {entry} {WITH_SCHEDULER_CONFIG}")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_client_and_node_find_replaced_followers_after_the_loss_of_the_leader() {
+    let cluster = start_cluster(3);
+    let [leader, followers @ ..] = list_replicas::<3>(&cluster);
+    let paths =
+        ["cluster/scheduler.toml", "cluster/cluster.toml"].map(|path| cluster.get_path(path));
+    let [mut config, mut client_config] = paths.each_ref().map(|path| Config::load(path).unwrap());
+    let client = Client::new(client_config.clone()).unwrap();
+    let _replacements = followers.map(|name| {
+        cluster.kill(&name);
+        cluster
+            .cep(&move_replica(&mut config, &name))
+            .expect_success();
+        client_config.schedulers.clone_from(&config.schedulers);
+        config.save(&paths[0]).unwrap();
+        client_config.save(&paths[1]).unwrap();
+        remove_disk(&cluster, &name);
+        let replacement = start_replica(&cluster, &name, "");
+        wait_until_caught_up(&cluster, &name);
+        replacement
+    });
+    client.list_versions().await.unwrap();
+
+    cluster.kill(&leader);
+
+    publish_version(&cluster, "ocean@v2");
+    let query = Query {
+        version: "ocean@v2".parse().unwrap(),
+        paths: Vec::new(),
+        patterns: Vec::new(),
+    };
+    let summary = client.download(query, Destination::Memory).await.unwrap();
+    assert_eq!(summary.received_bytes, "ocean@v2".len() as u64);
+}
+
 #[test]
 fn replacement_at_a_new_address_joins_and_the_old_replica_exits() {
     let cluster = start_cluster(3);
@@ -279,18 +325,7 @@ fn replacement_at_a_new_address_joins_and_the_old_replica_exits() {
     let config_path = cluster.get_path("cluster/scheduler.toml");
     let mut config = Config::load(&config_path).unwrap();
     config.save(cluster.get_path("old.toml")).unwrap();
-    let entry = config
-        .schedulers
-        .iter_mut()
-        .find(|entry| entry.name == replaced)
-        .unwrap();
-    let host = entry.address.parse::<SocketAddr>().unwrap().ip();
-    entry.address = TcpListener::bind((host, 0))
-        .unwrap()
-        .local_addr()
-        .unwrap()
-        .to_string();
-    let command = format!("replace-scheduler {entry} {WITH_SCHEDULER_CONFIG}");
+    let command = move_replica(&mut config, &replaced);
     cluster.cep(&command).expect_failure(2, &["still running"]);
 
     cluster.kill(&replaced);
