@@ -64,7 +64,8 @@ pub enum InjectedBug {
     ForgetHolderAddresses,
     /// A restarted worker ignores its journal.
     IgnoreJournal,
-    /// A worker tells a second leader that it needs nothing, and then stays silent.
+    /// A worker tells a second leader that it needs nothing, and then stays silent. It also sends
+    /// no direct pull, which would make up for that.
     SkipSnapshotAfterFailover,
 }
 

@@ -178,6 +178,8 @@ impl World {
 
     fn execute_action(&mut self, process: ProcessId, action: Action) {
         match action {
+            Action::Pull(pull)
+                if pull.rank.is_none() && self.has_bug(InjectedBug::SkipSnapshotAfterFailover) => {}
             Action::Pull(pull) => {
                 self.check_pull(process, &list_pull_leaves(&pull));
                 if pull.rank.is_none() {

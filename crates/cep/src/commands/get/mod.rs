@@ -106,7 +106,7 @@ async fn download(
         return Ok(dry_run::assess_query(&config, &query).await?);
     };
     let transfer = transfer.insert({
-        let runtime = runtime::start_transfer_runtime();
+        let runtime = runtime::start_transfer_runtime()?;
         let _guard = runtime.enter();
         Transfer::start(&config, arguments.build_request(query, output))
     });
