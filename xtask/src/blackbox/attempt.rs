@@ -24,7 +24,7 @@ use super::ranges::{Ranges, expand_selection};
 use super::record::{Event, Exit, Line, Recorder, Request, get_time};
 use super::service::{Process, open_log, wait_until};
 
-/// Reads the lines of all attempts: a thread for each of 6,000 would exhaust the process IDs.
+/// Reads the lines of all attempts, so that they need no thread each.
 static READER_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let runtime = Builder::new_multi_thread()
         .worker_threads(1)

@@ -18,10 +18,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::blackbox::record::{Record, read_records};
-use history::History;
+use history::{History, RequestHistory};
 
 /// The name of the record file in the directory of a cluster or a machine.
 pub const RECORD_FILE_NAME: &str = "records.jsonl";
@@ -89,15 +90,27 @@ impl Verdict {
         interface::check_malfunctions(history, self);
         interface::check_status_durations(history, self);
         durability::check_audits(history, self);
-        for request in history.requests.values() {
-            self.add_count("attempts", request.attempts.len() as u64);
-            integrity::check_outputs(history, request, self);
-            coverage::check_partial_outputs(history, request, self);
-            durability::check_answers(history, request, self);
-            coverage::check_accounting(history, request, self);
-            availability::check_reports(history, request, self);
-            resend::check_resumption(history, request, self);
-            interface::check_exits(history, request, self);
+        let verdicts: Vec<Self> = history
+            .requests
+            .par_iter()
+            .map(|(_, request)| check_request(history, request))
+            .collect();
+        verdicts
+            .into_iter()
+            .for_each(|verdict| self.add_verdict(verdict));
+    }
+
+    /// Adds the results of `check_request`.
+    fn add_verdict(&mut self, other: Self) {
+        for (promise, count) in other.violation_counts {
+            *self.violation_counts.entry(promise).or_default() += count;
+        }
+        self.violations.extend(other.violations);
+        for (name, count) in other.counts {
+            self.add_count(name, count);
+        }
+        for (name, value) in other.maxima {
+            self.update_maximum(name, value);
         }
     }
 
@@ -114,6 +127,23 @@ impl Verdict {
         println!("{}", serde_json::to_string(self)?);
         Ok(self.violations.is_empty())
     }
+}
+
+fn check_request(history: &History, request: &RequestHistory) -> Verdict {
+    let mut verdict = Verdict::default();
+    verdict.add_count("attempts", request.attempts.len() as u64);
+    for check in [
+        integrity::check_outputs,
+        coverage::check_partial_outputs,
+        coverage::check_accounting,
+        durability::check_answers,
+        availability::check_reports,
+        resend::check_resumption,
+        interface::check_exits,
+    ] {
+        check(history, request, &mut verdict);
+    }
+    verdict
 }
 
 /// Reads the record files of one cluster, in `directories`.

@@ -128,9 +128,7 @@ pub fn launch_machine(arguments: Arguments) -> anyhow::Result<()> {
         for (index, holder) in holders {
             scope.spawn(move || launcher.record_error(launcher.run_holder(index, holder)));
         }
-        for (index, worker) in workers {
-            scope.spawn(move || launcher.record_error(launcher.run_worker(index, worker)));
-        }
+        launcher.record_error(launcher.run_workers(&workers));
     });
     Ok(())
 }

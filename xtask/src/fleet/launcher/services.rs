@@ -18,6 +18,8 @@ const SEAL_LEAD_S: f64 = 15.0;
 /// Schedulers run this much longer than the workers, for the final audit.
 const AUDIT_DURATION_S: f64 = 10.0;
 const MONITOR_INTERVAL_S: f64 = 2.0;
+/// The target of a fault of the leader is looked up this long before it.
+const LEADER_LOOKUP_S: f64 = 6.0;
 
 impl Launcher {
     pub(super) fn run_scheduler(&self) -> anyhow::Result<()> {
@@ -41,11 +43,12 @@ impl Launcher {
         let observe = || record_usage(&self.recorder, &service);
         for (time_s, fault) in self.list_faults("leader") {
             // All replicas must ask before the leader is gone, or its successor would be hit too.
-            self.supervise_service(&service, time_s - MONITOR_INTERVAL_S, observe)?;
-            let is_leader = self
-                .cli
-                .get_leader(&host)
-                .is_ok_and(|leader| leader == host.name);
+            self.supervise_service(&service, time_s - LEADER_LOOKUP_S, observe)?;
+            let leader = retry_operation(get_duration_until(time_s - MONITOR_INTERVAL_S), || {
+                self.cli.get_leader(&host)
+            });
+            let is_leader = leader.as_ref().is_ok_and(|leader| *leader == host.name);
+            self.record_error(leader.map(drop));
             self.supervise_service(&service, time_s, observe)?;
             if is_leader {
                 self.disrupt_service(&service, fault, || self.measure_failover(&host))?;

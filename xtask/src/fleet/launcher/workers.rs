@@ -1,9 +1,11 @@
 //! The workers of one machine: each runs its request again until it completes.
 
-use std::thread;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use nix::sys::signal::Signal;
+use tokio::runtime::Builder;
+use tokio::time::sleep;
 
 use super::{Launcher, get_duration_until};
 use crate::blackbox::attempt::{Attempt, Download};
@@ -16,7 +18,19 @@ const RESTART_DELAY: Duration = Duration::from_millis(500);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Launcher {
-    pub(super) fn run_worker(&self, index: usize, worker: &Node) -> anyhow::Result<()> {
+    /// Supervises all `workers` on this thread: one for each of 6,000 would exhaust the process IDs.
+    pub(super) fn run_workers(&self, workers: &[(usize, &Node)]) -> anyhow::Result<()> {
+        let runs = workers.iter().map(|(index, worker)| async {
+            self.record_error(self.run_worker(*index, worker).await)
+        });
+        Builder::new_current_thread()
+            .enable_time()
+            .build()?
+            .block_on(join_all(runs));
+        Ok(())
+    }
+
+    async fn run_worker(&self, index: usize, worker: &Node) -> anyhow::Result<()> {
         let request = Request {
             name: worker.id.clone(),
             host: worker.id.clone(),
@@ -40,15 +54,18 @@ impl Launcher {
             return download.check_output();
         }
         let start_time_s = self.arguments.start_time + worker.start_s;
-        thread::sleep(get_duration_until(start_time_s.min(self.end_time_s)));
+        sleep(get_duration_until(start_time_s.min(self.end_time_s))).await;
         while get_time() < self.end_time_s {
             let mut command = download.build_command(&self.cli);
             command.args(self.build_peer_options(self.workload.holders.len() + index, worker));
             command.args(["--linger", &self.arguments.linger]);
-            if self.supervise_attempt(download.start_attempt(command, false)?, &download.host)? {
+            if self
+                .supervise_attempt(download.start_attempt(command, false)?, &download.host)
+                .await?
+            {
                 break;
             }
-            thread::sleep(RESTART_DELAY);
+            sleep(RESTART_DELAY).await;
         }
         Ok(())
     }
@@ -73,9 +90,13 @@ impl Launcher {
     }
 
     /// Applies the worker's faults to `attempt`, and returns whether it completed.
-    fn supervise_attempt(&self, mut attempt: Attempt, host: &Host) -> anyhow::Result<bool> {
+    async fn supervise_attempt(
+        &self,
+        mut attempt: Attempt<'_>,
+        host: &Host,
+    ) -> anyhow::Result<bool> {
         for (time_s, fault) in self.list_faults(&host.name) {
-            if wait_for_exit(&mut attempt, time_s) {
+            if wait_for_exit(&mut attempt, time_s).await {
                 break;
             }
             let (_fault, duration) = (
@@ -83,15 +104,19 @@ impl Launcher {
                 Duration::from_secs_f64(fault.duration_s),
             );
             match fault.action {
-                Action::Kill => return attempt.kill().inspect(|_| thread::sleep(duration)),
+                Action::Kill => {
+                    let is_complete = attempt.kill()?;
+                    sleep(duration).await;
+                    return Ok(is_complete);
+                }
                 Action::Pause => {
                     attempt.send_signal(Signal::SIGSTOP);
-                    thread::sleep(duration);
+                    sleep(duration).await;
                     attempt.send_signal(Signal::SIGCONT);
                 }
             }
         }
-        wait_for_exit(&mut attempt, self.end_time_s);
+        wait_for_exit(&mut attempt, self.end_time_s).await;
         if attempt.has_answered() {
             attempt.kill()
         } else {
@@ -101,12 +126,12 @@ impl Launcher {
 }
 
 /// Returns whether the process of `attempt` exited before `time_s`.
-fn wait_for_exit(attempt: &mut Attempt, time_s: f64) -> bool {
+async fn wait_for_exit(attempt: &mut Attempt<'_>, time_s: f64) -> bool {
     while !attempt.wait_for_exit(Duration::ZERO) {
         if get_time() >= time_s {
             return false;
         }
-        thread::sleep(get_duration_until(time_s).min(EXIT_POLL_INTERVAL));
+        sleep(get_duration_until(time_s).min(EXIT_POLL_INTERVAL)).await;
     }
     true
 }
