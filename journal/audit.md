@@ -89,8 +89,6 @@ operation keeps the writer's lock, and later tasks fail within seconds without u
 
 ## Left as they are
 
-- A worker writes blocks on its runtime threads. If its own output disk blocks, it prints nothing and
-  handles no SIGTERM until the write returns. The other workers route around it.
 - Credentials cannot be revoked, and last 10 years by default. A shorter default would stop a cluster
   whose operator never renews them; `--valid-for` is the remedy.
 - All hosts with the `node.toml` of `cep init` have one name, and can act for each other.

@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
@@ -19,6 +18,10 @@ use crate::terminal::print_diagnostic;
 const LOG_VARIABLE: &str = "CEP_LOG";
 /// Holds the PID of a parent whose exit must end this process.
 const PARENT_VARIABLE: &str = "CEP_EXIT_WITH_PARENT";
+/// tokio's setting for the number of worker threads. It overrides [`MAX_NODE_THREAD_COUNT`].
+const THREAD_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
+/// With one thread per core, a few hundred nodes on one host would exhaust its thread IDs.
+const MAX_NODE_THREAD_COUNT: usize = 8;
 
 /// Logs to stderr at `default_level`, unless `CEP_LOG` says otherwise.
 pub fn initialize_logging(default_level: LevelFilter) {
@@ -97,17 +100,28 @@ pub fn retain_frame_buffers() {
 
 /// Runs `client` on a runtime without worker threads, which is the cheapest to start.
 pub fn run_client<T>(client: impl Future<Output = Result<T>>) -> Result<T> {
-    // A worker syncs twice a second. Any second blocking thread then times out, which matters
-    // for the thread limit of a machine with thousands of workers.
-    let mut builder = Builder::new_current_thread();
-    builder.thread_keep_alive(Duration::from_millis(700));
-    run_to_completion(builder, client)
+    run_to_completion(Builder::new_current_thread(), client)
 }
 
-/// Runs `server` on a multi-threaded runtime until it fails or the process is asked to terminate.
-pub fn run_server(server: impl Future<Output = Result<()>>) -> Result<()> {
+/// Runs `scheduler` as a server with one thread per core.
+pub fn run_scheduler(scheduler: impl Future<Output = Result<()>>) -> Result<()> {
+    run_server(Builder::new_multi_thread(), scheduler)
+}
+
+/// Runs `node` as a server with at most [`MAX_NODE_THREAD_COUNT`] worker threads.
+pub fn run_node(node: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = Builder::new_multi_thread();
+    if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        builder.worker_threads(core_count.min(MAX_NODE_THREAD_COUNT));
+    }
+    run_server(builder, node)
+}
+
+/// Runs `server` until it fails or the process is asked to terminate.
+fn run_server(builder: Builder, server: impl Future<Output = Result<()>>) -> Result<()> {
     raise_descriptor_limit();
-    run_to_completion(Builder::new_multi_thread(), async {
+    run_to_completion(builder, async {
         let mut termination = Termination::listen()?;
         tokio::select! {
             result = server => result,

@@ -26,7 +26,7 @@ use tracing::level_filters::LevelFilter;
 
 use crate::arguments::ConfigArguments;
 use crate::launcher::Launcher;
-use crate::process::{self, run_client, run_server};
+use crate::process::{self, run_client, run_node, run_scheduler};
 
 const EPILOGUE: &str = "\
 Sizes accept suffixes (64MiB; MB is 10^6), and so do durations (30s). A rate is a size per second.
@@ -95,12 +95,12 @@ impl Cli {
             Command::Cancel(arguments) => run_client(cancel::run(arguments, config)),
             Command::Init(arguments) => init::run(&arguments),
             Command::Credential(arguments) => credential::run(arguments, config),
-            Command::Scheduler(arguments) => run_server(scheduler::run(arguments, config)),
+            Command::Scheduler(arguments) => run_scheduler(scheduler::run(arguments, config)),
             Command::Recover(arguments) => run_client(recover::run(arguments, config)),
             Command::ReplaceScheduler(arguments) => {
                 run_client(replace_scheduler::run(arguments, config))
             }
-            Command::Node(arguments) => run_server(node::run(arguments, config)),
+            Command::Node(arguments) => run_node(node::run(arguments, config)),
             Command::ForgetNode(arguments) => run_client(forget_node::run(arguments, config)),
             Command::Cluster(arguments) => run_client(cluster::run(arguments, launcher)),
             Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),
