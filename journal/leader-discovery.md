@@ -49,3 +49,11 @@ It was removed. Why it had no effect was not investigated.
 Two earlier versions of that experiment measured the wrong thing. With three replicas the loss also hit
 Raft, and the elections moved all sessions. Counting reattachments at the clients missed those that
 happened after the count; the leader's log has every expiry.
+
+## Replaced replicas
+
+A follower used to name only the leader's address. The chaos checker replaced both followers and then
+killed the leader: a running Python client knew no live address, although a majority served. Every
+replica now announces all addresses. A client used to pick the announced or the configured address at
+random, which can cost a connect timeout of 15 s, and now tries both. Each scheduled read and each
+stage had also started again from the configuration; they now share their parent's addresses.

@@ -24,3 +24,70 @@ rejected: a holder that restarts at that moment would be reported after one seco
 | That fix made a request hang when two replicas had both lost a range | Simulation | See `fault-simulation.md` |
 | Empty responses used up `--download-limit`, which would have stalled the search for the end of a hole | Reading | Unserved bytes are refunded |
 | A delayed heartbeat of the leader counted as fresh evidence | Simulation | It is dated when it was due |
+
+## Relays that have part of a cell
+
+A chaos run reported 32 kB after 32.9 s. Its records show another worker whose range ended inside that
+cell. The leader *claimed* every cell that any relay held, and a claim postponed the report for as long
+as relays delivered anything from the same segment. The partial relay was assigned only to an idle
+receiver, and this one had 30 s of other work. With slow relays the delay reached 36.9 s.
+
+The first guess was that the 25 s of the progress timeout were too long. Any value fails, because other
+cells keep renewing it. The simulation had the same blind spot: it excused a whole segment. Checked for
+each leaf, the old code fails seed 6,534 of the first 70,000, and the new code none.
+
+| Option | Result |
+|---|---|
+| A hard limit on what a claim postpones | Not built. A blocked disk already takes 26 s, so nothing is left to grant. It would also report a large range that relays hold entirely, and a Python read would raise |
+| Ask each relay which bytes it has | Not built. Exact to the byte, but a new message and a round of connections to every relay |
+| The leader subtracts the relays' selections from the receiver's | Chosen. No message changes, and a claim never covers a byte without a source |
+
+The subtraction is symbolic and bounded: 2 relays per region, and 32 more per status. What it cannot
+prove is not claimed, so the deadline wins. That leaves one imprecision: a report may include relayed
+bytes of a cell that also has lost bytes, or that many relays cover only together, until they arrive.
+
+An exact claim can still name relays that this worker cannot reach, so it is dated no later than the
+last delivery of such a cell. The exit used to wait for the leader's whole walk over partial relays. It
+now waits only while that walk delivers, with gaps of at most 5 s.
+
+## One deadline for a read
+
+A batch of fsspec reads raised after 40.7 s. Two of its ranges had only a paused holder, but the error
+listed one, which showed that it was a batch. Its request ended after about 20.7 s. The batch's other
+pending reads were then submitted again, all schedulers were down, and that call took its own 20 s.
+
+Every phase had a limit below 30 s, and their sum had none:
+
+| Phase | Before | Now |
+|---|---|---|
+| Reads beside an unavailable one | A second request | Copied from the first request's store |
+| The error of a batch | After all its other reads | At once, unless the caller asks for every result |
+| Waits for a leader | 20 s for each call, after 12 s for a silent leader: `cep get` answered after 32.0 s | 20 s in all, silence included |
+| Lookup, direct attempts, acknowledgement | Before the worker's clock started | Count as time without evidence, and shorten the 10 s of a denial |
+
+A watchdog that fails a read after 28 s without a byte was rejected: it turns a queue at a busy holder
+into an error.
+
+## What the runs on 300 and 1,000 machines showed
+
+Those runs had unjustified reports and long stalls (`real-machines.md`). Their records were read again.
+Each cause below has a unit test, but the runs were not repeated, so its share in them is inferred.
+
+| Observation | Cause | Fix |
+|---|---|---|
+| Most reports came 18 to 19 s after the leader's death, for five live holders on saturated machines. One of them lost its lease | All workers probed all holders in the same second, and abandoned each handshake after 2.5 s | First probes are spread over 8 s, and get 6 s. A probe that yields its connection does not cancel the leader's word |
+| Some had the reason `missing`, although no data was lost | A fallback is also asked for the other fallbacks' segments, and its answer counted as a denial | A denial counts only for the holder's own segments |
+| Strided requests waited up to 59 s for their last 20 to 70 kB, and ended together | The planner's limits on a hot holder had no deadline | A worker without a byte for 22 s pulls directly for 2 s |
+| None; found by reading | With over 64 silent holders, the same 64 took every connection at each round. With 1,000, nothing was reported in 120 s | First probes precede repeated ones, and replace the oldest |
+| None; found by reading | A cell without a leased holder was pulled directly at once, by every worker that lacked it | Only from a holder that the leader calls live, after two statuses, and not while relays have it |
+
+Giving every probe 6 s failed an existing test: a holder's return was noticed too late. The longer
+timeout now ends with the report.
+
+## A worker whose own disk blocks
+
+Small blocks are written on the transfer's thread, which also printed progress and handled signals.
+The transfer now has its own thread. The thread of the syncs cannot do that job, since it blocks on the
+same disk. A first version added the thread only while the machine had few threads, because 6,400
+workers had exhausted `kernel.pid_max`. That made the behavior depend on the machine, and most of those
+threads belonged to the nodes, so it was removed.
