@@ -36,27 +36,18 @@ impl UnavailableRanges {
         layout: &RequestLayout,
         extents: impl IntoIterator<Item = UnavailableExtent>,
     ) -> Self {
-        let extents = extents.into_iter();
-        let parts = extents.filter_map(
-            |UnavailableExtent {
-                 file,
-                 bytes,
-                 reason,
-             }| {
-                let file = layout.get_file(file).filter(|_| !bytes.is_empty())?;
-                let file = Arc::from(&*file.name);
-                Some(Part {
-                    file,
-                    bytes,
-                    reason,
-                })
-            },
-        );
-        Self(
-            parts
-                .sorted_by(|left, right| left.file.cmp(&right.file))
-                .collect(),
-        )
+        let nonempty = extents
+            .into_iter()
+            .filter(|extent| !extent.bytes.is_empty());
+        let parts = nonempty.filter_map(|extent| {
+            Some(Part {
+                file: Arc::from(&*layout.get_file(extent.file)?.name),
+                bytes: extent.bytes,
+                reason: extent.reason,
+            })
+        });
+        let sorted = parts.sorted_by(|left, right| left.file.cmp(&right.file));
+        Self(sorted.collect())
     }
 
     pub fn is_empty(&self) -> bool {
