@@ -84,6 +84,10 @@ Each cause below has a unit test, but the runs were not repeated, so its share i
 Giving every probe 6 s failed an existing test: a holder's return was noticed too late. The longer
 timeout now ends with the report.
 
+The chaos checker then saw 28.1 s without a byte or a report. The only holder had been reachable for
+3 s while the leader was paused: its probe reply restarted the 20 s, but came too early for a direct
+pull. An idle worker now pulls from a returned holder after 3 s without the leader's word.
+
 ## A worker whose own disk blocks
 
 Small blocks are written on the transfer's thread, which also printed progress and handled signals.

@@ -94,6 +94,6 @@ fn resend_checker_detects_an_ignored_journal() {
 }
 
 #[test]
-fn liveness_checker_detects_a_missing_snapshot() {
+fn liveness_checker_detects_a_worker_that_is_never_served() {
     assert_detected(InjectedBug::SkipSnapshotAfterFailover, Promise::Liveness);
 }

@@ -18,6 +18,8 @@ pub(super) struct Holder {
     pub is_reported_silent: bool,
     /// Whether the holder has answered this worker, and has not failed since.
     pub has_answered: bool,
+    /// Whether the holder has answered after a failure, and the leader has not called it live since.
+    pub has_returned: bool,
     /// Whether this worker's last attempt to reach the holder failed.
     pub is_failing: bool,
     /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
@@ -48,6 +50,7 @@ impl Holder {
     pub fn handle_status(&mut self, status_at: Duration, is_silent: bool) {
         self.is_reported_silent = is_silent;
         if !is_silent {
+            self.has_returned = false;
             self.reported_live_at = self.reported_live_at.max(status_at);
             if !self.is_failing {
                 self.accept_status();
@@ -64,6 +67,7 @@ impl Holder {
     pub fn handle_answer(&mut self, now: Duration) {
         self.evidence_at = now;
         self.has_answered = true;
+        self.has_returned |= self.is_failing;
         self.is_failing = false;
         self.probed_at = None;
         self.failing_since = None;
@@ -72,6 +76,7 @@ impl Holder {
     pub fn handle_failure(&mut self, attempt_at: Duration) {
         self.evidence_at = self.evidence_at.min(attempt_at);
         self.has_answered = false;
+        self.has_returned = false;
         self.is_failing = true;
         self.probed_at = None;
         self.failing_since.get_or_insert(attempt_at);

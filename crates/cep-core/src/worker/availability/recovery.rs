@@ -15,6 +15,9 @@ use crate::worker::coverage::Coverage;
 const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
 /// A holder that answers is pulled from directly after this long without the leader's word.
 const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
+/// A holder that has returned is pulled from after this long without the leader's word and without
+/// any byte. Its answer postpones the report, so it must also lead to progress.
+const RETURN_THRESHOLD: Duration = Duration::from_secs(3);
 /// The holders of a range are left alone while its relays' evidence is younger than this.
 /// Otherwise a late lease would send every receiver of a hot range to its holders at once.
 const RELAY_THRESHOLD: Duration = Duration::from_secs(5);
@@ -51,7 +54,8 @@ impl Availability {
     pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
         self.unsupported = self.find_stale(now, coverage);
         let subtract_relayed = |set| self.relays.subtract_recent(now, RELAY_THRESHOLD, set);
-        let unsupported = subtract_relayed(self.unsupported.clone());
+        let returned = self.find_returned(now, coverage);
+        let unsupported = subtract_relayed(self.unsupported.union(&returned));
         let lost = subtract_relayed(coverage.intersect_missing(&self.repeatedly_lost));
         let unconfirmed = self.find_unconfirmed();
         let mut recovery = Recovery {
@@ -120,6 +124,19 @@ impl Availability {
         self.find_unsupported(coverage, |holder| holder.denials.select_all(), is_quiet)
     }
 
+    /// Returns the missing positions of the holders that have returned without the leader's notice,
+    /// if the worker is idle.
+    fn find_returned(&self, now: Duration, coverage: &Coverage) -> RangeSet {
+        let is_idle = self
+            .idle_since
+            .is_some_and(|time| now >= time + RETURN_THRESHOLD);
+        let holders = self.holders.values();
+        holders
+            .filter(|holder| is_idle && holder.is_return_unnoticed(now))
+            .flat_map(|holder| coverage.intersect_missing(&holder.positions))
+            .collect()
+    }
+
     /// Returns the positions that a reachable holder has denied without confirmation.
     fn find_unconfirmed(&self) -> RangeSet {
         let reachable = self.holders.values().filter(|holder| !holder.is_failing);
@@ -135,10 +152,14 @@ impl Holder {
         is_stale || (self.is_failing && coverage.has_missing(&self.positions))
     }
 
+    fn is_return_unnoticed(&self, now: Duration) -> bool {
+        self.has_returned && now >= self.reported_live_at + RETURN_THRESHOLD
+    }
+
     fn allows_direct_pulls(&self, now: Duration) -> bool {
         let is_unleased = now >= self.reported_live_at + DIRECT_THRESHOLD && self.has_answered;
         let is_leased = now < self.reported_live_at.min(self.evidence_at) + PROBE_THRESHOLD;
-        !self.is_failing && (is_unleased || is_leased)
+        !self.is_failing && (is_unleased || is_leased || self.is_return_unnoticed(now))
     }
 
     /// Returns those of `denied` that are to be asked for again now.

@@ -253,3 +253,17 @@ fn worker_that_a_live_leader_starves_pulls_from_the_holders() {
     scenario.run(Duration::from_secs(4), &serve_all);
     scenario.assert_complete();
 }
+
+#[test]
+fn holder_that_returns_briefly_without_a_leader_is_pulled_from() {
+    let mut scenario = Scenario::new();
+    scenario.status = None;
+    scenario.assign(1, 25..65, &[1]);
+    scenario.run(Duration::from_secs(4), &|_, _| None);
+    scenario
+        .worker
+        .handle_probe_reply(scenario.now, get_source(1).address, true);
+    scenario.run(Duration::from_secs(2), &serve_all);
+    let expected = scenario.layout.get_selected_leaves(1, 0..FILE_BYTES);
+    assert_eq!(scenario.served[1], expected);
+}
