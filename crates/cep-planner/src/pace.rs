@@ -24,8 +24,10 @@ const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.2;
 const OVERLOAD_GROWTH: f64 = 1.1;
 const OVERLOAD_DECAY: f64 = 0.93;
 const MAX_OVERLOAD_FACTOR: f64 = 6.0;
-/// The number of requests up to which searches have their full size.
+/// The number of requests up to which searches have their full size and assignments their least,
+/// and the limit of the factor on the latter.
 const FULL_SEARCH_REQUEST_COUNT: usize = 1500;
+const MAX_ASSIGNMENT_FACTOR: f64 = 1.5;
 /// The quantile of the requests' remaining times that counts as the job's, to ignore outliers.
 const TIME_LEFT_QUANTILE: f64 = 0.98;
 /// The size up to which a request is small whatever the round is.
@@ -62,6 +64,13 @@ impl Pace {
     /// Scales the size of a search, so that the leader's work grows more slowly than the requests.
     pub fn scale_search(&self, count: usize) -> usize {
         (count * FULL_SEARCH_REQUEST_COUNT / self.active_count.max(1)).clamp(count / 4, count)
+    }
+
+    /// Returns the factor by which assignments are larger because there are many requests.
+    pub fn get_assignment_factor(&self) -> f64 {
+        (self.active_count as f64 / FULL_SEARCH_REQUEST_COUNT as f64)
+            .sqrt()
+            .clamp(1.0, MAX_ASSIGNMENT_FACTOR)
     }
 
     pub fn record_queue_delay(&mut self, delay_s: f64) {

@@ -52,8 +52,9 @@ pub struct Planner {
     /// The workers that accept connections, by IP address.
     pub(crate) hosts: FxHashMap<std::net::IpAddr, Vec<PeerKey>>,
 
-    /// The receivers whose last search left them underfilled, and that are not queued.
-    pub(crate) waiting_receivers: SecondaryMap<PeerKey, ()>,
+    /// The receivers whose last search left them underfilled, and that are not queued, each with
+    /// the time from which it may open a connection.
+    pub(crate) waiting_receivers: SecondaryMap<PeerKey, f64>,
     /// Receivers with assignments from a removed source.
     pub(crate) orphan_queue: VecDeque<PeerKey>,
     pub(crate) index_queue: VecDeque<PeerKey>,

@@ -86,7 +86,8 @@ define_settings! {
     unplanned_factor: f64 = 0.1,
     /// The cost of opening a connection.
     connection_cost: f64 = 0.7,
-    /// The number of connections to workers up to which a receiver opens more without a pause.
+    /// The number of connections to relays of a region from which a receiver pauses between further
+    /// ones.
     free_connections: f64 = 4.0,
     /// The cost of each assignment that the receiver already has from the same source.
     parallel_cost: f64 = 0.3,

@@ -40,7 +40,10 @@ impl Planner {
 
     /// Returns the size of an assignment whose slower link has `rate`.
     pub(super) fn get_assignment_bytes(&self, rate: f64) -> f64 {
-        self.settings.assignment_rounds * self.pace.round_s * rate
+        self.settings.assignment_rounds
+            * self.pace.get_assignment_factor()
+            * self.pace.round_s
+            * rate
     }
 
     /// Assigns the cells of `pick`, which an earlier assignment had, with those of its other `pieces`

@@ -4,6 +4,7 @@
 //! their queues from relays, or else from holders. Every search looks at a bounded sample, so its
 //! cost does not grow with the number of peers or cells.
 
+mod connections;
 mod drafting;
 mod fallbacks;
 mod first_copy;
@@ -31,9 +32,6 @@ const STEP_RECEIVER_COUNT: usize = 4;
 const UNDERFILLED_SHARE: f64 = 0.6;
 /// The factor by which a small request may exceed a source's limit.
 const SMALL_OVERBOOKING: f64 = 3.0;
-/// The time between two further connections of an underfilled receiver, and of an idle one.
-const CONNECTION_PAUSE_ROUNDS: f64 = 1.5;
-const IDLE_CONNECTION_PAUSE_ROUNDS: f64 = 0.75;
 /// The limit of the assignments of one receiver.
 const MAX_ASSIGNMENT_COUNT: usize = 96;
 /// The longest pause between two unsuccessful searches, in rounds, and in seconds unless
@@ -191,7 +189,8 @@ impl Planner {
         let request = &self.requests[key];
         let is_waiting = !request.open_entries.is_empty() && self.is_underfilled(request);
         if is_waiting && !request.dispatch.is_queued {
-            self.waiting_receivers.insert(key, ());
+            self.waiting_receivers
+                .insert(key, self.get_next_connection_at(request));
         } else {
             self.waiting_receivers.remove(key);
         }
@@ -269,45 +268,5 @@ impl Planner {
     /// Returns the rounds of work of `source` if it is in service and has fewer than `limit`.
     fn get_admitted_rounds(&self, source: PeerKey, limit: f64) -> Option<f64> {
         Some(self.get_source_rounds(source)).filter(|&rounds| rounds < limit)
-    }
-
-    /// Returns whether `request` may open another connection where it has many relays to choose from.
-    /// A handshake costs both peers CPU time and round trips, mostly when the job starts.
-    fn may_connect(&self, request: &Request) -> bool {
-        let pause_rounds = if request.assignments.is_empty() {
-            IDLE_CONNECTION_PAUSE_ROUNDS
-        } else {
-            CONNECTION_PAUSE_ROUNDS
-        };
-        let is_due = self.now >= request.connected_at + pause_rounds * self.pace.round_s;
-        request.is_stage
-            || self.is_late(request)
-            || is_due && self.is_underfilled(request)
-            || self.count_connected_workers(request) < self.settings.free_connections
-    }
-
-    /// Counts the workers among the connections of `request`, a slower one as a fraction.
-    fn count_connected_workers(&self, request: &Request) -> f64 {
-        let is_worker = |&&source: &&PeerKey| {
-            let uplink = self.uplinks.get(source);
-            uplink.is_some_and(|uplink| !uplink.is_holder && uplink.owner == source)
-        };
-        let rate = self.get_download_rate(request);
-        let workers = request.connections.iter().filter(is_worker);
-        workers
-            .map(|&worker| (self.get_upload_rate(worker) / rate).min(1.0))
-            .sum()
-    }
-
-    /// Returns the penalty for a new connection, or for further assignments on an open one.
-    fn get_connection_cost(&self, request: &Request, source: PeerKey) -> f64 {
-        if !request.connections.contains(&source) {
-            return self.settings.connection_cost;
-        }
-        let parallel = request
-            .assignments
-            .iter()
-            .filter(|active| active.source == source);
-        self.settings.parallel_cost * parallel.count() as f64
     }
 }

@@ -1,5 +1,6 @@
 //! Tells a waiting receiver about a relay that has gained cells or free capacity.
 
+use super::connections::is_large;
 use crate::cells::RegionId;
 use crate::index::MIN_COVERAGE;
 use crate::peer::PeerKey;
@@ -29,11 +30,12 @@ impl Planner {
         let lists = self.versions[&relay.version].get_region(region);
         let waiters = [&lists.stage_waiters, &lists.waiters].into_iter();
         let sample = waiters.flat_map(|waiters| self.sample(waiters, WAITER_SAMPLE_COUNT));
+        let may_connect = |&connection_at: &f64| connection_at <= self.now || !is_large(lists);
         let candidates = sample.filter(|waiter| {
             let key = waiter.entry.request;
             let get_cells = || self.get_entry(waiter.entry).missing & offered;
             waiter.needed & offered != 0
-                && self.waiting_receivers.contains_key(key)
+                && self.waiting_receivers.get(key).is_some_and(may_connect)
                 && (relay.get_shape().is_dense()
                     || self.get_coverage(&self.requests[key], source, region, get_cells())
                         >= MIN_COVERAGE)

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::connections::{MAX_SMALL_REGION_RELAY_COUNT, is_large};
 use super::drafting::count_cells;
 use super::{Pick, PickKind, select_cheapest};
 use crate::assignments::{ActiveAssignment, BLOCK_BYTES};
@@ -14,12 +15,10 @@ use crate::version::Version;
 
 /// The number of open entries that one search visits, and after how many with a relay it stops.
 const ENTRY_SAMPLE_COUNT: usize = 96;
-const RESULT_COUNT: usize = 3;
+const RESULT_COUNT: usize = 2;
 /// The number of relays that one search evaluates at most.
 const MAX_EVALUATION_COUNT: usize = 80;
-/// The number of a region's relays up to which all are evaluated.
-const MAX_SCANNED_RELAY_COUNT: usize = 24;
-/// In a larger region: the number of the latest connections, of the least loaded of them, of other
+/// In a large region: the number of the latest connections, of the least loaded of them, of other
 /// relays and of stages that are evaluated.
 const LATEST_CONNECTION_COUNT: usize = 16;
 const CONNECTED_SAMPLE_COUNT: usize = 5;
@@ -50,6 +49,7 @@ const LOCAL_OVERBOOKING: f64 = 4.0;
 
 /// Relays, each with its rounds of work.
 type Candidates = SmallVec<[(f64, Relay); INLINE_CANDIDATE_COUNT]>;
+type Connections = SmallVec<[(f64, PeerKey); LATEST_CONNECTION_COUNT]>;
 
 /// Some needed cells of one entry.
 #[derive(Clone, Copy)]
@@ -80,18 +80,12 @@ struct Search<'a> {
     allows_cut_through: bool,
     /// The number of a region's relays among which usable ones are looked for.
     scan_limit: usize,
-    /// Whether a large region's workers without an open connection are candidates.
-    may_connect: bool,
     /// The time by which a relay must have forwarded cells that it is still receiving.
     latest_due_at: f64,
-    /// The least loaded relays with an open connection, once a large region has needed them.
-    connected: Option<SmallVec<[PeerKey; CONNECTED_SAMPLE_COUNT]>>,
+    /// Set once a large region has needed them.
+    connections: Option<Connections>,
     evaluation_count: usize,
     best: Option<Pick>,
-}
-
-fn is_large(region: &Region) -> bool {
-    region.relays.len() > MAX_SCANNED_RELAY_COUNT
 }
 
 impl<'a> Search<'a> {
@@ -130,8 +124,7 @@ impl<'a> Search<'a> {
             } else {
                 SCAN_LIMIT
             },
-            may_connect: planner.may_connect(request),
-            connected: None,
+            connections: None,
             evaluation_count: 0,
             best: None,
         }
@@ -171,7 +164,8 @@ impl<'a> Search<'a> {
         self.best.map_or(f64::INFINITY, |best| best.cost)
     }
 
-    fn select_connected(&self) -> SmallVec<[PeerKey; CONNECTED_SAMPLE_COUNT]> {
+    /// Returns the latest connections to relays, from the least loaded one on.
+    fn sort_connections(&self) -> Connections {
         let planner = self.planner;
         let latest = self
             .request
@@ -179,31 +173,63 @@ impl<'a> Search<'a> {
             .iter()
             .rev()
             .take(LATEST_CONNECTION_COUNT);
-        let mut admitted: SmallVec<[_; LATEST_CONNECTION_COUNT]> = latest
+        let mut relays: Connections = latest
             .map(|&source| (planner.get_source_rounds(source), source))
             .collect();
-        admitted.retain(|(rounds, source)| {
-            *rounds < self.limit_rounds && !planner.uplinks[*source].is_holder
-        });
-        admitted.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
-        let sources = admitted.into_iter().map(|(_, source)| source);
-        sources.take(CONNECTED_SAMPLE_COUNT).collect()
+        relays.retain(|(rounds, source)| rounds.is_finite() && !planner.uplinks[*source].is_holder);
+        relays.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        relays
     }
 
-    /// Evaluates all relays of a small region, or a sample of those of a large one.
+    /// Evaluates the least loaded connections that relay the receiver's bytes in the region of
+    /// `demand`, and returns their number.
+    fn visit_connections(&mut self, demand: Demand<'a>) -> usize {
+        let connections = self
+            .connections
+            .take()
+            .unwrap_or_else(|| self.sort_connections());
+        let relays = connections
+            .iter()
+            .filter_map(|&(_, source)| {
+                self.planner
+                    .find_relay(self.request, source, demand.entry.region)
+            })
+            .filter(|relay| self.get_coverage(demand, relay) >= MIN_COVERAGE);
+        let mut candidates: Candidates = relays
+            .take(CONNECTED_SAMPLE_COUNT)
+            .map(|relay| (0.0, relay))
+            .collect();
+        let relay_count = candidates.len();
+        candidates.retain(|(_, relay)| self.is_usable(demand, relay));
+        self.visit_relays(demand, candidates);
+        self.connections = Some(connections);
+        relay_count
+    }
+
+    fn get_coverage(&self, demand: Demand<'a>, relay: &Relay) -> f32 {
+        match demand.entry.missing & relay.offered {
+            _ if relay.is_dense => 1.0,
+            0 => 0.0,
+            cells => self.planner.get_coverage(
+                self.request,
+                relay.entry.request,
+                demand.entry.region,
+                cells,
+            ),
+        }
+    }
+
+    /// Evaluates all relays of a small region, or the connected ones and a sample of a large one.
     fn visit_region(&mut self, demand: Demand<'a>) {
         let (planner, region) = (self.planner, demand.region);
-        let mut sample_count = MAX_SCANNED_RELAY_COUNT;
+        let mut sample_count = MAX_SMALL_REGION_RELAY_COUNT;
         if is_large(region) {
-            let connected = self
-                .connected
-                .take()
-                .unwrap_or_else(|| self.select_connected());
-            self.visit_sources(demand, connected.iter().copied());
-            self.connected = Some(connected);
+            let connection_count = self.visit_connections(demand) as f64;
+            let may_connect = connection_count < planner.settings.free_connections
+                || planner.get_next_connection_at(self.request) <= planner.now;
             let min_cost = demand.min_rarity_cost + planner.settings.connection_cost;
             let can_be_best = min_cost < self.get_best_cost();
-            sample_count = if self.may_connect && can_be_best {
+            sample_count = if may_connect && can_be_best {
                 RELAY_SAMPLE_COUNT
             } else {
                 0
@@ -298,12 +324,7 @@ impl<'a> Search<'a> {
             return None;
         }
         cost += self.get_rarity_cost(demand.region, cells);
-        let common = demand.entry.missing & relay.offered;
-        let coverage = if relay.is_dense {
-            1.0
-        } else {
-            planner.get_coverage(self.request, source, region, common)
-        };
+        let coverage = self.get_coverage(demand, &relay);
         (coverage >= MIN_COVERAGE).then_some(Pick {
             source,
             entry: demand.index,
@@ -338,11 +359,12 @@ impl Planner {
     /// Returns whether an assignment has enough blocks to be pipelined, and is short enough for a
     /// child to wait for it. An overloaded leader never turns it on, since its searches cost more.
     pub(super) fn allows_cut_through(&self) -> bool {
+        let assignment_s = self.settings.assignment_rounds * self.pace.round_s;
+        let assignment_bytes = assignment_s * self.typical.worker_bytes_per_s;
         self.settings.cut_through
-            && self.get_assignment_bytes(self.typical.worker_bytes_per_s)
-                / self.pace.overload_factor
+            && assignment_bytes / self.pace.overload_factor
                 >= self.settings.cut_through_blocks * BLOCK_BYTES
-            && self.settings.assignment_rounds * self.pace.round_s < MAX_WAIT_S
+            && assignment_s < MAX_WAIT_S
     }
 
     /// Returns the cheapest relay with free capacity for some needed cells of `key`.
@@ -375,10 +397,6 @@ impl Planner {
         let request = &self.requests[key];
         let mut search = Search::new(self, key, self.get_overbooking(request, false));
         let demand = search.find_demand(request.find_entry_index(region)?, CellMask::MAX)?;
-        if is_large(demand.region) && !search.may_connect && !request.connections.contains(&source)
-        {
-            return None;
-        }
         search.visit_sources(demand, [source]);
         search.best
     }
