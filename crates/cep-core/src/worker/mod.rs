@@ -231,6 +231,11 @@ impl Worker {
         self.request_delay = delay;
     }
 
+    /// Returns the highest recently sustained download rate, in bytes per second.
+    pub fn get_download_rate(&self) -> u64 {
+        self.rate_meter.get_bytes_per_s()
+    }
+
     /// Returns the next action that is due at `now`.
     pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
         if self.actions.is_empty() {

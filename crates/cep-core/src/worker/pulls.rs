@@ -138,70 +138,27 @@ impl Worker {
         source_index: usize,
         pull_bytes: u64,
     ) -> Option<u64> {
-        let assignment = self.assignments.get_mut(&key)?;
-        let rank = assignment.get_rank();
-        // A fallback's pulls are small, and complete cells that children wait for.
-        let priority = if source_index == 0 {
-            assignment.priority
-        } else {
-            0
-        };
-        let assigned = &mut assignment.sources[source_index];
-        if assigned.pending.is_empty() {
+        let assigned = &self.assignments.get(&key)?.sources[source_index];
+        let address = assigned.address;
+        if assigned.pending.is_empty() || !self.has_source_window(now, key, address, pull_bytes) {
             return None;
         }
-        let source = self.sources.open(now, assigned.address)?;
-        // Two pulls are always allowed, so that one is on its way while the other is served.
-        let window_bytes = pull_bytes * 3 / 2 + source.window.get_bytes(now, self.request_delay);
-        let is_full = source.outstanding_bytes >= window_bytes;
-        // Deferred pulls of one assignment must not block another, whose rank may be lower.
-        let is_blocked_by_others = || {
-            let mut pulls = self
-                .pulls
-                .values()
-                .filter(|pull| pull.address == assigned.address);
-            pulls.all(|pull| pull.is_deferred && pull.assignment != key)
-        };
-        if source.pull_count >= MAX_SOURCE_PULL_COUNT || (is_full && !is_blocked_by_others()) {
-            return None;
-        }
+        let evicted = self.sources.take_evicted();
+        self.actions
+            .extend(evicted.into_iter().map(Action::Disconnect));
+        let assigned = &mut self.assignments.get_mut(&key)?.sources[source_index];
         // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
         let shift = (pull_bytes / LEAF_BYTES).ilog2() + assigned.empty_response_count;
         let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
         let blocks = self
             .coverage
             .claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
-        let byte_count = blocks
-            .iter()
-            .map(|block| block.leaves.count() * LEAF_BYTES)
-            .sum();
-        self.actions.extend(
-            self.sources
-                .take_evicted()
-                .into_iter()
-                .map(Action::Disconnect),
-        );
-        if blocks.is_empty() {
+        let leaf_count: u64 = blocks.iter().map(|block| block.leaves.count()).sum();
+        let byte_count = leaf_count * LEAF_BYTES;
+        if byte_count == 0 {
             return None;
         }
-        let (address, is_from_holder) = (assigned.address, assigned.node.is_some());
-        let source = self.sources.get_mut(address)?;
-        source.is_holder |= is_from_holder;
-        source.pull_count += 1;
-        source.outstanding_bytes += byte_count;
-        self.pull_count += 1;
-        let id = self.pull_count;
-        self.actions.push_back(Action::Pull(PlannedPull {
-            id,
-            address,
-            source: assigned.peer,
-            is_from_holder,
-            rank,
-            priority,
-            blocks: blocks.clone(),
-        }));
-        assignment.pull_count += 1;
-        let pull = OutstandingPull {
+        self.start_pull(OutstandingPull {
             address,
             assignment: key,
             source_index,
@@ -209,8 +166,56 @@ impl Worker {
             byte_count,
             sent_at: now,
             is_deferred: false,
-        };
-        self.pulls.insert(id, pull);
+        })?;
         Some(byte_count)
+    }
+
+    /// Opens the source at `address`, and returns whether assignment `key` may send it a pull.
+    fn has_source_window(
+        &mut self,
+        now: Duration,
+        key: AssignmentKey,
+        address: SocketAddr,
+        pull_bytes: u64,
+    ) -> bool {
+        let Some(source) = self.sources.open(now, address) else {
+            return false;
+        };
+        // Two pulls are always allowed, so that one is on its way while the other is served.
+        let window_bytes = pull_bytes * 3 / 2 + source.window.get_bytes(now, self.request_delay);
+        // Deferred pulls of one assignment must not block another, whose rank may be lower.
+        let is_blocked_by_others = || {
+            let mut pulls = self.pulls.values().filter(|pull| pull.address == address);
+            pulls.all(|pull| pull.is_deferred && pull.assignment != key)
+        };
+        source.pull_count < MAX_SOURCE_PULL_COUNT
+            && (source.outstanding_bytes < window_bytes || is_blocked_by_others())
+    }
+
+    /// Adds `pull` to every record, and queues it for the driver.
+    fn start_pull(&mut self, pull: OutstandingPull) -> Option<()> {
+        let assignment = self.assignments.get_mut(&pull.assignment)?;
+        let assigned = &assignment.sources[pull.source_index];
+        let source = self.sources.get_mut(pull.address)?;
+        source.is_holder |= assigned.node.is_some();
+        source.pull_count += 1;
+        source.outstanding_bytes += pull.byte_count;
+        assignment.pull_count += 1;
+        self.pull_count += 1;
+        self.actions.push_back(Action::Pull(PlannedPull {
+            id: self.pull_count,
+            address: pull.address,
+            source: assigned.peer,
+            is_from_holder: assigned.node.is_some(),
+            rank: assignment.get_rank(),
+            // A fallback's pulls are small, and complete cells that children wait for.
+            priority: match pull.source_index {
+                0 => assignment.priority,
+                _ => 0,
+            },
+            blocks: pull.blocks.clone(),
+        }));
+        self.pulls.insert(self.pull_count, pull);
+        Some(())
     }
 }

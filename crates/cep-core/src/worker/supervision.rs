@@ -10,7 +10,7 @@ use super::sources::Silence;
 use super::{Action, UnavailableReason, Worker};
 
 /// The interval of the check while there are assignments or queued probes, and otherwise.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 /// A check that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 /// The queueing delay that a window aims for.
 const QUEUE_TARGET: Duration = Duration::from_millis(42);
-/// The shortest interval of one sample of the sustained rate.
+/// The least time and bytes of one sample of the sustained rate. On a slow link, a burst of a few
+/// frames would dominate a smaller sample.
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
+const RATE_SAMPLE_BYTES: u64 = 192 << 10;
 /// The weight of the previous peak against each new, lower sample of the rate.
 const PEAK_DECAY: f64 = 0.98;
 
@@ -63,7 +65,9 @@ impl DeliveryWindow {
 #[derive(Default)]
 pub(super) struct RateMeter {
     sample: Option<(Duration, u64)>,
-    peak_bytes_per_s: f64,
+    peak_bytes_per_s: Option<f64>,
+    /// The rate of the current sample so far, which stands in until the first is complete.
+    sample_bytes_per_s: f64,
 }
 
 impl RateMeter {
@@ -75,14 +79,35 @@ impl RateMeter {
         };
         *sample_bytes += byte_count;
         let elapsed = now.saturating_sub(*start);
-        if elapsed >= RATE_INTERVAL {
-            let rate = *sample_bytes as f64 / elapsed.as_secs_f64();
-            self.peak_bytes_per_s = rate.max(self.peak_bytes_per_s * PEAK_DECAY);
+        if elapsed < RATE_INTERVAL {
+            return;
+        }
+        let rate = *sample_bytes as f64 / elapsed.as_secs_f64();
+        self.sample_bytes_per_s = rate;
+        if *sample_bytes >= RATE_SAMPLE_BYTES {
+            let peak = self.peak_bytes_per_s.unwrap_or_default();
+            self.peak_bytes_per_s = Some(rate.max(peak * PEAK_DECAY));
             self.sample = Some((now, 0));
         }
     }
 
     pub fn get_bytes_per_s(&self) -> u64 {
-        self.peak_bytes_per_s as u64
+        self.peak_bytes_per_s.unwrap_or(self.sample_bytes_per_s) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bursts_on_a_slow_link_do_not_inflate_the_peak() {
+        // 40 kB/s, as five frames within 0.4 s of every second.
+        let mut meter = RateMeter::default();
+        for index in 0..200 {
+            let now = Duration::from_millis(index / 5 * 1000 + index % 5 * 100);
+            meter.record_delivery(now, 8_000);
+        }
+        assert!((38_000..46_000).contains(&meter.get_bytes_per_s()));
     }
 }

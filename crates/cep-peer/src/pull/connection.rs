@@ -1,24 +1,27 @@
 //! The task of one connection to a source: sends pulls and receives their responses.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_core::worker::PlannedPull;
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
-use cep_transport::Connection;
+use cep_transport::{Connection, FrameReader};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval_at, timeout};
+use tokio::time::timeout;
 
 use super::response::MalformedResponse;
 use super::storing::{Response, StoreTasks};
 use super::{Receiver, SourceRequest};
 use crate::source::{connect_source, request_check};
 
-/// The interval at which the arrival of part of a frame is reported as activity.
+/// The shortest interval at which the arrival of part of a frame is reported as activity.
 const ACTIVITY_INTERVAL: Duration = Duration::from_millis(400);
 /// How long a source may take to check a block that has failed verification.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -74,12 +77,7 @@ async fn run_connection(
     store_tasks: &mut StoreTasks,
 ) -> Result<Infallible, SourceError> {
     let mut sent_pulls: FxHashMap<u64, SentPull> = FxHashMap::default();
-    let mut activity_timer = interval_at(
-        tokio::time::Instant::now() + ACTIVITY_INTERVAL,
-        ACTIVITY_INTERVAL,
-    );
-    activity_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut partial_bytes, mut needs_flush) = (0, false);
+    let (mut reported_at, mut needs_flush) = (Instant::now(), false);
     loop {
         tokio::select! {
             biased;
@@ -99,21 +97,36 @@ async fn run_connection(
                 needs_flush = false;
             }
             Some(result) = store_tasks.join_next() => result.unwrap_or(Err(SourceError::Stopped))?,
-            frame = reader.read_with_payload() => {
-                let (message, payload) = frame?;
-                partial_bytes = 0;
+            frame = read_frame_or_part(reader, reported_at + ACTIVITY_INTERVAL) => {
+                reported_at = Instant::now();
+                let Some((message, payload)) = frame? else {
+                    receiver.update(|worker, now| worker.handle_activity(now, address));
+                    continue;
+                };
                 if let Some(response) = handle_message(receiver, address, &mut sent_pulls, message, payload)? {
                     response.store(receiver, store_tasks)?;
                 }
             }
-            _ = activity_timer.tick(), if !sent_pulls.is_empty() => {
-                if reader.get_partial_frame_bytes() != partial_bytes {
-                    partial_bytes = reader.get_partial_frame_bytes();
-                    receiver.update(|worker, now| worker.handle_activity(now, address));
-                }
-            }
         }
     }
+}
+
+/// Reads a frame, or returns none if only part of one arrives after `report_at`. Cancel-safe.
+fn read_frame_or_part(
+    reader: &mut FrameReader,
+    report_at: Instant,
+) -> impl Future<Output = Result<Option<(FromSource, Bytes)>, cep_transport::Error>> {
+    poll_fn(move |context| {
+        let previous_bytes = reader.get_partial_frame_bytes();
+        let frame = pin!(reader.read_with_payload()).poll(context);
+        if frame.is_pending()
+            && reader.get_partial_frame_bytes() != previous_bytes
+            && Instant::now() >= report_at
+        {
+            return Poll::Ready(Ok(None));
+        }
+        frame.map_ok(Some)
+    })
 }
 
 fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {

@@ -26,7 +26,7 @@ use super::{Origin, ServerState, count_pull_bytes, relay};
 
 /// The responses of one connection that are read or written at once. It bounds their memory.
 const MAX_ACTIVE_RESPONSE_COUNT: usize = 8;
-/// A pull that waits this long, for its data or for the link, is reported to its receiver as deferred.
+/// A pull that waits this long for a holder's disk or link is reported to its receiver as deferred.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
 /// The interval at which a waiting optional pull checks whether the server has become busy.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -49,7 +49,8 @@ enum ServeError {
 struct Responder {
     state: Arc<ServerState>,
     stream: Arc<SharedStream>,
-    writer: Mutex<FrameWriter>,
+    /// None after a failed write, which may have left part of a frame on the connection.
+    writer: Mutex<Option<FrameWriter>>,
     active_responses: Semaphore,
     pending_pull_count: AtomicUsize,
 }
@@ -120,21 +121,22 @@ async fn read_requests(
     let responder = Arc::new(Responder {
         state,
         stream: Arc::new(connection.writer.get_ref().clone()),
-        writer: Mutex::new(connection.writer),
+        writer: Mutex::new(Some(connection.writer)),
         pending_pull_count: AtomicUsize::new(0),
         active_responses: Semaphore::new(MAX_ACTIVE_RESPONSE_COUNT),
     });
     let mut tasks = JoinSet::new();
+    *last_use.lock() = Some(Instant::now());
     loop {
-        *last_use.lock() = Some(Instant::now());
         let request = tokio::select! {
             biased;
-            Some(Ok(Err(error))) = tasks.join_next() => return Err(error),
+            Some(result) = tasks.join_next() => {
+                result.unwrap_or(Ok(()))?;
+                continue;
+            }
             request = connection.reader.read::<ToSource>() => request?,
         };
-        while let Some(result) = tasks.try_join_next() {
-            result.unwrap_or(Ok(()))?;
-        }
+        *last_use.lock() = Some(Instant::now());
         if tasks.len() >= MAX_PENDING_PULL_COUNT {
             return Err(ServeError::TooManyPulls);
         }
@@ -202,6 +204,9 @@ async fn check_block(
 impl Responder {
     async fn answer_pull(self: Arc<Self>, pull: Pull) -> Result<(), ServeError> {
         let (id, received_at) = (pull.id, Instant::now());
+        // A wait for a relay's own source, or behind a backlog, is seldom brief.
+        let is_deferral_likely = matches!(self.state.find_origin(pull.source), Origin::Relay(_))
+            || self.state.send_queue.has_backlog();
         let _pending = self.state.contention.add_pull(&self.pending_pull_count);
         let mut prepare = pin!(async {
             tokio::select! {
@@ -210,14 +215,18 @@ impl Responder {
                 prepared = self.prepare_response(pull) => Some(prepared),
             }
         });
-        let prepared = match timeout(DEFERRAL_DELAY, &mut prepare).await {
-            Ok(prepared) => prepared,
-            Err(_) => {
-                // The notice is sent concurrently, because the first ticket holds up the queue.
-                let notice = FromSource::Deferred { id };
-                let (prepared, result) = tokio::join!(prepare, self.send(&notice, &[]));
-                result.map(|()| prepared)?
-            }
+        let prompt = if is_deferral_likely {
+            poll_immediate(&mut prepare).await
+        } else {
+            timeout(DEFERRAL_DELAY, &mut prepare).await.ok()
+        };
+        let prepared = if let Some(prepared) = prompt {
+            prepared
+        } else {
+            // The notice is sent concurrently, because the first ticket holds up the queue.
+            let notice = FromSource::Deferred { id };
+            let (prepared, result) = tokio::join!(prepare, self.send(&notice, &[]));
+            result.map(|()| prepared)?
         };
         let Some((response, admission, _permit)) = prepared else {
             return self.send(&FromSource::Busy { id }, &[]).await;
@@ -271,8 +280,11 @@ impl Responder {
     }
 
     async fn send(&self, message: &FromSource, payload: &[u8]) -> Result<(), ServeError> {
-        let mut writer = self.writer.lock().await;
+        let mut slot = self.writer.lock().await;
+        let mut writer = slot.take().ok_or(cep_transport::Error::Closed)?;
         let write = timeout(WRITE_TIMEOUT, writer.send_with_payload(message, payload));
-        Ok(write.await.map_err(|_| ServeError::WriteTimeout)??)
+        write.await.map_err(|_| ServeError::WriteTimeout)??;
+        *slot = Some(writer);
+        Ok(())
     }
 }

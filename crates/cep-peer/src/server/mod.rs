@@ -3,6 +3,7 @@
 mod connection;
 mod contention;
 mod disk;
+mod drain_meter;
 mod listener;
 mod relay;
 mod send_queue;
@@ -135,6 +136,11 @@ impl RangeServer {
 
     pub fn get_upload_load(&self) -> UploadLoad {
         self.state.send_queue.get_load()
+    }
+
+    /// Sets the rate of this process's download, whose requests share the uplink with responses.
+    pub(crate) fn set_download_rate(&self, bytes_per_s: u64) {
+        self.state.send_queue.set_download_rate(bytes_per_s);
     }
 
     /// Returns how long this process's packets wait behind its own responses.

@@ -15,14 +15,19 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use super::drain_meter::DrainMeter;
 use super::socket::get_device_queue_bytes;
 
 /// The backlog that the kernel may hold, as time at the recent rate, and at least.
 const BACKLOG_DURATION: Duration = Duration::from_millis(8);
 const MIN_BACKLOG_BYTES: u64 = 12 << 10;
+/// An uplink that is this many times slower than the download holds less than one jumbo frame,
+/// because the download's requests and acknowledgements wait behind each frame.
+const ASYMMETRY_FACTOR: u64 = 4;
+const ASYMMETRIC_BACKLOG_BYTES: u64 = 4 << 10;
 /// The bounds of the interval at which a full kernel queue is measured again.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The shortest interval of one sample of the send rate.
 const RATE_INTERVAL: Duration = Duration::from_millis(50);
 /// The limit of one sample of the device's delay, and the time for which the average is valid.
@@ -68,6 +73,10 @@ struct QueueState {
     /// The start of the current sample of the rate, and `sent_bytes` at that time.
     sample_start: (Instant, u64),
     bytes_per_s: f64,
+    download_bytes_per_s: u64,
+    drain_meter: DrainMeter,
+    /// Whether the backlog was over its limit at the last measurement.
+    is_waiting: bool,
     /// The moving average of the backlog, as time at `bytes_per_s`.
     device_delay: Duration,
     busy_since: Option<Instant>,
@@ -99,6 +108,9 @@ impl SendQueue {
             sent_bytes: 0,
             sample_start: (now, 0),
             bytes_per_s: 0.0,
+            download_bytes_per_s: 0,
+            drain_meter: DrainMeter::new(now),
+            is_waiting: false,
             device_delay: Duration::ZERO,
             busy_since: None,
             busy_duration: Duration::ZERO,
@@ -153,7 +165,12 @@ impl SendQueue {
         state.limited_until = now + self.limiter.reserve(now, byte_count);
         state.admitted_bytes += byte_count;
         state.sent_bytes += byte_count;
+        state.drain_meter.add_bytes(byte_count);
         Ok(())
+    }
+
+    pub fn set_download_rate(&self, bytes_per_s: u64) {
+        self.state.lock().download_bytes_per_s = bytes_per_s;
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -216,16 +233,29 @@ impl QueueState {
             backlog_bytes += byte_count;
             byte_count > 0
         });
+        self.drain_meter
+            .record_backlog(now, backlog_bytes, self.is_waiting);
         let backlog_duration = Duration::from_secs_f64(backlog_bytes as f64 / bytes_per_s);
         self.device_delay = (self.device_delay * 7 + backlog_duration.min(MAX_DEVICE_DELAY)) / 8;
-        let limit_bytes =
-            MIN_BACKLOG_BYTES.max((bytes_per_s * BACKLOG_DURATION.as_secs_f64()) as u64);
-        // Waiting until half of the limit has drained as well saves most of the measurements.
-        let excess_bytes = backlog_bytes.checked_sub(limit_bytes)? + limit_bytes / 2;
-        Some(
-            Duration::from_secs_f64(excess_bytes as f64 / bytes_per_s)
-                .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
-        )
+        let limit_bytes = self
+            .get_min_backlog_bytes()
+            .max((bytes_per_s * BACKLOG_DURATION.as_secs_f64()) as u64);
+        self.is_waiting = backlog_bytes >= limit_bytes;
+        // Waiting until part of the limit has drained as well saves most of the measurements.
+        let excess_bytes = backlog_bytes.checked_sub(limit_bytes)? + limit_bytes / 4;
+        let drain_duration = self.drain_meter.estimate_duration(excess_bytes);
+        Some(drain_duration.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+    }
+
+    fn get_min_backlog_bytes(&self) -> u64 {
+        let upload_duration = self
+            .drain_meter
+            .estimate_duration(self.download_bytes_per_s);
+        if upload_duration.as_secs() >= ASYMMETRY_FACTOR {
+            ASYMMETRIC_BACKLOG_BYTES
+        } else {
+            MIN_BACKLOG_BYTES
+        }
     }
 
     fn wake_first(&mut self) {

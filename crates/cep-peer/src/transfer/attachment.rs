@@ -77,6 +77,7 @@ impl Attachment {
                         if let Some(server) = &self.server {
                             worker.set_upload_load(server.get_upload_load());
                             worker.set_request_delay(server.get_device_delay());
+                            server.set_download_rate(worker.get_download_rate());
                         }
                     });
                     Some(AttachmentEvent::Advanced)

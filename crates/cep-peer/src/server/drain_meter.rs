@@ -1,0 +1,93 @@
+//! Estimates how fast the uplink drains the device's queue, from successive backlogs.
+//!
+//! The send rate cannot tell: it is far below the link's rate whenever the link has been idle.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The initial estimate is this many bytes in this time. A few samples outweigh it.
+const INITIAL_BYTES: f64 = 16_384.0;
+const INITIAL_DURATION: Duration = Duration::from_millis(1);
+/// The weight of the previous samples against each new one.
+const SAMPLE_DECAY: f64 = 0.875;
+/// The growth of the estimate whenever the queue has emptied, which hides the link's rate.
+const EMPTY_QUEUE_GAIN: f64 = 1.25;
+
+pub(super) struct DrainMeter {
+    measured_at: Instant,
+    /// The backlog at `measured_at`, and the bytes added since.
+    queued_bytes: u64,
+    drained_bytes: f64,
+    drain_seconds: f64,
+}
+
+impl DrainMeter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            measured_at: now,
+            queued_bytes: 0,
+            drained_bytes: INITIAL_BYTES,
+            drain_seconds: INITIAL_DURATION.as_secs_f64(),
+        }
+    }
+
+    /// Records bytes that enter the queue right after a measurement.
+    pub fn add_bytes(&mut self, byte_count: u64) {
+        self.queued_bytes += byte_count;
+    }
+
+    /// Records a measurement. `has_waited` says that a response has waited since the last one.
+    pub fn record_backlog(&mut self, now: Instant, backlog_bytes: u64, has_waited: bool) {
+        if backlog_bytes > 0 {
+            let drained_bytes = self.queued_bytes as f64 - backlog_bytes as f64;
+            self.drained_bytes = self.drained_bytes * SAMPLE_DECAY + drained_bytes.max(0.0);
+            self.drain_seconds =
+                self.drain_seconds * SAMPLE_DECAY + (now - self.measured_at).as_secs_f64();
+        } else if has_waited {
+            self.drained_bytes *= EMPTY_QUEUE_GAIN;
+        }
+        (self.measured_at, self.queued_bytes) = (now, backlog_bytes);
+    }
+
+    /// Returns the time that the link takes for `byte_count` bytes.
+    pub fn estimate_duration(&self, byte_count: u64) -> Duration {
+        let seconds = byte_count as f64 * self.drain_seconds / self.drained_bytes;
+        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a meter that has seen 1,000 bytes drain in each of 50 intervals of 10 ms.
+    fn measure_slow_link(now: &mut Instant) -> DrainMeter {
+        let mut meter = DrainMeter::new(*now);
+        meter.add_bytes(9_000);
+        for _ in 0..50 {
+            *now += Duration::from_millis(10);
+            meter.record_backlog(*now, 8_000, true);
+            meter.add_bytes(1_000);
+        }
+        meter
+    }
+
+    #[test]
+    fn idle_time_does_not_lower_the_estimate() {
+        let mut now = Instant::now();
+        let mut meter = measure_slow_link(&mut now);
+        meter.record_backlog(now + Duration::from_secs(60), 0, false);
+        assert_eq!(meter.estimate_duration(100_000).as_millis() / 100, 9);
+    }
+
+    #[test]
+    fn the_estimate_grows_while_the_queue_empties_during_waits() {
+        let mut now = Instant::now();
+        let mut meter = measure_slow_link(&mut now);
+        for _ in 0..20 {
+            meter.record_backlog(now, 0, true);
+        }
+        assert!(meter.estimate_duration(100_000) < Duration::from_millis(20));
+    }
+}
