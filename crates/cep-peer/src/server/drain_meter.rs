@@ -13,6 +13,8 @@ const INITIAL_DURATION: Duration = Duration::from_millis(1);
 const SAMPLE_DECAY: f64 = 0.875;
 /// The growth of the estimate whenever the queue has emptied, which hides the link's rate.
 const EMPTY_QUEUE_GAIN: f64 = 1.25;
+/// The limit of that growth. An estimate that had reached infinity would never fall again.
+const MAX_BYTES_PER_S: f64 = 1e11;
 
 pub(super) struct DrainMeter {
     measured_at: Instant,
@@ -45,7 +47,8 @@ impl DrainMeter {
             self.drain_seconds =
                 self.drain_seconds * SAMPLE_DECAY + (now - self.measured_at).as_secs_f64();
         } else if has_waited {
-            self.drained_bytes *= EMPTY_QUEUE_GAIN;
+            self.drained_bytes =
+                (self.drained_bytes * EMPTY_QUEUE_GAIN).min(self.drain_seconds * MAX_BYTES_PER_S);
         }
         (self.measured_at, self.queued_bytes) = (now, backlog_bytes);
     }
@@ -61,15 +64,19 @@ impl DrainMeter {
 mod tests {
     use super::*;
 
-    /// Returns a meter that has seen 1,000 bytes drain in each of 50 intervals of 10 ms.
-    fn measure_slow_link(now: &mut Instant) -> DrainMeter {
-        let mut meter = DrainMeter::new(*now);
+    /// Records that 1,000 bytes drain in each of `interval_count` intervals of 10 ms.
+    fn record_slow_link(meter: &mut DrainMeter, now: &mut Instant, interval_count: usize) {
         meter.add_bytes(9_000);
-        for _ in 0..50 {
+        for _ in 0..interval_count {
             *now += Duration::from_millis(10);
             meter.record_backlog(*now, 8_000, true);
             meter.add_bytes(1_000);
         }
+    }
+
+    fn measure_slow_link(now: &mut Instant) -> DrainMeter {
+        let mut meter = DrainMeter::new(*now);
+        record_slow_link(&mut meter, now, 50);
         meter
     }
 
@@ -78,6 +85,17 @@ mod tests {
         let mut now = Instant::now();
         let mut meter = measure_slow_link(&mut now);
         meter.record_backlog(now + Duration::from_secs(60), 0, false);
+        assert_eq!(meter.estimate_duration(100_000).as_millis() / 100, 9);
+    }
+
+    #[test]
+    fn the_estimate_falls_again_after_a_long_time_on_a_fast_link() {
+        let mut now = Instant::now();
+        let mut meter = DrainMeter::new(now);
+        for _ in 0..10_000 {
+            meter.record_backlog(now, 0, true);
+        }
+        record_slow_link(&mut meter, &mut now, 200);
         assert_eq!(meter.estimate_duration(100_000).as_millis() / 100, 9);
     }
 
