@@ -134,7 +134,7 @@ impl MaskList {
 /// so adding a mask or finding the largest counters takes a few word operations.
 #[derive(Clone, Debug, Default)]
 pub struct CellCounts {
-    planes: SmallVec<[CellMask; 2]>,
+    planes: SmallVec<[CellMask; 6]>,
     /// The union of the planes, which may be on the heap.
     positive: CellMask,
 }

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::assignments::{ActiveAssignment, Piece};
 use crate::cells::{self, CellCounts, CellMask, RegionId};
-use crate::index::{Coverages, Entry, EntryIndex, Shape};
+use crate::index::{Coverages, Entry, EntryIndex, EntryIndexes, Shape};
 use crate::peer::{Backoff, PeerKey};
 use crate::rates::Downlink;
 
@@ -30,11 +30,7 @@ pub struct Request {
     pub shape: Option<Shape>,
 
     pub entries: Vec<Entry>,
-    pub entry_indexes: FxHashMap<RegionId, EntryIndex>,
-    /// The region of the first entry, and the number of entries whose regions follow it without a
-    /// gap. Finding those takes no lookup in `entry_indexes`.
-    pub first_region: RegionId,
-    pub consecutive_entry_count: u32,
+    pub entry_indexes: EntryIndexes,
     /// The entries that have needed cells, in any order.
     pub open_entries: Vec<EntryIndex>,
     /// The entries without missing cells, oldest first, and those that are not in use.
@@ -107,9 +103,7 @@ impl Request {
             is_relay,
             shape: None,
             entries: Vec::new(),
-            entry_indexes: FxHashMap::default(),
-            first_region: 0,
-            consecutive_entry_count: 0,
+            entry_indexes: EntryIndexes::default(),
             open_entries: Vec::new(),
             complete_entries: VecDeque::new(),
             free_entries: Vec::new(),
@@ -137,16 +131,7 @@ impl Request {
     }
 
     pub fn find_entry(&self, region: RegionId) -> Option<&Entry> {
-        Some(&self.entries[self.find_entry_index(region)? as usize])
-    }
-
-    pub fn find_entry_index(&self, region: RegionId) -> Option<EntryIndex> {
-        let index = region.wrapping_sub(self.first_region);
-        if index < self.consecutive_entry_count {
-            Some(index)
-        } else {
-            self.entry_indexes.get(&region).copied()
-        }
+        Some(&self.entries[self.entry_indexes.get(region)? as usize])
     }
 
     /// Returns the IDs of the cells of `pieces`.

@@ -1,5 +1,6 @@
 //! The state of one version: its layout and its regions.
 
+use std::cell::OnceCell;
 use std::iter;
 use std::ops::{Index, IndexMut, Range};
 use std::sync::Arc;
@@ -21,6 +22,8 @@ pub struct Version {
     pub placement: Arc<Placement>,
     /// `None` for a region that no request has touched.
     pub regions: Vec<Option<Box<Region>>>,
+    /// Each region's first segment and the first cells of its others, once they have been needed.
+    segment_starts: Vec<OnceCell<(SegmentId, CellMask)>>,
     /// The number of live holders with an intact copy of each cell.
     pub replica_counts: Vec<CellCounts>,
     pub shares: FxHashMap<PeerKey, Share>,
@@ -36,6 +39,7 @@ impl Version {
             manifest,
             placement,
             regions: iter::repeat_with(|| None).take(region_count).collect(),
+            segment_starts: vec![OnceCell::new(); region_count],
             replica_counts: vec![CellCounts::default(); region_count],
             shares: FxHashMap::default(),
             share_holders: FxHashMap::default(),
@@ -83,15 +87,15 @@ impl Version {
         cells::get_range_mask(region, self.get_cells())
     }
 
-    /// Returns the bytes of the lowest of `cells`, which must not be empty.
-    pub fn get_first_cell(&self, region: RegionId, cells: CellMask) -> Cell<'_> {
-        let cell = cells::get_first_cell(region, cells);
+    /// Returns the bytes of `cell`, without the manifest's binary search.
+    pub fn get_cell(&self, cell: CellId) -> Cell<'_> {
         self.manifest
-            .get_cell_range(self.find_segment(region, cell), cell..cell + 1)
+            .get_cell_range(self.find_segment(cell), cell..cell + 1)
     }
 
-    fn find_segment(&self, region: RegionId, cell: CellId) -> SegmentId {
-        let starts = &self.get_region(region).segment_starts;
+    fn find_segment(&self, cell: CellId) -> SegmentId {
+        let region = cells::get_region(cell.into());
+        let starts = &self.segment_starts[region as usize];
         let (first_segment, later_starts) =
             *starts.get_or_init(|| self.find_segment_starts(region));
         let passed = later_starts & cells::get_range_mask(region, 0..u64::from(cell) + 1);
@@ -118,7 +122,7 @@ impl Version {
     ) -> impl Iterator<Item = (SegmentId, CellMask)> {
         iter::from_fn(move || {
             let cell = (cells != 0).then(|| cells::get_first_cell(region, cells))?;
-            let segment = self.find_segment(region, cell);
+            let segment = self.find_segment(cell);
             let end = self.manifest.get_segment_cells(segment).end.into();
             let part = cells & cells::get_range_mask(region, cell.into()..end);
             cells &= !part;

@@ -163,7 +163,7 @@ fn select_partial_cells(version: &Version, region: RegionId, remainders: &[Remai
     let mut partial = 0;
     for remainder in remainders {
         for id in cells::iter_runs(region, remainder.cells).flatten() {
-            let cell = version.manifest.get_cell(id as CellId);
+            let cell = version.get_cell(id as CellId);
             if remainder.bytes.overlaps(&cell.offsets) {
                 partial |= cells::get_range_mask(region, id..id + 1);
             }

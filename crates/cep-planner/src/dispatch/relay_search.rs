@@ -396,7 +396,7 @@ impl Planner {
     ) -> Option<Pick> {
         let request = &self.requests[key];
         let mut search = Search::new(self, key, self.get_overbooking(request, false));
-        let demand = search.find_demand(request.find_entry_index(region)?, CellMask::MAX)?;
+        let demand = search.find_demand(request.entry_indexes.get(region)?, CellMask::MAX)?;
         search.visit_sources(demand, [source]);
         search.best
     }

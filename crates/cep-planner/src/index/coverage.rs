@@ -42,6 +42,8 @@ pub struct Coverages {
     /// The number of further estimates. Without credit, only selections of equal size are compared,
     /// so irregular requests that share no bytes do not compare themselves with thousands of others.
     credit: u32,
+    /// Whether `estimates` has ever had a sufficient coverage, and is therefore worth a lookup.
+    has_match: bool,
 }
 
 impl Default for Coverages {
@@ -49,6 +51,7 @@ impl Default for Coverages {
         Self {
             estimates: FxHashMap::default(),
             credit: FIRST_CREDIT,
+            has_match: false,
         }
     }
 }
@@ -67,6 +70,7 @@ impl Coverages {
         if cells.count_ones() >= MIN_CACHED_CELL_COUNT {
             if coverage >= MIN_COVERAGE {
                 self.add_credit(MATCH_CREDIT);
+                self.has_match = true;
             }
             if self.estimates.len() == MAX_CACHED_COVERAGE_COUNT {
                 self.estimates.clear();
@@ -145,10 +149,14 @@ impl Planner {
         cells: CellMask,
     ) -> f32 {
         let mut coverages = receiver.coverages.borrow_mut();
-        if let Some(&coverage) = coverages.estimates.get(&relay) {
+        let may_estimate =
+            coverages.credit > 0 || selected_bytes == receiver.get_shape().selected_bytes;
+        if (may_estimate || coverages.has_match)
+            && let Some(&coverage) = coverages.estimates.get(&relay)
+        {
             return coverage;
         }
-        if coverages.credit == 0 && selected_bytes != receiver.get_shape().selected_bytes {
+        if !may_estimate {
             return 0.0;
         }
         let version = &self.versions[&receiver.version];
@@ -164,7 +172,18 @@ impl Planner {
         entry: &Entry,
         region: &Region,
     ) -> CellMask {
-        let origins = &region.origins;
+        let (offered, dense) = (
+            region.copies.select_positive(),
+            region.dense_copies.select_positive(),
+        );
+        if entry.get_needed() & offered & !dense & !entry.copied.get() != 0 {
+            self.check_origins(receiver, entry, &region.origins);
+        }
+        (entry.copied.get() & offered | dense) & entry.missing
+    }
+
+    /// Adds to the copied cells of `entry` those of the new `origins` with sufficient coverage.
+    fn check_origins(&self, receiver: &Request, entry: &Entry, origins: &Origins) {
         let mut copied = entry.copied.get();
         let checked_count = entry.checked_origin_count.replace(origins.total_count);
         let new_count = origins.total_count.wrapping_sub(checked_count) as usize;
@@ -178,8 +197,6 @@ impl Planner {
             }
         }
         entry.copied.set(copied);
-        (copied & region.copies.select_positive() | region.dense_copies.select_positive())
-            & entry.missing
     }
 }
 
@@ -191,7 +208,7 @@ fn sample_coverage(
     cells: CellMask,
 ) -> f32 {
     if cells.is_power_of_two() {
-        let cell = version.get_first_cell(region, cells);
+        let cell = version.get_cell(cells::get_first_cell(region, cells));
         if let Some(coverage) = measure_few_runs(&cell, [receiver, relay]) {
             return coverage;
         }
@@ -202,7 +219,7 @@ fn sample_coverage(
             return 0.0;
         }
         let skipped = cells::take_cells(cells, 0, sample * cells.count_ones() / SAMPLE_COUNT);
-        let cell = version.get_first_cell(region, cells & !skipped);
+        let cell = version.get_cell(cells::get_first_cell(region, cells & !skipped));
         let Some(extent) = receiver.get_extent(cell.file) else {
             continue;
         };

@@ -2,8 +2,8 @@
 
 use cep_messages::dispatch::Snapshot;
 
-use super::{Entry, EntryIndex, EntryRef, Shape};
-use crate::cells::{self, RegionId};
+use super::{Entry, EntryIndex, EntryIndexes, EntryRef, Shape};
+use crate::cells::{self, CellMask, RegionId};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::UnindexedCells;
@@ -20,15 +20,25 @@ const MAX_OPEN_ENTRY_COUNT: usize = 4096;
 /// no longer a relay of their cells.
 const MAX_ENTRY_FACTOR: usize = 4;
 
+/// A region, and the missing and the held cells of a request in it.
+type RegionCells = (RegionId, CellMask, CellMask);
+
 impl UnindexedCells {
-    fn find_next_region(&self) -> Option<RegionId> {
-        let start = cells::get_region_cells(self.next_region).start;
-        let next_cells = [&self.missing, &self.held].map(|set| set.find_next(start));
-        next_cells
-            .into_iter()
-            .flatten()
-            .min()
-            .map(cells::get_region)
+    /// Iterates over the regions that have cells, from `next_region` on.
+    fn iter_regions(&self) -> impl Iterator<Item = RegionCells> {
+        let window = cells::get_region_cells(self.next_region).start..u64::MAX;
+        let [mut missing, mut held] = [&self.missing, &self.held]
+            .map(|set| cells::iter_masks(set.iter_within(window.clone())).peekable());
+        std::iter::from_fn(move || {
+            let next_regions = [missing.peek(), held.peek()].into_iter().flatten();
+            let region = next_regions.map(|&(region, _)| region).min()?;
+            let [missing, held] = [&mut missing, &mut held].map(|masks| {
+                masks
+                    .next_if(|mask| mask.0 == region)
+                    .map_or(0, |mask| mask.1)
+            });
+            Some((region, missing, held))
+        })
     }
 }
 
@@ -50,11 +60,10 @@ impl Planner {
                 &missing
             };
             let cell_count = held_count + request.missing_cell_count;
-            Shape::estimate(&version.manifest, &request.selection, sampled, cell_count)
+            Shape::estimate(version, &request.selection, sampled, cell_count)
         });
         let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
         request.entries.reserve(entry_count);
-        request.entry_indexes.reserve(entry_count);
         request.open_entries.reserve(entry_count);
         request.unindexed = Some(UnindexedCells {
             missing,
@@ -67,28 +76,34 @@ impl Planner {
     /// Creates the next entries of a request, and queues it again if it should have more.
     pub(crate) fn run_index_step(&mut self, key: PeerKey) {
         let open_limit = self.get_open_entry_limit();
-        for count in 0..MAX_STEP_ENTRY_COUNT {
-            let request = &mut self.requests[key];
-            if count >= MIN_STEP_ENTRY_COUNT && request.open_entries.len() >= open_limit {
-                break;
+        if let Some(mut unindexed) = self.requests[key].unindexed.take() {
+            let mut regions = unindexed.iter_regions();
+            for (count, cells) in (0..MAX_STEP_ENTRY_COUNT).zip(&mut regions) {
+                self.index_region(key, cells, open_limit);
+                let open_count = self.requests[key].open_entries.len();
+                if count + 1 >= MIN_STEP_ENTRY_COUNT && open_count >= open_limit {
+                    break;
+                }
             }
-            let Some(unindexed) = &mut request.unindexed else {
-                break;
-            };
-            let Some(region) = unindexed.find_next_region() else {
-                request.unindexed = None;
-                break;
-            };
-            if request.entries.len() >= MAX_ENTRY_FACTOR * open_limit {
-                self.free_oldest_entry(key, region);
-            }
-            self.get_or_insert_entry(key, region);
-            if let Some(unindexed) = &mut self.requests[key].unindexed {
-                unindexed.next_region = region + 1;
+            let next_region = regions.next().map(|(region, ..)| region);
+            drop(regions);
+            if let Some(next_region) = next_region {
+                unindexed.next_region = next_region;
+                self.requests[key].unindexed = Some(unindexed);
             }
         }
         self.resume_indexing(key);
         self.queue_receiver(key);
+    }
+
+    fn index_region(&mut self, key: PeerKey, cells: RegionCells, open_limit: usize) {
+        let (request, region) = (&self.requests[key], cells.0);
+        if request.entry_indexes.get(region).is_none() {
+            if request.entries.len() >= MAX_ENTRY_FACTOR * open_limit {
+                self.free_oldest_entry(key, region);
+            }
+            self.insert_entry(key, cells);
+        }
     }
 
     /// Queues the unindexed cells of a request unless it has enough open entries.
@@ -114,8 +129,7 @@ impl Planner {
         };
         let region = request.entries[index as usize].region;
         if region < next_region {
-            request.entry_indexes.remove(&region);
-            request.consecutive_entry_count = request.consecutive_entry_count.min(index);
+            request.entry_indexes.remove(region);
             request.free_entries.push(index);
             self.update_entry(EntryRef::new(key, index), |entry| entry.held = 0);
         }
@@ -123,8 +137,8 @@ impl Planner {
 
     /// Returns the entry of a request in `region`. A new one has the cells of the last snapshot.
     pub(crate) fn get_or_insert_entry(&mut self, key: PeerKey, region: RegionId) -> EntryRef {
-        let request = &mut self.requests[key];
-        if let Some(index) = request.find_entry_index(region) {
+        let request = &self.requests[key];
+        if let Some(index) = request.entry_indexes.get(region) {
             return EntryRef::new(key, index);
         }
         let unindexed = request
@@ -135,6 +149,11 @@ impl Planner {
             let get_mask = |set| cells::get_mask(set, region);
             (get_mask(&unindexed.missing), get_mask(&unindexed.held))
         });
+        self.insert_entry(key, (region, missing, held))
+    }
+
+    fn insert_entry(&mut self, key: PeerKey, (region, missing, held): RegionCells) -> EntryRef {
+        let request = &mut self.requests[key];
         let index = request
             .free_entries
             .pop()
@@ -144,12 +163,6 @@ impl Planner {
             None => request.entries.push(Entry::new(region)),
         }
         request.entry_indexes.insert(region, index);
-        if index == 0 {
-            request.first_region = region;
-        }
-        if index == request.consecutive_entry_count && region == request.first_region + index {
-            request.consecutive_entry_count += 1;
-        }
         if missing == 0 {
             request.complete_entries.push_back(index);
         }
@@ -168,8 +181,7 @@ impl Planner {
         }
         let request = &mut self.requests[key];
         request.entries.clear();
-        request.entry_indexes.clear();
-        request.consecutive_entry_count = 0;
+        request.entry_indexes = EntryIndexes::default();
         request.complete_entries.clear();
         request.free_entries.clear();
     }

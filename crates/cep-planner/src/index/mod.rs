@@ -5,14 +5,15 @@
 //! stored per pair of request and cell, and demand never splits the holders' segments.
 
 mod coverage;
+mod entry_indexes;
 mod indexing;
 mod shape;
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
 
-use cep_layout::SegmentId;
 use coverage::Origins;
 pub use coverage::{Coverages, MIN_COVERAGE};
+pub use entry_indexes::EntryIndexes;
 pub use shape::Shape;
 
 use crate::cells::{CellCounts, CellMask, RegionId};
@@ -123,8 +124,6 @@ pub struct Region {
     /// The highest density of a sparse request in this region.
     pub max_density: f32,
     pub storage: RegionStorage,
-    /// The region's first segment and the first cells of its others, once a search has needed them.
-    pub segment_starts: OnceCell<(SegmentId, CellMask)>,
 }
 
 impl Region {
@@ -241,7 +240,7 @@ impl Planner {
         region: RegionId,
     ) -> Option<Relay> {
         let request = self.requests.get(key)?;
-        let index = request.find_entry_index(region)?;
+        let index = request.entry_indexes.get(region)?;
         let entry = &request.entries[index as usize];
         (request.is_relay && request.version == receiver.version).then_some(Relay {
             entry: EntryRef::new(key, index),

@@ -1,6 +1,8 @@
 //! Estimates how a selection fills its cells, from a sample of them.
 
-use cep_layout::{Cell, CellId, LEAF_BYTES, Manifest, RangeSet, Selection};
+use cep_layout::{Cell, CellId, LEAF_BYTES, RangeSet, Selection};
+
+use crate::version::Version;
 
 const SAMPLE_CELL_COUNT: u64 = 16;
 const SAMPLE_RUN_COUNT: usize = 3;
@@ -28,14 +30,14 @@ pub struct Shape {
 impl Shape {
     /// Estimates the shape of `selection`, which touches `cell_count` cells, from some of them.
     pub fn estimate(
-        manifest: &Manifest,
+        version: &Version,
         selection: &Selection,
         cells: &RangeSet,
         cell_count: u64,
     ) -> Self {
         let (mut sample_count, mut stored_bytes, mut selected_bytes, mut run_count) =
             (0.0, 0.0, 0.0, 0.0);
-        for cell in sample_cells(cells).map(|cell| manifest.get_cell(cell)) {
+        for cell in sample_cells(cells).map(|cell| version.get_cell(cell)) {
             let byte_count = cell.count_selected_bytes(selection) as f64;
             sample_count += 1.0;
             stored_bytes += cell.count_bytes() as f64;
@@ -46,7 +48,7 @@ impl Shape {
         }
         let cell_count = cell_count.max(1) as f64;
         let has_few_files = selection.iter_files().nth(MAX_COUNTED_FILE_COUNT).is_none();
-        let counted_bytes = has_few_files.then(|| manifest.check_selection(selection).ok());
+        let counted_bytes = has_few_files.then(|| version.manifest.check_selection(selection).ok());
         let requested_bytes = counted_bytes.flatten().map_or_else(
             || cell_count * selected_bytes / f64::max(sample_count, 1.0),
             |byte_count| byte_count as f64,

@@ -7,11 +7,10 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
-use std::ops::Range;
 use std::time::Duration;
 
 use cep_core::worker::{MAX_DEFERRAL, UNASSIGNED_GRACE};
-use cep_layout::CellId;
+use cep_layout::RangeSet;
 use cep_messages::dispatch::{Rank, UploadLoad};
 
 use super::Simulation;
@@ -89,12 +88,11 @@ impl Simulation<'_> {
     }
 
     /// Serves the deferred pulls that a delivery of `cells` has made ready.
-    pub(super) fn resume_deferred_pulls(&mut self, relay: PeerIndex, cells: &Range<CellId>) {
+    pub(super) fn resume_deferred_pulls(&mut self, relay: PeerIndex, cells: &RangeSet) {
+        let bounds = cells.bounds().unwrap_or_default();
         let peer = &mut self.peers[relay];
         let is_ready = |DeferredPull { pull, .. }: &mut DeferredPull| {
-            pull.cells.start < cells.end
-                && cells.start < pull.cells.end
-                && peer.receiver.holds_cells(&pull.cells)
+            pull.cells.overlaps(&bounds) && peer.receiver.holds_cells(&pull.cells)
         };
         let ready: Vec<_> = peer.deferred_pulls.extract_if(.., is_ready).collect();
         ready

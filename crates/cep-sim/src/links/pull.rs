@@ -1,9 +1,8 @@
 //! The modelled data-plane messages, their size on the wire, and their granularity.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use cep_layout::{CellId, Extent, GROUP_BYTES, LEAF_BYTES};
+use cep_layout::{Extent, GROUP_BYTES, LEAF_BYTES, RangeSet};
 use cep_messages::dispatch::Rank;
 
 use super::Workload;
@@ -20,14 +19,14 @@ const MAX_BLOCKS_PER_REQUEST: u64 = 1024;
 /// The longest transmission of a block for which the real worker's timeouts are designed.
 const NOMINAL_BLOCK_TIME: Duration = Duration::from_millis(80);
 
-/// A request for the bytes that a receiver still needs in consecutive cells.
+/// A request for the bytes that a receiver still needs in some cells.
 pub(super) struct Pull {
     pub id: u64,
     pub receiver: PeerIndex,
     pub source: PeerIndex,
     pub rank: Rank,
     pub priority: u8,
-    pub cells: Range<CellId>,
+    pub cells: RangeSet,
     pub needed: Extent,
     /// Whether an earlier response has brought the leaves at the edges of `needed`.
     pub is_remainder: bool,
@@ -37,7 +36,7 @@ pub(super) struct Pull {
 pub(super) struct Response {
     pub id: u64,
     pub receiver: PeerIndex,
-    pub cells: Range<CellId>,
+    pub cells: RangeSet,
     pub outcome: Outcome,
     pub wire_bytes: u64,
 }

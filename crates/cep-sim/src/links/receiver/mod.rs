@@ -32,10 +32,8 @@ pub(super) struct Coverage {
 impl Coverage {
     pub fn from_missing(cells: &RangeSet) -> Self {
         let mut coverage = Self::default();
-        for range in cells {
-            coverage
-                .missing
-                .insert_range(range.start as CellId..range.end as CellId);
+        for range in iter_cell_ranges(cells) {
+            coverage.missing.insert_range(range);
         }
         coverage.missing.optimize();
         coverage.selected = coverage.missing.clone();
@@ -100,13 +98,13 @@ impl Receiver {
     }
 
     /// Returns whether it has all of its own selection in `cells`.
-    pub fn holds_cells(&self, cells: &Range<CellId>) -> bool {
-        self.coverage.missing.range(cells.clone()).next().is_none()
+    pub fn holds_cells(&self, cells: &RangeSet) -> bool {
+        self.coverage.iter_missing(cells).next().is_none()
     }
 
     /// Returns whether an assignment of a rank below `rank` will deliver some of `cells`.
-    pub fn is_receiving(&self, rank: Rank, cells: &Range<CellId>) -> bool {
-        self.coverage.missing.range(cells.clone()).any(|cell| {
+    pub fn is_receiving(&self, rank: Rank, cells: &RangeSet) -> bool {
+        self.coverage.iter_missing(cells).any(|cell| {
             match self.pulls.iter().find(|pull| pull.cells.contains(&cell)) {
                 Some(pull) => pull.rank < rank,
                 None => self.assignments.iter().any(|assignment| {
@@ -135,10 +133,11 @@ impl Receiver {
 
 impl Coverage {
     fn filter_missing(&self, cells: &RangeSet) -> RangeSet {
-        let ranges = cells
-            .iter()
-            .map(|range| range.start as CellId..range.end as CellId);
-        collect_cells(ranges.flat_map(|range| self.missing.range(range)))
+        collect_cells(self.iter_missing(cells))
+    }
+
+    fn iter_missing(&self, cells: &RangeSet) -> impl Iterator<Item = CellId> {
+        iter_cell_ranges(cells).flat_map(|range| self.missing.range(range))
     }
 }
 
@@ -154,6 +153,18 @@ fn collect_cells(cells: impl Iterator<Item = CellId>) -> RangeSet {
     let mut set = RangeSet::new();
     cells.for_each(|cell| set.push(widen_range(&(cell..cell + 1))));
     set
+}
+
+fn iter_cell_ranges(cells: &RangeSet) -> impl Iterator<Item = Range<CellId>> {
+    cells.iter().map(narrow_range)
+}
+
+fn get_bounds(cells: &RangeSet) -> Range<CellId> {
+    narrow_range(cells.bounds().unwrap_or_default())
+}
+
+fn narrow_range(cells: Range<u64>) -> Range<CellId> {
+    cells.start as CellId..cells.end as CellId
 }
 
 fn widen_range(cells: &Range<CellId>) -> Range<u64> {

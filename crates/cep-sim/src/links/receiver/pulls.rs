@@ -6,7 +6,7 @@ use std::time::Duration;
 use cep_layout::{CellId, Extent, RangeSet};
 use cep_messages::dispatch::{AssignmentId, Rank, ShortfallCause};
 
-use super::{Coverage, PeerIndex, Receiver, widen_range};
+use super::{Coverage, PeerIndex, Receiver, get_bounds, iter_cell_ranges, widen_range};
 use crate::links::Dataset;
 use crate::links::pull::{Granularity, Outcome, Pull, Response};
 
@@ -62,6 +62,7 @@ pub(super) struct OutstandingPull {
     id: u64,
     pub assignment: AssignmentId,
     pub rank: Rank,
+    /// The bounds of the requested cells. No other cell within them is missing.
     pub cells: Range<CellId>,
     source: PeerIndex,
     source_index: usize,
@@ -145,7 +146,7 @@ impl Receiver {
             id: self.pull_count,
             assignment: message.id,
             rank: message.rank,
-            cells: cells.clone(),
+            cells: get_bounds(&cells),
             source: assigned.peer,
             source_index,
             byte_count: needed.byte_count(),
@@ -208,29 +209,13 @@ impl Receiver {
             }
         };
         assigned.received_bytes += byte_count;
-        self.coverage.held_bytes += byte_count;
-        let mut incomplete = RangeSet::new();
-        if !remainder.is_empty() {
-            let cells = pull.cells.clone().map(|cell| cell..cell + 1);
-            let cells = cells.filter(|cell| remainder.overlaps(&context.dataset.get_offsets(cell)));
-            cells.for_each(|cell| incomplete.push(widen_range(&cell)));
-        }
-        let was_partial = self.coverage.remainders.overlaps(&pull.cells);
-        if was_partial {
-            self.coverage.remainders.remove(pull.cells.clone());
-        }
-        let is_partial = was_partial || byte_count > 0;
-        for cells in RangeSet::from(widen_range(&pull.cells)).subtract(&incomplete) {
+        let incomplete =
             self.coverage
-                .missing
-                .remove_range(cells.start as CellId..cells.end as CellId);
+                .complete(context.dataset, &response.cells, byte_count, remainder);
+        for cells in response.cells.subtract(&incomplete) {
             self.reporter.completed_cells.push(cells);
         }
         for cells in incomplete {
-            let range = cells.start as CellId..cells.end as CellId;
-            if is_partial {
-                self.coverage.remainders.insert(range, remainder.clone());
-            }
             assignment.mark_exhausted(pull.source_index, cells);
         }
     }
@@ -239,7 +224,7 @@ impl Receiver {
     pub fn handle_source_failure(&mut self, context: &PullContext, source: PeerIndex) -> bool {
         let pull_count = self.pulls.len();
         while let Some(pull) = self.pulls.iter().find(|pull| pull.source == source) {
-            let (id, receiver, cells) = (pull.id, context.peer, pull.cells.clone());
+            let (id, receiver, cells) = (pull.id, context.peer, widen_range(&pull.cells).into());
             self.handle_response(
                 context,
                 Response {
@@ -256,44 +241,99 @@ impl Receiver {
 }
 
 impl Coverage {
-    /// Removes from `pending` the first consecutive cells that are missing and not in flight, with
-    /// about `max_bytes`. Returns them, their needed bytes, and whether those are a remainder.
+    /// Records that `byte_count` bytes of `cells` have arrived and that `remainder` has not.
+    /// Returns the cells that are still incomplete.
+    fn complete(
+        &mut self,
+        dataset: &Dataset,
+        cells: &RangeSet,
+        byte_count: u64,
+        remainder: Extent,
+    ) -> RangeSet {
+        self.held_bytes += byte_count;
+        let mut incomplete = RangeSet::new();
+        if !remainder.is_empty() {
+            let cells = iter_cell_ranges(cells).flatten().map(|cell| cell..cell + 1);
+            let cells = cells.filter(|cell| remainder.overlaps(&dataset.get_offsets(cell)));
+            cells.for_each(|cell| incomplete.push(widen_range(&cell)));
+        }
+        let was_partial = self.remainders.overlaps(&get_bounds(cells));
+        if was_partial {
+            self.remainders.remove(get_bounds(cells));
+        }
+        if !incomplete.is_empty() && (was_partial || byte_count > 0) {
+            self.remainders.insert(get_bounds(&incomplete), remainder);
+        }
+        for range in iter_cell_ranges(&cells.subtract(&incomplete)) {
+            self.missing.remove_range(range);
+        }
+        incomplete
+    }
+
+    /// Removes from `pending` the first cells that are missing and not in flight, with about
+    /// `max_bytes`. Returns them, their needed bytes, and whether those are a remainder. No cell
+    /// between them is missing.
     fn claim(
         &self,
         context: &PullContext,
         pulls: &[OutstandingPull],
         pending: &mut RangeSet,
         max_bytes: u64,
-    ) -> Option<(Range<CellId>, Extent, bool)> {
-        let mut cells = self.find_unclaimed(pulls, pending)?;
-        let region = context.dataset.find_region(cells.start);
-        cells.end = cells.end.min(region.end_cell);
-        let mut remainder = None;
-        match self.remainders.overlapping(&cells).next() {
-            Some((partial, _)) if partial.start > cells.start => cells.end = partial.start,
-            Some((partial, extent)) => {
-                (cells.end, remainder) = (cells.end.min(partial.end), Some(extent));
-            }
-            None => {}
-        }
+    ) -> Option<(RangeSet, Extent, bool)> {
+        let dataset = context.dataset;
+        let mut run = self.find_unclaimed(pulls, pending)?;
+        let region = dataset.find_region(run.start);
+        let (mut window, remainder) = self.find_remainder(run.start..region.end_cell);
         let extent = remainder.unwrap_or(context.extent);
-        let first_rank = extent.count_bytes_before(context.dataset.get_offsets(&cells).start);
-        if let Some(last_byte) = extent.find_byte_by_rank(first_rank + max_bytes - 1) {
-            cells.end = cells
-                .end
-                .min(context.dataset.find_cell(&cells, last_byte) + 1);
+        let first_rank = extent.count_bytes_before(dataset.get_offsets(&run).start);
+        let last_byte = extent
+            .find_byte_by_rank(first_rank + max_bytes - 1)
+            .unwrap_or(u64::MAX);
+        let mut cells = RangeSet::new();
+        loop {
+            run.end = run.end.min(window.end);
+            let last_cell = dataset.find_cell(&run, last_byte);
+            let is_full = last_cell < run.end;
+            run.end = self.find_missing_end(run.start..run.end.min(last_cell + 1));
+            pending.remove(widen_range(&run));
+            cells.push(widen_range(&run));
+            let is_adjacent = |next: &Range<CellId>| {
+                let offsets = dataset.get_offsets(&(run.end - 1..next.start));
+                let gap = dataset.get_offsets(&run).end..offsets.end;
+                region.sparse_extent.is_none() && !extent.overlaps(&gap)
+            };
+            let next = (!is_full)
+                .then(|| self.find_unclaimed(pulls, pending))
+                .flatten();
+            match next.filter(|next| next.start < window.end && is_adjacent(next)) {
+                Some(next) => run = next,
+                None => break,
+            }
         }
-        let missing = self.missing.range(cells.clone()).zip(cells.clone());
-        cells.end = cells.start
-            + missing
-                .take_while(|(actual, expected)| actual == expected)
-                .count() as CellId;
-        pending.remove(widen_range(&cells));
-        let mut needed = extent.clip(context.dataset.get_offsets(&cells));
+        window.end = run.end;
+        let mut needed = extent.clip(dataset.get_offsets(&window));
         if let Some(sparse) = &region.sparse_extent {
             needed = needed.intersect_approximately(sparse);
         }
         Some((cells, needed, remainder.is_some()))
+    }
+
+    /// Returns the first of `cells` that have the same remainder, or that have none.
+    fn find_remainder(&self, cells: Range<CellId>) -> (Range<CellId>, Option<&Extent>) {
+        match self.remainders.overlapping(&cells).next() {
+            Some((partial, _)) if partial.start > cells.start => (cells.start..partial.start, None),
+            Some((partial, extent)) => (cells.start..cells.end.min(partial.end), Some(extent)),
+            None => (cells, None),
+        }
+    }
+
+    /// Returns the first of `cells` that is not missing, or their end.
+    fn find_missing_end(&self, cells: Range<CellId>) -> CellId {
+        let missing = self.missing.range(cells.clone()).zip(cells.clone());
+        cells.start
+            + missing
+                .take_while(|(actual, expected)| actual == expected)
+                .count() as CellId
     }
 
     /// Drops the held and in-flight cells at the start of `pending`. Returns the following cells,
