@@ -52,18 +52,25 @@ pub fn get_mask(set: &RangeSet, region: RegionId) -> CellMask {
 
 /// Iterates over the regions that ascending, non-empty `ranges` touch, each with its mask.
 pub fn iter_masks(
-    ranges: impl Iterator<Item = Range<u64>>,
+    mut ranges: impl Iterator<Item = Range<u64>>,
 ) -> impl Iterator<Item = (RegionId, CellMask)> {
-    let mut parts = ranges
-        .flat_map(|range| {
-            (get_region(range.start)..=get_region(range.end - 1))
-                .map(move |region| (region, get_range_mask(region, range.clone())))
-        })
-        .peekable();
+    let mut rest = 0..0;
     iter::from_fn(move || {
-        let (region, mut mask) = parts.next()?;
-        while let Some((_, more)) = parts.next_if(|part| part.0 == region) {
-            mask |= more;
+        if rest.is_empty() {
+            rest = ranges.next()?;
+        }
+        let region = get_region(rest.start);
+        let end = get_region_cells(region).end;
+        let mut mask = 0;
+        while rest.start < end {
+            mask |= get_range_mask(region, rest.clone());
+            if rest.end > end {
+                rest.start = end;
+            } else if let Some(next) = ranges.next() {
+                rest = next;
+            } else {
+                rest = end..end;
+            }
         }
         Some((region, mask))
     })

@@ -36,10 +36,11 @@ pub use deliveries::Delivery;
 use pulls::OutstandingPull;
 pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
-use reporter::Reporter;
+pub use reporter::{ReportKind, Reporter};
+pub use sources::MIN_STALL_TIMEOUT;
 use sources::Sources;
 pub use supervision::UnavailableExtent;
-use window::{DeliveryWindow, RateMeter};
+pub use window::{DeliveryWindow, PullLimits, RateMeter};
 
 /// What the driver must do.
 #[derive(Debug, PartialEq, Eq)]

@@ -6,38 +6,16 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cep_layout::{GROUP_BYTES, LEAF_BYTES, PeerId};
+use cep_layout::{LEAF_BYTES, PeerId};
 use cep_messages::dispatch::Rank;
 use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
 use super::assignment::AssignmentKey;
+use super::window::PullLimits;
 use super::{Action, ClaimedBlock, Worker};
 
-/// The receiver's window before any delivery. Later windows add the recent deliveries.
-const BASE_WINDOW_BYTES: u64 = 40 << 10;
-/// Below this rate a link's queue holds only a few frames. Each response must then fit one jumbo
-/// frame, or those that sources release at the same time overflow it.
-const SLOW_BYTES_PER_S: u64 = 500_000;
-const SLOW_BASE_WINDOW_BYTES: u64 = 32 << 10;
-const SLOW_PULL_BYTES: u64 = 8 << 10;
-/// Deferred pulls occupy the window with this fraction of their size, up to a limit. The limit is
-/// below every base window, so that they cannot block a pull of a lower rank.
-const DEFERRED_DIVISOR: u64 = 4;
-const MAX_DEFERRED_WINDOW_BYTES: u64 = 24 << 10;
-/// The limit of the recent deliveries that count toward the receiver's window.
-const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// The limit of the outstanding pulls of one source.
 const MAX_SOURCE_PULL_COUNT: usize = 32;
-/// The bounds of the data in one pull.
-const MIN_PULL_BYTES: u64 = GROUP_BYTES;
-const MAX_PULL_BYTES: u64 = 1 << 20;
-/// The receiver's window is divided into at least this many pulls. The CPU time of a transfer is
-/// proportional to the number of its pulls, and the delay of a relay hop to their size.
-const PULLS_PER_WINDOW: u64 = 5;
-/// A pull stops counting toward the receiver's window after this many mean round trips, and no
-/// sooner than this age. Its source is then slow or stalled, and others should get the link.
-const OVERDUE_ROUND_TRIPS: u32 = 5;
-const MIN_OVERDUE_AGE: Duration = Duration::from_millis(600);
 /// The unused time that a download limit carries over.
 const LIMIT_BURST: Duration = Duration::from_millis(20);
 
@@ -67,23 +45,9 @@ impl Worker {
     /// Gives the free window to the assignments in order of priority.
     pub(super) fn issue_pulls(&mut self, now: Duration) {
         self.may_pull = false;
-        let recent_bytes = self
-            .window
-            .get_bytes(now, self.request_delay)
-            .min(MAX_WINDOW_BYTES);
-        let is_slow = self.rate_meter.get_bytes_per_s() < SLOW_BYTES_PER_S
-            && recent_bytes < BASE_WINDOW_BYTES;
-        let (base_bytes, min_pull_bytes) = if is_slow {
-            (SLOW_BASE_WINDOW_BYTES, SLOW_PULL_BYTES)
-        } else {
-            (BASE_WINDOW_BYTES, MIN_PULL_BYTES)
-        };
-        let pull_bytes = 1
-            << (recent_bytes / PULLS_PER_WINDOW)
-                .clamp(min_pull_bytes, MAX_PULL_BYTES)
-                .ilog2();
-        let mut free_bytes =
-            (base_bytes + recent_bytes).saturating_sub(self.count_window_bytes(now));
+        let recent_bytes = self.window.get_bytes(now, self.request_delay);
+        let limits = PullLimits::new(recent_bytes, self.rate_meter.get_bytes_per_s());
+        let mut free_bytes = self.count_free_bytes(now, limits);
         // Children may be waiting for the edges that a fallback supplies, so fallbacks go first.
         let sources = self.assignments.iter().flat_map(|(&key, assignment)| {
             let sources = assignment.sources.iter().enumerate().rev();
@@ -97,7 +61,7 @@ impl Worker {
                     self.may_pull = true;
                     return;
                 }
-                let Some(byte_count) = self.issue_pull(now, key, source_index, pull_bytes) else {
+                let Some(byte_count) = self.issue_pull(now, key, source_index, limits) else {
                     break;
                 };
                 free_bytes = free_bytes.saturating_sub(byte_count);
@@ -107,10 +71,9 @@ impl Worker {
         }
     }
 
-    /// Returns the part of the receiver's window that the outstanding pulls occupy.
-    fn count_window_bytes(&self, now: Duration) -> u64 {
-        let overdue_age =
-            MIN_OVERDUE_AGE.max(self.window.get_mean_round_trip() * OVERDUE_ROUND_TRIPS);
+    /// Returns the part of the receiver's window that the outstanding pulls leave free.
+    fn count_free_bytes(&self, now: Duration, limits: PullLimits) -> u64 {
+        let overdue_age = self.window.get_overdue_age();
         let (mut active_bytes, mut deferred_bytes) = (0, 0);
         for pull in self.pulls.values() {
             if pull.is_deferred {
@@ -119,7 +82,7 @@ impl Worker {
                 active_bytes += pull.byte_count;
             }
         }
-        active_bytes + (deferred_bytes / DEFERRED_DIVISOR).min(MAX_DEFERRED_WINDOW_BYTES)
+        limits.get_free_bytes(active_bytes, deferred_bytes)
     }
 
     /// Returns the time that `byte_count` takes at the download limit.
@@ -136,11 +99,11 @@ impl Worker {
         now: Duration,
         key: AssignmentKey,
         source_index: usize,
-        pull_bytes: u64,
+        limits: PullLimits,
     ) -> Option<u64> {
         let assigned = &self.assignments.get(&key)?.sources[source_index];
         let address = assigned.address;
-        if assigned.pending.is_empty() || !self.has_source_window(now, key, address, pull_bytes) {
+        if assigned.pending.is_empty() || !self.has_source_window(now, key, address, limits) {
             return None;
         }
         let evicted = self.sources.take_evicted();
@@ -148,7 +111,7 @@ impl Worker {
             .extend(evicted.into_iter().map(Action::Disconnect));
         let assigned = &mut self.assignments.get_mut(&key)?.sources[source_index];
         // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
-        let shift = (pull_bytes / LEAF_BYTES).ilog2() + assigned.empty_response_count;
+        let shift = (limits.pull_bytes / LEAF_BYTES).ilog2() + assigned.empty_response_count;
         let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
         let blocks = self
             .coverage
@@ -176,13 +139,13 @@ impl Worker {
         now: Duration,
         key: AssignmentKey,
         address: SocketAddr,
-        pull_bytes: u64,
+        limits: PullLimits,
     ) -> bool {
         let Some(source) = self.sources.open(now, address) else {
             return false;
         };
-        // Two pulls are always allowed, so that one is on its way while the other is served.
-        let window_bytes = pull_bytes * 3 / 2 + source.window.get_bytes(now, self.request_delay);
+        let recent_bytes = source.window.get_bytes(now, self.request_delay);
+        let window_bytes = limits.get_source_window_bytes(recent_bytes);
         // Deferred pulls of one assignment must not block another, whose rank may be lower.
         let is_blocked_by_others = || {
             let mut pulls = self.pulls.values().filter(|pull| pull.address == address);

@@ -13,12 +13,13 @@ const URGENT_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(12);
 
-pub(super) enum ReportKind {
+pub enum ReportKind {
     Snapshot,
     Progress,
 }
 
-pub(super) struct Reporter {
+/// The schedule of one receiver's reports.
+pub struct Reporter {
     /// Whether a leader has acknowledged the current session.
     is_attached: bool,
     needs_snapshot: bool,

@@ -12,7 +12,7 @@ pub const MAX_SOURCE_COUNT: usize = 64;
 /// these bounds, and is probed after a third of that. On a slow link, one retransmission can take
 /// seconds.
 const STALL_ROUND_TRIPS: u32 = 16;
-const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+pub const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A relay that answers probes has failed after this long without a block. It exceeds the time
 /// for which a correct relay defers a pull.

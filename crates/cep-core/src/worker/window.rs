@@ -7,8 +7,33 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cep_layout::GROUP_BYTES;
+
 /// The queueing delay that a window aims for.
 const QUEUE_TARGET: Duration = Duration::from_millis(42);
+/// The receiver's window before any delivery. Later windows add the recent deliveries.
+const BASE_WINDOW_BYTES: u64 = 40 << 10;
+/// Below this rate a link's queue holds only a few frames. Each response must then fit one jumbo
+/// frame, or those that sources release at the same time overflow it.
+const SLOW_BYTES_PER_S: u64 = 500_000;
+const SLOW_BASE_WINDOW_BYTES: u64 = 32 << 10;
+const SLOW_PULL_BYTES: u64 = 8 << 10;
+/// Deferred pulls occupy the window with this fraction of their size, up to a limit. The limit is
+/// below every base window, so that they cannot block a pull of a lower rank.
+const DEFERRED_DIVISOR: u64 = 4;
+const MAX_DEFERRED_WINDOW_BYTES: u64 = 24 << 10;
+/// The limit of the recent deliveries that count toward the receiver's window.
+const MAX_WINDOW_BYTES: u64 = 64 << 20;
+/// The bounds of the data in one pull.
+const MIN_PULL_BYTES: u64 = GROUP_BYTES;
+const MAX_PULL_BYTES: u64 = 1 << 20;
+/// The receiver's window is divided into at least this many pulls. The CPU time of a transfer is
+/// proportional to the number of its pulls, and the delay of a relay hop to their size.
+const PULLS_PER_WINDOW: u64 = 5;
+/// A pull stops counting toward the receiver's window after this many mean round trips, and no
+/// sooner than this age. Its source is then slow or stalled, and others should get the link.
+const OVERDUE_ROUND_TRIPS: u32 = 5;
+const MIN_OVERDUE_AGE: Duration = Duration::from_millis(600);
 /// The least time and bytes of one sample of the sustained rate. On a slow link, a burst of a few
 /// frames would dominate a smaller sample.
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -16,9 +41,48 @@ const RATE_SAMPLE_BYTES: u64 = 192 << 10;
 /// The weight of the previous peak against each new, lower sample of the rate.
 const PEAK_DECAY: f64 = 0.98;
 
+/// The sizes of a receiver's window and of its next pulls.
+#[derive(Clone, Copy, Debug)]
+pub struct PullLimits {
+    window_bytes: u64,
+    pub pull_bytes: u64,
+}
+
+impl PullLimits {
+    /// Returns the limits for the `recent_bytes` of a [`DeliveryWindow`] and the rate of a
+    /// [`RateMeter`].
+    pub fn new(recent_bytes: u64, bytes_per_s: u64) -> Self {
+        let recent_bytes = recent_bytes.min(MAX_WINDOW_BYTES);
+        let is_slow = bytes_per_s < SLOW_BYTES_PER_S && recent_bytes < BASE_WINDOW_BYTES;
+        let (base_bytes, min_pull_bytes) = if is_slow {
+            (SLOW_BASE_WINDOW_BYTES, SLOW_PULL_BYTES)
+        } else {
+            (BASE_WINDOW_BYTES, MIN_PULL_BYTES)
+        };
+        let pull_bytes = (recent_bytes / PULLS_PER_WINDOW).clamp(min_pull_bytes, MAX_PULL_BYTES);
+        Self {
+            window_bytes: base_bytes + recent_bytes,
+            pull_bytes: 1 << pull_bytes.ilog2(),
+        }
+    }
+
+    /// Returns the part of the receiver's window that its active and deferred pulls leave free.
+    pub fn get_free_bytes(&self, active_bytes: u64, deferred_bytes: u64) -> u64 {
+        let deferred_bytes = (deferred_bytes / DEFERRED_DIVISOR).min(MAX_DEFERRED_WINDOW_BYTES);
+        self.window_bytes
+            .saturating_sub(active_bytes + deferred_bytes)
+    }
+
+    /// Returns the window of a source that has delivered `recent_bytes`. It always allows two
+    /// pulls, so that one is on its way while the other is served.
+    pub fn get_source_window_bytes(&self, recent_bytes: u64) -> u64 {
+        self.pull_bytes * 3 / 2 + recent_bytes
+    }
+}
+
 /// The bytes that were delivered within the last horizon.
 #[derive(Default)]
-pub(super) struct DeliveryWindow {
+pub struct DeliveryWindow {
     deliveries: VecDeque<(Duration, u64)>,
     delivered_bytes: u64,
     min_round_trip: Option<Duration>,
@@ -44,6 +108,11 @@ impl DeliveryWindow {
         self.mean_round_trip.unwrap_or_default()
     }
 
+    /// Returns the age from which a pull does not count toward the receiver's window.
+    pub fn get_overdue_age(&self) -> Duration {
+        MIN_OVERDUE_AGE.max(self.get_mean_round_trip() * OVERDUE_ROUND_TRIPS)
+    }
+
     fn get_horizon(&self) -> Duration {
         self.min_round_trip.unwrap_or_default() + QUEUE_TARGET
     }
@@ -63,7 +132,7 @@ impl DeliveryWindow {
 
 /// The highest recently sustained download rate.
 #[derive(Default)]
-pub(super) struct RateMeter {
+pub struct RateMeter {
     sample: Option<(Duration, u64)>,
     peak_bytes_per_s: Option<f64>,
     /// The rate of the current sample so far, which stands in until the first is complete.

@@ -175,6 +175,7 @@ impl Simulation<'_> {
     fn register_peer(&mut self, leader: &mut Leader, index: PeerIndex) {
         let peer = &mut self.peers[index];
         peer.session_term = leader.term;
+        peer.receiver.attach();
         let (id, address, node) = (
             PeerId(index as u64),
             peer.get_address(),

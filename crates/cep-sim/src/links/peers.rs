@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::leader::LEASE_TIMEOUT;
+use cep_core::worker::{MIN_STALL_TIMEOUT, ReportKind};
 use cep_layout::{CellId, Extent, RangeSet, Selection};
 use cep_messages::dispatch::StageCommand;
 use cep_planner::Output;
@@ -16,8 +17,6 @@ use super::pull::Response;
 use super::receiver::{Coverage, PullContext, Receiver};
 use super::{Dataset, FaultAction, Node, Simulation};
 
-/// The time after which a receiver declares a silent source failed.
-const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The time from the failure of a leader until the peers have found the next one.
 const ELECTION_TIME: Duration = Duration::from_secs(1);
 
@@ -115,7 +114,7 @@ impl Simulation<'_> {
             host,
             role,
             extent,
-            receiver: Receiver::new(coverage),
+            receiver: Receiver::new(self.queue.now(), coverage),
             session_term: 0,
             deferred_pulls: Vec::new(),
             deferral_timer: None,
@@ -224,12 +223,14 @@ impl Simulation<'_> {
         while self.leader.is_some() && self.peers[index].session_term == self.term {
             let peer = &mut self.peers[index];
             let input = match peer.receiver.get_next_report(upload)? {
-                (time, _) if time > now => return Some(time),
-                (_, true) => {
+                (_, time) if time > now => return Some(time),
+                (ReportKind::Snapshot, _) => {
                     peer.session_term = 0;
                     LeaderInput::Snapshot(index)
                 }
-                (_, false) => LeaderInput::Report(index, peer.receiver.take_progress(now, upload)),
+                (ReportKind::Progress, _) => {
+                    LeaderInput::Report(index, peer.receiver.take_progress(now, upload))
+                }
             };
             self.send_to_leader(input);
         }
@@ -299,7 +300,7 @@ impl Simulation<'_> {
             let peer = &mut self.peers[index];
             if peer.is_alive() && is_stopped(peer) {
                 let detected_at =
-                    self.queue.now() + 2 * self.options.latency + silence.min(STALL_TIMEOUT);
+                    self.queue.now() + 2 * self.options.latency + silence.min(MIN_STALL_TIMEOUT);
                 peer.failure_detected_at = Some(detected_at);
                 peer.deferred_pulls.clear();
                 self.queue

@@ -93,7 +93,8 @@ fn estimate_run_count(extent: &Extent) -> u64 {
 /// The smallest pull. It is that of the real worker unless the requests are too large for that.
 #[derive(Clone, Copy)]
 pub(super) struct Granularity {
-    pub block_bytes: u64,
+    /// The factor by which blocks are larger than those of the real worker.
+    size_factor: u64,
     /// The factor by which blocks are slower than [`NOMINAL_BLOCK_TIME`], at least 1.
     timeout_factor: f64,
 }
@@ -110,12 +111,22 @@ impl Granularity {
                 worker.download_bytes_per_s.get(),
             )
         });
-        let block_bytes = (request_bytes / MAX_BLOCKS_PER_REQUEST).max(GROUP_BYTES);
-        let block_s = block_bytes as f64 / rate as f64;
+        let size_factor = (request_bytes / MAX_BLOCKS_PER_REQUEST / GROUP_BYTES).max(1);
+        let block_s = (size_factor * GROUP_BYTES) as f64 / rate as f64;
         Self {
-            block_bytes,
+            size_factor,
             timeout_factor: (block_s / NOMINAL_BLOCK_TIME.as_secs_f64()).max(1.0),
         }
+    }
+
+    /// Converts a size of the real worker's window to the model's.
+    pub fn scale_up(&self, byte_count: u64) -> u64 {
+        byte_count * self.size_factor
+    }
+
+    /// Converts a size of the model's window to the real worker's.
+    pub fn scale_down(&self, byte_count: u64) -> u64 {
+        byte_count / self.size_factor
     }
 
     /// Returns a timeout of the real worker, lengthened in proportion to the blocks.

@@ -8,12 +8,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use assignment::ActiveAssignment;
+use cep_core::worker::{DeliveryWindow, RateMeter, Reporter};
 use cep_layout::{CellId, Extent, RangeSet};
 use cep_messages::dispatch::{AssignmentId, Rank, WorkerCommand};
 pub(super) use pulls::PullContext;
-use pulls::{Connection, OutstandingPull, RecentBytes};
+use pulls::{Connection, OutstandingPull};
 use rangemap::RangeMap;
-use reports::Reporter;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
@@ -41,8 +41,7 @@ impl Coverage {
     }
 }
 
-/// The state of one request in one process. The default needs nothing, like a holder.
-#[derive(Default)]
+/// The state of one request in one process. A holder's needs nothing.
 pub(super) struct Receiver {
     coverage: Coverage,
     /// Sorted by priority and ID.
@@ -51,17 +50,34 @@ pub(super) struct Receiver {
     pulls: Vec<OutstandingPull>,
     pull_count: u64,
     connections: FxHashMap<PeerIndex, Connection>,
-    recent_bytes: RecentBytes,
+    window: DeliveryWindow,
+    rate_meter: RateMeter,
+    /// The cells that have been completed since the last report.
+    completed_cells: RangeSet,
     reporter: Reporter,
     pub wake_timer: Option<Duration>,
 }
 
 impl Receiver {
-    pub fn new(coverage: Coverage) -> Self {
+    pub fn new(now: Duration, coverage: Coverage) -> Self {
         Self {
             coverage,
-            ..Self::default()
+            assignments: Vec::new(),
+            last_assignment: None,
+            pulls: Vec::new(),
+            pull_count: 0,
+            connections: FxHashMap::default(),
+            window: DeliveryWindow::default(),
+            rate_meter: RateMeter::default(),
+            completed_cells: RangeSet::new(),
+            reporter: Reporter::new(now),
+            wake_timer: None,
         }
+    }
+
+    /// Starts a session with a leader.
+    pub fn attach(&mut self) {
+        self.reporter.set_attached(true);
     }
 
     pub fn coverage(&self) -> &Coverage {
@@ -81,7 +97,8 @@ impl Receiver {
         else {
             return;
         };
-        self.reporter.interval = Duration::from_millis(report_interval_ms.into());
+        self.reporter
+            .set_interval(Duration::from_millis(report_interval_ms.into()));
         for revocation in revocations {
             let revoked = self
                 .assignments

@@ -3,22 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cep_layout::{CellId, Extent, RangeSet};
+use cep_core::worker::{DeliveryWindow, PullLimits};
+use cep_layout::{CellId, Extent, GROUP_BYTES, RangeSet};
 use cep_messages::dispatch::{AssignmentId, Rank, ShortfallCause};
 
 use super::{Coverage, PeerIndex, Receiver, get_bounds, iter_cell_ranges, widen_range};
 use crate::links::Dataset;
 use crate::links::pull::{Granularity, Outcome, Pull, Response};
-
-/// The windows before any delivery, in blocks. Later windows add the recent deliveries.
-const BASE_WINDOW_BLOCKS: f64 = 2.5;
-const BASE_SOURCE_WINDOW_BLOCKS: f64 = 1.5;
-/// A source's recent deliveries are divided into this many pulls.
-const PULLS_PER_WINDOW: f64 = 3.0;
-/// The queueing delay that a window aims for.
-const QUEUE_TARGET: Duration = Duration::from_millis(30);
-/// An older pull does not count toward the receiver's window.
-const OVERDUE_AGE: Duration = Duration::from_millis(430);
 
 /// What a receiver needs to know in order to pull.
 pub struct PullContext<'a> {
@@ -31,31 +22,11 @@ pub struct PullContext<'a> {
     pub round_trip: Duration,
 }
 
-/// The delivered bytes, which decay over the round trip plus [`QUEUE_TARGET`].
-#[derive(Default)]
-pub(super) struct RecentBytes {
-    byte_count: f64,
-    updated_at: Duration,
-}
-
-impl RecentBytes {
-    fn add(&mut self, context: &PullContext, byte_count: u64) -> f64 {
-        if self.updated_at < context.now {
-            let age =
-                (context.now - self.updated_at).div_duration_f64(context.round_trip + QUEUE_TARGET);
-            self.byte_count *= (-age).exp();
-            self.updated_at = context.now;
-        }
-        self.byte_count += byte_count as f64;
-        self.byte_count
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Connection {
     is_open: bool,
     outstanding_bytes: u64,
-    recent_bytes: RecentBytes,
+    window: DeliveryWindow,
 }
 
 pub(super) struct OutstandingPull {
@@ -71,6 +42,12 @@ pub(super) struct OutstandingPull {
     counted_until: Duration,
 }
 
+impl OutstandingPull {
+    fn is_deferred(&self) -> bool {
+        self.counted_until.is_zero()
+    }
+}
+
 impl Receiver {
     /// Gives the free window to the assignments in order, fallbacks first. Returns the time at
     /// which a full window opens without a delivery.
@@ -79,22 +56,29 @@ impl Receiver {
         context: &PullContext,
         output: &mut Vec<Pull>,
     ) -> Option<Duration> {
+        let granularity = context.granularity;
+        let recent_bytes =
+            granularity.scale_down(self.window.get_bytes(context.now, Duration::ZERO));
+        let mut limits = PullLimits::new(recent_bytes, self.rate_meter.get_bytes_per_s());
+        limits.pull_bytes = limits.pull_bytes.max(GROUP_BYTES);
         let is_counted = |pull: &&OutstandingPull| context.now < pull.counted_until;
-        let counted_bytes: u64 = self
-            .pulls
-            .iter()
-            .filter(is_counted)
-            .map(|pull| pull.byte_count)
-            .sum();
-        let base_bytes = BASE_WINDOW_BLOCKS * context.granularity.block_bytes as f64;
-        let mut free_bytes = base_bytes + self.recent_bytes.add(context, 0) - counted_bytes as f64;
+        let count_bytes = |is_included: &dyn Fn(&&OutstandingPull) -> bool| {
+            let pulls = self.pulls.iter().filter(is_included);
+            granularity.scale_down(pulls.map(|pull| pull.byte_count).sum())
+        };
+        let (active_bytes, deferred_bytes) = (
+            count_bytes(&is_counted),
+            count_bytes(&|pull| pull.is_deferred()),
+        );
+        let mut free_bytes =
+            granularity.scale_up(limits.get_free_bytes(active_bytes, deferred_bytes));
         for index in 0..self.assignments.len() {
             for source_index in (0..self.assignments[index].sources.len()).rev() {
                 while !self.assignments[index].sources[source_index]
                     .pending
                     .is_empty()
                 {
-                    if free_bytes <= 0.0 {
+                    if free_bytes == 0 {
                         return self
                             .pulls
                             .iter()
@@ -102,10 +86,10 @@ impl Receiver {
                             .map(|pull| pull.counted_until)
                             .min();
                     }
-                    let Some(pull) = self.issue_pull(context, index, source_index) else {
+                    let Some(pull) = self.issue_pull(context, index, source_index, limits) else {
                         break;
                     };
-                    free_bytes -= pull.needed.byte_count() as f64;
+                    free_bytes = free_bytes.saturating_sub(pull.needed.byte_count());
                     output.push(pull);
                 }
             }
@@ -118,24 +102,23 @@ impl Receiver {
         context: &PullContext,
         index: usize,
         source_index: usize,
+        limits: PullLimits,
     ) -> Option<Pull> {
         let assignment = &mut self.assignments[index];
         let (message, assigned) = (&assignment.message, &mut assignment.sources[source_index]);
         let connection = self.connections.entry(assigned.peer).or_default();
-        let recent_bytes = connection.recent_bytes.add(context, 0);
-        let block_bytes = context.granularity.block_bytes as f64;
+        let granularity = context.granularity;
+        let recent_bytes =
+            granularity.scale_down(connection.window.get_bytes(context.now, Duration::ZERO));
         // Pulls of one assignment must not block another, whose rank may be lower.
         let is_blocking = |pull: &OutstandingPull| {
-            pull.source == assigned.peer
-                && (pull.assignment == message.id || !pull.counted_until.is_zero())
+            pull.source == assigned.peer && (pull.assignment == message.id || !pull.is_deferred())
         };
-        if connection.outstanding_bytes as f64
-            >= BASE_SOURCE_WINDOW_BLOCKS * block_bytes + recent_bytes
-            && self.pulls.iter().any(is_blocking)
-        {
+        let window_bytes = granularity.scale_up(limits.get_source_window_bytes(recent_bytes));
+        if connection.outstanding_bytes >= window_bytes && self.pulls.iter().any(is_blocking) {
             return None;
         }
-        let max_bytes = block_bytes.max(recent_bytes / PULLS_PER_WINDOW) as u64;
+        let max_bytes = granularity.scale_up(limits.pull_bytes);
         let (cells, needed, is_remainder) =
             self.coverage
                 .claim(context, &self.pulls, &mut assigned.pending, max_bytes)?;
@@ -150,7 +133,7 @@ impl Receiver {
             source: assigned.peer,
             source_index,
             byte_count: needed.byte_count(),
-            counted_until: context.now + context.granularity.scale_timeout(OVERDUE_AGE),
+            counted_until: context.now + granularity.scale_timeout(self.window.get_overdue_age()),
         });
         Some(Pull {
             id: self.pull_count,
@@ -185,9 +168,10 @@ impl Receiver {
         let pull = self.pulls.swap_remove(index);
         let connection = self.connections.entry(pull.source).or_default();
         connection.outstanding_bytes -= pull.byte_count;
-        connection.recent_bytes.add(context, response.wire_bytes);
-        self.recent_bytes.add(context, response.wire_bytes);
-        self.reporter
+        for window in [&mut connection.window, &mut self.window] {
+            window.record_delivery(context.now, response.wire_bytes, context.round_trip);
+        }
+        self.rate_meter
             .record_delivery(context.now, response.wire_bytes);
         let assignment = self
             .assignments
@@ -213,7 +197,7 @@ impl Receiver {
             self.coverage
                 .complete(context.dataset, &response.cells, byte_count, remainder);
         for cells in response.cells.subtract(&incomplete) {
-            self.reporter.completed_cells.push(cells);
+            self.completed_cells.push(cells);
         }
         for cells in incomplete {
             assignment.mark_exhausted(pull.source_index, cells);
