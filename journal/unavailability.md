@@ -88,6 +88,20 @@ The chaos checker then saw 28.1 s without a byte or a report. The only holder ha
 3 s while the leader was paused: its probe reply restarted the 20 s, but came too early for a direct
 pull. An idle worker now pulls from a returned holder after 3 s without the leader's word.
 
+## A holder whose reads block, or that returns empty
+
+The chaos checker measured 30.2 to 30.5 s when the disk blocked during an election. Nobody read for
+about 4 s, the holder noticed 5 s after the first read, and it gave evidence until then. A holder's own
+answer that it is blocked now shortens the 20 s to 13 s. A new leader also called a blocked holder live
+between its attachment and its first report; it now waits for that report.
+
+The holder could read a byte every few seconds, so that it notices without any request. That was not
+built: the page cache would answer for a file in use, and any other file may be on tape.
+
+The same sum of two waits arose for a holder that returns without its data: up to 20 s of outage, and
+then 10 s for the denial. An outage beyond 8 s now counts toward those 10 s. If it returns with
+a blocked disk, its answers since the outage are withdrawn as evidence.
+
 ## A worker whose own disk blocks
 
 Small blocks are written on the transfer's thread, which also printed progress and handled signals.

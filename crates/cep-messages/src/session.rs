@@ -216,7 +216,8 @@ pub enum HolderReport {
     /// Sent for each version after every acknowledgement, and when it changes.
     Holdings(Holdings),
     UploadLoad(UploadLoad),
-    /// Whether reads make progress; true at first. The leader lists a blocked holder as silent.
+    /// Whether reads make progress. It is the first report after every acknowledgement. The leader
+    /// lists a holder as silent until then, and while it is blocked.
     Readable(bool),
 }
 

@@ -53,6 +53,7 @@ impl Leader {
                     node,
                     address,
                     is_readable: true,
+                    has_reported: false,
                     holdings: BTreeMap::new(),
                 };
                 self.insert_session(

@@ -59,7 +59,7 @@ impl Leader {
     fn is_responsive(&self, now: Duration, node: NodeId) -> bool {
         self.get_session(Subject::Node(node))
             .is_some_and(|session| {
-                matches!(&session.kind, SessionKind::Holder(holder) if holder.is_readable)
+                matches!(&session.kind, SessionKind::Holder(holder) if holder.is_readable && holder.has_reported)
                     && now < session.last_heard + SILENCE_TIMEOUT
             })
     }

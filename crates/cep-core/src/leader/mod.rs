@@ -75,6 +75,8 @@ struct HolderSession {
     address: SocketAddr,
     /// While this is false, the holder is not in the planner.
     is_readable: bool,
+    /// Whether a report has arrived. The first one says whether the holder can read.
+    has_reported: bool,
     holdings: BTreeMap<VersionId, Arc<Holdings>>,
 }
 
@@ -148,6 +150,9 @@ impl Leader {
             return;
         };
         session.last_heard = now;
+        if let (Report::Holder(_), SessionKind::Holder(holder)) = (&report, &mut session.kind) {
+            holder.has_reported = true;
+        }
         match (report, &mut session.kind) {
             (Report::Worker(report), SessionKind::Receiver { has_snapshot, .. }) => {
                 *has_snapshot |= matches!(report, WorkerReport::Snapshot(_));

@@ -6,11 +6,12 @@ use std::time::Duration;
 use cep_layout::{Extent, FileId, LEAF_BYTES, RangeSet};
 
 use super::assignment::ActiveAssignment;
+use super::availability::PROBE_BATCH_INTERVAL;
 use super::sources::Silence;
 use super::{Action, UnavailableReason, Worker};
 
-/// The interval of the check while there are assignments or queued probes, and otherwise.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// The interval of the check while there are assignments, and otherwise.
+const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 /// A check that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
@@ -36,6 +37,7 @@ impl Worker {
     /// The source at `address` has answered a probe.
     pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr, is_readable: bool) {
         if !is_readable {
+            self.availability.handle_blockage(now, address);
             self.disconnect(address);
         } else if let Some(source) = self.sources.get_mut(address) {
             source.is_probe_pending = false;
@@ -81,7 +83,9 @@ impl Worker {
 
     pub(super) fn get_next_check(&self) -> Duration {
         self.checked_at
-            + if self.assignments.is_empty() && !self.availability.has_queued_probes() {
+            + if self.availability.has_queued_probes() {
+                PROBE_BATCH_INTERVAL
+            } else if self.assignments.is_empty() {
                 IDLE_CHECK_INTERVAL
             } else {
                 CHECK_INTERVAL

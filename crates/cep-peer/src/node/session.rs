@@ -29,7 +29,7 @@ pub(super) struct Holder {
 #[derive(Default)]
 struct Reported {
     load: UploadLoad,
-    is_blocked: bool,
+    is_readable: Option<bool>,
 }
 
 impl Holder {
@@ -75,16 +75,16 @@ impl Holder {
 
     fn report_changes(&self, session: &Session, reported: &mut Reported) {
         let send = |report| session.send(Report::Holder(report));
+        let is_readable = self.server.is_readable();
+        if reported.is_readable.replace(is_readable) != Some(is_readable) {
+            send(HolderReport::Readable(is_readable));
+        }
         for holdings in self.store.take_announcements() {
             send(HolderReport::Holdings(holdings));
         }
         let load = self.server.get_upload_load();
         if std::mem::replace(&mut reported.load, load) != load {
             send(HolderReport::UploadLoad(load));
-        }
-        let is_blocked = !self.server.is_readable();
-        if std::mem::replace(&mut reported.is_blocked, is_blocked) != is_blocked {
-            send(HolderReport::Readable(!is_blocked));
         }
     }
 }

@@ -1,11 +1,22 @@
 //! The evidence about one holder.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
 
+use super::UnavailableReason;
 use super::denials::Denials;
+
+/// A denial is confirmed when the holder repeats it after this long. Time that the range has
+/// already been without a source shortens it, down to the minimum.
+const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
+const MIN_DENIAL_THRESHOLD: Duration = Duration::from_secs(2);
+/// An outage of up to this length, followed by a whole [`DENIAL_THRESHOLD`], is reported in time.
+const TOLERATED_OUTAGE: Duration = Duration::from_secs(8);
+/// How long after its end an outage counts toward the holder's denials and blockages.
+const OUTAGE_LIFETIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Holder {
@@ -22,8 +33,12 @@ pub(super) struct Holder {
     pub has_returned: bool,
     /// Whether this worker's last attempt to reach the holder failed.
     pub is_failing: bool,
+    /// Whether the holder's last answer was that its reads are blocked.
+    pub is_blocked: bool,
     /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
     pub failing_since: Option<Duration>,
+    /// The last period without evidence in which the holder failed, and after which it answered.
+    outage: Option<Range<Duration>>,
     /// When the probe was sent that has neither been answered nor ended.
     pub probed_at: Option<Duration>,
     pub next_probe_at: Duration,
@@ -65,10 +80,14 @@ impl Holder {
     }
 
     pub fn handle_answer(&mut self, now: Duration) {
+        if self.is_failing {
+            self.outage = Some(self.evidence_at..now);
+        }
         self.evidence_at = now;
         self.has_answered = true;
         self.has_returned |= self.is_failing;
         self.is_failing = false;
+        self.is_blocked = false;
         self.probed_at = None;
         self.failing_since = None;
     }
@@ -80,6 +99,37 @@ impl Holder {
         self.is_failing = true;
         self.probed_at = None;
         self.failing_since.get_or_insert(attempt_at);
+    }
+
+    pub fn handle_blockage(&mut self, now: Duration) {
+        self.is_blocked = true;
+        // Its answers since a recent outage came before it had noticed.
+        if let Some(outage) = self.find_recent_outage(now) {
+            self.evidence_at = self.evidence_at.min(outage.start);
+        }
+    }
+
+    fn find_recent_outage(&self, now: Duration) -> Option<Range<Duration>> {
+        let outage = self.outage.clone();
+        outage.filter(|outage| now < outage.end + OUTAGE_LIFETIME)
+    }
+
+    /// Records a denial. The request has waited `startup_delay` for its acknowledgement.
+    pub fn handle_denial(
+        &mut self,
+        now: Duration,
+        positions: &RangeSet,
+        reason: UnavailableReason,
+        startup_delay: Duration,
+    ) {
+        let outage = self.find_recent_outage(now).unwrap_or_default();
+        let elapsed = startup_delay.max(outage.end.saturating_sub(outage.start + TOLERATED_OUTAGE));
+        let threshold = DENIAL_THRESHOLD
+            .saturating_sub(elapsed)
+            .max(MIN_DENIAL_THRESHOLD);
+        // An assignment's fallbacks are also asked for each other's segments.
+        let denied = positions.intersect(&self.positions);
+        self.denials.add(now, &denied, reason, threshold);
     }
 
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {

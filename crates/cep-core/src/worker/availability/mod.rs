@@ -23,17 +23,13 @@ use cep_messages::session::HEARTBEAT_INTERVAL;
 use super::coverage::Coverage;
 use super::positions::Positions;
 use holder::Holder;
+pub(super) use probes::PROBE_BATCH_INTERVAL;
 pub(super) use recovery::DirectPull;
 use relays::RelayEvidence;
 pub use verdict::{UNAVAILABLE_THRESHOLD, UnavailableReason};
 
 /// The longest interval at which a live leader sends its status, including timer slack.
 const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
-/// A denial is confirmed when the holder repeats it after this long. The first one can come
-/// several seconds after the loss, so this is shorter than [`UNAVAILABLE_THRESHOLD`]. The wait for
-/// the acknowledgement shortens it, down to the minimum.
-const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
-const MIN_DENIAL_THRESHOLD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Availability {
@@ -105,6 +101,12 @@ impl Availability {
             .for_each(|holder| holder.handle_failure(attempt_at));
     }
 
+    /// Records the answer of the source at `address` that its reads are blocked.
+    pub fn handle_blockage(&mut self, now: Duration, address: SocketAddr) {
+        self.find_holders(address)
+            .for_each(|holder| holder.handle_blockage(now));
+    }
+
     /// Records that the caller failed to reach the holder at `address` before this worker existed.
     pub fn handle_earlier_failure(&mut self, address: SocketAddr) {
         self.find_holders(address)
@@ -152,13 +154,8 @@ impl Availability {
         let delay = acknowledged_at
             .unwrap_or(now)
             .saturating_sub(started_at.unwrap_or(now));
-        let threshold = DENIAL_THRESHOLD
-            .saturating_sub(delay)
-            .max(MIN_DENIAL_THRESHOLD);
         if let Some(holder) = self.holders.get_mut(&node) {
-            // An assignment's fallbacks are also asked for each other's segments.
-            let denied = positions.intersect(&holder.positions);
-            holder.denials.add(now, &denied, reason, threshold);
+            holder.handle_denial(now, positions, reason, delay);
         }
     }
 

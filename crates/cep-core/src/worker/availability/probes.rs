@@ -14,8 +14,9 @@ use super::Availability;
 use super::holder::Holder;
 use super::verdict::{FAILURE_THRESHOLD, UNAVAILABLE_THRESHOLD};
 use crate::worker::sources::MAX_SOURCE_COUNT;
-use crate::worker::supervision::CHECK_INTERVAL;
 
+/// The interval of the checks while probes are queued.
+pub const PROBE_BATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// The limit of the unanswered probes. The other connections remain for pulls.
 const MAX_PENDING_COUNT: usize = MAX_SOURCE_COUNT * 3 / 4;
 /// The probes that one check may send regardless of any deadline.
@@ -116,7 +117,7 @@ fn count_first_probes(now: Duration, holders: &[&Holder]) -> usize {
     let deadline = oldest.evidence_at + UNAVAILABLE_THRESHOLD - FAILURE_THRESHOLD;
     let check_count = deadline
         .saturating_sub(now)
-        .div_duration_f64(CHECK_INTERVAL) as usize;
+        .div_duration_f64(PROBE_BATCH_INTERVAL) as usize;
     let count = holders.len().div_ceil(check_count.max(1));
     count.clamp(MIN_BATCH_COUNT, MAX_PENDING_COUNT)
 }

@@ -9,8 +9,11 @@ use super::holder::Holder;
 use crate::worker::coverage::Coverage;
 
 /// A range is reported after this long without evidence. The leader's last word about a holder can
-/// be 5 s late, and the sum must stay below 30 s.
+/// be 3.5 s late, and the sum must stay below 30 s.
 pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
+/// The same for a holder that says that its reads are blocked. It notices that only 5 s after the
+/// first blocked read, which an election can delay further, and gives evidence until then.
+const BLOCKAGE_THRESHOLD: Duration = Duration::from_secs(13);
 /// The same for the evidence of relays, about which the last word can be a whole lease late.
 const RELAY_THRESHOLD: Duration = Duration::from_secs(16);
 /// A holder counts as unreachable only after failing for this long. Evidence can be old merely
@@ -64,7 +67,12 @@ impl Availability {
 impl Holder {
     fn is_unreachable(&self, now: Duration) -> bool {
         let has_failed = |time| now >= time + FAILURE_THRESHOLD;
-        now >= self.evidence_at + UNAVAILABLE_THRESHOLD
+        let threshold = if self.is_blocked {
+            BLOCKAGE_THRESHOLD
+        } else {
+            UNAVAILABLE_THRESHOLD
+        };
+        now >= self.evidence_at + threshold
             && (self.failing_since.is_some_and(has_failed) || self.address.is_none())
     }
 }

@@ -267,3 +267,54 @@ fn holder_that_returns_briefly_without_a_leader_is_pulled_from() {
     let expected = scenario.layout.get_selected_leaves(1, 0..FILE_BYTES);
     assert_eq!(scenario.served[1], expected);
 }
+
+fn answer_probes(_: u16, block: &ClaimedBlock) -> Option<BlockOutcome> {
+    block.leaves.is_empty().then_some(BlockOutcome::Complete)
+}
+
+#[test]
+fn holder_that_notices_its_blocked_disk_late_is_reported_in_time() {
+    let mut scenario = Scenario::new();
+    // The disk blocks at once, but the first read comes after an election.
+    scenario.run(Duration::from_secs(6), &answer_probes);
+    scenario.assign(1, 25..65, &[1]);
+    scenario.run(Duration::from_secs(5), &answer_probes);
+    scenario.are_sources_readable = false;
+    scenario.status = Some(SourceStatus {
+        silent_holders: vec![NodeId(0), NodeId(1)],
+        ..SourceStatus::default()
+    });
+    scenario.run(Duration::from_secs(15), &answer_probes);
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
+}
+
+#[test]
+fn holder_that_returns_without_its_data_is_reported_in_time() {
+    for outage_s in 1..20 {
+        let mut scenario = Scenario::new();
+        scenario.status = None;
+        scenario.run(Duration::from_secs(outage_s), &serve_except_second_holder);
+        scenario.run(
+            Duration::from_secs(27 - outage_s),
+            &|source, _| match source {
+                1 => Some(BlockOutcome::absent(Absence::NotHeld)),
+                _ => Some(BlockOutcome::Complete),
+            },
+        );
+        let reasons = scenario.list_unavailable().1;
+        assert_eq!(reasons, [UnavailableReason::Missing], "after {outage_s} s");
+    }
+}
+
+#[test]
+fn holder_that_returns_with_a_blocked_disk_is_reported_in_time() {
+    let mut scenario = Scenario::new();
+    scenario.status = None;
+    scenario.run(Duration::from_secs(14), &|_, _| None);
+    scenario.run(Duration::from_secs(6), &answer_probes);
+    scenario.are_sources_readable = false;
+    scenario.run(Duration::from_secs(7), &answer_probes);
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
+}

@@ -52,6 +52,8 @@ struct Scenario {
     served: [RangeSet; 2],
     reports: Vec<WorkerReport>,
     status: Option<SourceStatus>,
+    /// What the sources answer to a probe.
+    are_sources_readable: bool,
     /// How long a source takes to answer a probe, and the replies that are on their way.
     probe_delay: Duration,
     probe_replies: BTreeMap<SocketAddr, Duration>,
@@ -105,6 +107,7 @@ impl Scenario {
             served: Default::default(),
             reports: Vec::new(),
             status: Some(SourceStatus::default()),
+            are_sources_readable: true,
             probe_delay: Duration::ZERO,
             probe_replies: BTreeMap::new(),
         }
@@ -142,7 +145,8 @@ impl Scenario {
                 .probe_replies
                 .extract_if(.., |_, time| *time <= self.now)
             {
-                self.worker.handle_probe_reply(self.now, address, true);
+                self.worker
+                    .handle_probe_reply(self.now, address, self.are_sources_readable);
             }
             self.now += TICK;
         }
