@@ -102,6 +102,12 @@ The same sum of two waits arose for a holder that returns without its data: up t
 then 10 s for the denial. An outage beyond 8 s now counts toward those 10 s. If it returns with
 a blocked disk, its answers since the outage are withdrawn as evidence.
 
+With all schedulers down for 37 s, reports still came after up to 35.7 s. Direct pulls run in order, so
+an empty or blocked holder answered probes, and nobody read from it until the backlog of the others had
+drained. The worker now pulls one leaf of up to 32 segments of each such holder every 3 s, ahead of the
+rest. Damage inside a segment is still found only when it is read. Asking the holder for the list of
+damaged cells that it sends to a leader would close that, and was not built.
+
 ## A worker whose own disk blocks
 
 Small blocks are written on the transfer's thread, which also printed progress and handled signals.

@@ -15,6 +15,8 @@ const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
 const MIN_DENIAL_THRESHOLD: Duration = Duration::from_secs(2);
 /// An outage of up to this length, followed by a whole [`DENIAL_THRESHOLD`], is reported in time.
 const TOLERATED_OUTAGE: Duration = Duration::from_secs(8);
+/// A holder says that its reads are blocked when none has returned for this long.
+const BLOCKED_READ_DURATION: Duration = Duration::from_secs(5);
 /// How long after its end an outage counts toward the holder's denials and blockages.
 const OUTAGE_LIFETIME: Duration = Duration::from_secs(15);
 
@@ -76,7 +78,9 @@ impl Holder {
 
     /// Counts the leader's last word that the holder is live as evidence.
     pub fn accept_status(&mut self) {
-        self.evidence_at = self.evidence_at.max(self.reported_live_at);
+        if !self.is_blocked {
+            self.evidence_at = self.evidence_at.max(self.reported_live_at);
+        }
     }
 
     pub fn handle_answer(&mut self, now: Duration) {
@@ -103,6 +107,9 @@ impl Holder {
 
     pub fn handle_blockage(&mut self, now: Duration) {
         self.is_blocked = true;
+        self.evidence_at = self
+            .evidence_at
+            .min(now.saturating_sub(BLOCKED_READ_DURATION));
         // Its answers since a recent outage came before it had noticed.
         if let Some(outage) = self.find_recent_outage(now) {
             self.evidence_at = self.evidence_at.min(outage.start);

@@ -10,6 +10,7 @@ mod holder;
 mod probes;
 mod recovery;
 mod relays;
+mod samples;
 mod verdict;
 
 use std::collections::BTreeMap;

@@ -28,7 +28,7 @@ const FIRST_STATUS_TIMEOUT: Duration = FIRST_STATUS_DELAY.saturating_add(Duratio
 /// thousands of workers may be waiting for the same holder.
 const STARVATION_THRESHOLD: Duration = Duration::from_secs(22);
 const STARVATION_PULL_DURATION: Duration = Duration::from_secs(2);
-/// The interval at which a holder is asked again for the ranges that it has denied.
+/// The interval at which a holder is asked again for the ranges that it has denied, and sampled.
 const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A pull from a holder that no leader has ordered.
@@ -36,7 +36,7 @@ pub struct DirectPull {
     pub node: NodeId,
     pub address: SocketAddr,
     pub positions: RangeSet,
-    /// Whether the holder has denied `positions` before.
+    /// Whether `positions` test the holder: it has denied them before, or they are samples.
     pub is_retry: bool,
 }
 
@@ -85,7 +85,7 @@ impl Availability {
                 continue;
             }
             let denied = needed.intersect(&holder.denials.select_all());
-            let retried = holder.take_retry(now, &denied, &unconfirmed);
+            let retried = holder.take_retry(now, &needed, &unconfirmed, coverage);
             let pulls = [(needed.subtract(&denied), false), (retried, true)].into_iter();
             let pulls = pulls.filter(|(positions, _)| !positions.is_empty());
             recovery
@@ -162,14 +162,30 @@ impl Holder {
         !self.is_failing && (is_unleased || is_leased || self.is_return_unnoticed(now))
     }
 
-    /// Returns those of `denied` that are to be asked for again now.
-    fn take_retry(&mut self, now: Duration, denied: &RangeSet, unconfirmed: &RangeSet) -> RangeSet {
-        if denied.is_empty() || now < self.next_retry_at {
+    /// Returns those of `needed` that are to be asked for ahead of all others now: the denied ones,
+    /// and samples of the rest if no leader reports on this holder.
+    fn take_retry(
+        &mut self,
+        now: Duration,
+        needed: &RangeSet,
+        unconfirmed: &RangeSet,
+        coverage: &Coverage,
+    ) -> RangeSet {
+        if now < self.next_retry_at {
             return RangeSet::new();
         }
-        self.next_retry_at = now + DENIAL_RETRY_INTERVAL;
+        let denied = needed.intersect(&self.denials.select_all());
         // A leaf is in flight from one source at a time, so a holder with a confirmed denial
         // yields to the replicas that have yet to confirm theirs.
-        denied.subtract(&unconfirmed.intersect(&self.denials.select_confirmed()))
+        let mut retried = denied.subtract(&unconfirmed.intersect(&self.denials.select_confirmed()));
+        let is_unleased = now >= self.reported_live_at + RETURN_THRESHOLD;
+        if is_unleased {
+            let untested = needed.subtract(&denied);
+            retried = retried.union(&self.select_samples(&untested, &coverage.positions));
+        }
+        if is_unleased || !denied.is_empty() {
+            self.next_retry_at = now + DENIAL_RETRY_INTERVAL;
+        }
+        retried
     }
 }

@@ -11,8 +11,8 @@ use crate::worker::coverage::Coverage;
 /// A range is reported after this long without evidence. The leader's last word about a holder can
 /// be 3.5 s late, and the sum must stay below 30 s.
 pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
-/// The same for a holder that says that its reads are blocked. It notices that only 5 s after the
-/// first blocked read, which an election can delay further, and gives evidence until then.
+/// The same for a holder that says that its reads are blocked. That starts with the first read,
+/// which can come 11 s late without a leader.
 const BLOCKAGE_THRESHOLD: Duration = Duration::from_secs(13);
 /// The same for the evidence of relays, about which the last word can be a whole lease late.
 const RELAY_THRESHOLD: Duration = Duration::from_secs(16);

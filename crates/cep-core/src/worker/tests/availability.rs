@@ -318,3 +318,23 @@ fn holder_that_returns_with_a_blocked_disk_is_reported_in_time() {
     let completion = scenario.worker.get_completion();
     assert_eq!(completion, Some(Completion::Unavailable));
 }
+
+/// Returns a scenario without a leader in which the first holder's segment outlasts the limit of silence.
+fn start_with_backlog() -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.status = None;
+    scenario.worker.download_limit = Some(1500);
+    scenario
+}
+
+#[test]
+fn empty_holder_is_reported_behind_a_backlog_without_a_leader() {
+    let mut scenario = start_with_backlog();
+    scenario.run(Duration::from_secs(27), &|source, _| match source {
+        1 => Some(BlockOutcome::absent(Absence::NotHeld)),
+        _ => Some(BlockOutcome::Complete),
+    });
+    let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
+    assert_eq!(scenario.list_unavailable().0, expected);
+    assert_eq!(scenario.worker.get_completion(), None);
+}
