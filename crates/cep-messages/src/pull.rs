@@ -2,6 +2,8 @@
 //!
 //! Requests are pipelined and self-contained. Responses may arrive in any order.
 
+use std::time::Duration;
+
 use cep_layout::{PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,8 @@ pub const MAX_PENDING_PULL_COUNT: usize = 256;
 pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
 /// The limit of an encoded [`FromSource`] with its payload. An isolated leaf can need 22 hashes.
 pub const MAX_RESPONSE_FRAME_BYTES: usize = 20 << 20;
+/// A source says that it cannot read when none of its pending disk reads has returned for this long.
+pub const BLOCKED_READ_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// Some leaves of one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +120,7 @@ pub enum FromSource {
     Deferred { id: u64 },
     /// Ends an optional pull without data.
     Busy { id: u64 },
-    /// `is_readable` is false while all of the source's disk reads have been blocked for 5 s.
+    /// `is_readable` is false once the source's reads have been blocked for [`BLOCKED_READ_THRESHOLD`].
     ProbeReply { is_readable: bool },
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cep_messages::pull::{Absence, Pull};
+use cep_messages::pull::{Absence, BLOCKED_READ_THRESHOLD, Pull};
 use cep_store::BlockSource;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -14,8 +14,6 @@ use super::count_pull_bytes;
 
 /// The limit of concurrent reads, and so of the threads that a blocked disk can occupy.
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
-/// The holder is unreadable when no read has returned for this long.
-const BLOCKED_THRESHOLD: Duration = Duration::from_secs(5);
 /// A read that takes this long is answered as damaged, so that one blocked file among readable
 /// ones cannot make a request hang.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
@@ -52,7 +50,7 @@ impl DiskSource {
 
     pub fn is_readable(&self) -> bool {
         let activity = self.activity.lock();
-        activity.read_count == 0 || activity.progress_at.elapsed() < BLOCKED_THRESHOLD
+        activity.read_count == 0 || activity.progress_at.elapsed() < BLOCKED_READ_THRESHOLD
     }
 
     pub async fn read(&self, pull: Arc<Pull>) -> Response {

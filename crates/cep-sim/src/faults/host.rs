@@ -5,14 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_messages::dispatch::UploadLoad;
+use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 use cep_messages::session::Outcome;
 
 use super::dataset::{Leaves, Query};
 use super::network::{HostId, ProcessId};
 use super::server::QueuedPull;
-
-/// A source says that it cannot read once its disk has been blocked for this long.
-const BLOCKED_READ_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// The leaves that a holder, worker or stage has stored.
 #[derive(Clone, Default)]

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
+use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 
 use super::UnavailableReason;
 use super::denials::Denials;
@@ -15,8 +16,6 @@ const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
 const MIN_DENIAL_THRESHOLD: Duration = Duration::from_secs(2);
 /// An outage of up to this length, followed by a whole [`DENIAL_THRESHOLD`], is reported in time.
 const TOLERATED_OUTAGE: Duration = Duration::from_secs(8);
-/// A holder says that its reads are blocked when none has returned for this long.
-const BLOCKED_READ_DURATION: Duration = Duration::from_secs(5);
 /// How long after its end an outage counts toward the holder's denials and blockages.
 const OUTAGE_LIFETIME: Duration = Duration::from_secs(15);
 
@@ -109,7 +108,7 @@ impl Holder {
         self.is_blocked = true;
         self.evidence_at = self
             .evidence_at
-            .min(now.saturating_sub(BLOCKED_READ_DURATION));
+            .min(now.saturating_sub(BLOCKED_READ_THRESHOLD));
         // Its answers since a recent outage came before it had noticed.
         if let Some(outage) = self.find_recent_outage(now) {
             self.evidence_at = self.evidence_at.min(outage.start);
