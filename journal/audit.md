@@ -44,6 +44,8 @@ libraries around the Python package in other versions and file formats.
 | `get --dry-run` called a segment available when its only live holder had a part of it | A caveat in the manual | It warns. An exact answer needs a new message to every holder |
 | A reversed slice of a curvilinear coordinate selected nothing, and a coordinate `lon` in kilometers wrapped at 360 | The first reproduced | As documented; only degrees wrap |
 | `--output new/` created a file named `new`; fsspec's `rmdir` did nothing and succeeded | Reproduced | Errors |
+| Each node had one worker thread per core, so 400 nodes and 6,000 workers on 32 cores needed about 31,600 of 32,768 thread IDs | Calculated | A node has at most 8 |
+| The estimate of the uplink's rate grew to infinity on a link whose queue always emptied, and never fell again | A unit test | It has a limit |
 | The thread that calls `fork` kept its parent's random state if another thread created the runtime | Read; no test | Each thread reseeds in a new process |
 
 Of 88 variants of three selection files, as spreadsheets and people save them, none was misread.
