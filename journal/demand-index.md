@@ -25,6 +25,13 @@ a region, takes a few word operations for all 64 cells.
   further regions in search of a source. It now does so only if no indexed cell has one.
 - Idle receivers repeat their snapshot, and each was indexed again. Its hash is now compared first.
 - Rebuilding counted the exact bytes of every adopted assignment. The request's mean suffices.
+- With 50 million irregular ranges, 62% of the leader's time went into estimates of coverage, nearly
+  all of them 0. A request now has a credit of estimates, which matches and assignments refill. At
+  first a match in a single cell counted too; chance matches then kept the credit full, and the share
+  stayed at 52%. Counting only matches over three cells took the first 45 s from 37 to 28 s of CPU.
+- Indexing made four binary searches and a hash insertion per region. It now merges the snapshot's two
+  sets in one pass, and consecutive regions need no hash table. With the counters' planes inline, that
+  took a rebuild from 0.85 to about 0.7 s, after the compact tables had taken it from 1.03 s.
 
 ## The first-copy flow
 

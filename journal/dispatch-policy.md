@@ -6,12 +6,12 @@ The makespan should be within 1.15 times the lower bound on unknown workloads, w
 link rates, and with about 60 control messages per request in each direction.
 
 Unless marked *real*, a figure is makespan over bound in the link model at scale `small`. Trials
-used seeds 11 and 12; the tables of the final policy use the mean of seeds 21 to 23, which were not
-used for tuning. Differences below 0.02 are noise.
+used seeds 11 and 12; the first two tables use the mean of seeds 21 to 23, which were not
+used for tuning. They precede the sections from "The last receivers" on, which use seeds 31 to 33. Differences below 0.02 are noise.
 
 ## What each part gains
 
-The final policy, with one change at a time. The mean wait in seconds is in parentheses.
+One change at a time. The mean wait in seconds is in parentheses.
 
 | Change | mixed | hotspot | basins | disjoint | weak-uplink | degraded-holders |
 |---|---|---|---|---|---|---|
@@ -90,7 +90,7 @@ assignments. That variant was run with one pair of limits only.
 ## The leader's CPU time
 
 With its CPU time on the virtual clock, the first version reached 4.8 on `mixed` at scale `wide`,
-using 99 s of CPU. The final one reaches 1.11 on that kind of input with seed 11 and about 1.3 with
+using 99 s of CPU. A later one reached 1.11 on that kind of input with seed 11 and about 1.3 with
 seed 21, using 12 to 18 s. These changes were measured together:
 
 - A holder remembers its best regions and re-evaluates only those that could still be best.
@@ -101,10 +101,93 @@ seed 21, using 12 to 18 s. These changes were measured together:
 - Rounds lengthen while the dispatcher has a standing queue. Before that, late commands made
   assignments late, which caused more searches, and throughput collapsed.
 
+A second profile was flat: nearly every sample was a cache miss, about 200 per assignment. The times
+below are from a shared machine and vary by a fifth.
+
+| Change | Effect |
+|---|---|
+| A compact table of uplinks, each region's holders and classes cached, relays evaluated from the least loaded one on | 120 TB, first 45 s: 17.1 to 13.2 s. At `wide` no more than the noise |
+| An assignment extends over earlier regions too. Extending only forward left half of every run as a fragment | 218 to 173 assignments per request (mean of mixed, basins, chunks and weak-uplink), same ratios |
+| Assignments of 0.9 rounds in place of 0.6 | hotspot `wide`: 104 to 79 per request at the same ratio. weak-uplink `small` rose from 1.14 to 1.23, so the size now grows with the number of requests |
+| A search stops after two regions with a relay, not three | Same ratios. After one: hotspot `wide` 1.13 to 1.14, with more connections |
+| An overloaded leader's longer rounds no longer turn cut-through on | That made hotspot `wide` bistable: 1.12 or 1.30 to 1.33 on the same input |
+
+## The last receivers
+
+Dividing each late worker's wire bytes by its link rate showed that `mixed`, `basins`, `staggered` and
+`strided-holders` end with a strided request whose link was full from the start. No policy helps those.
+`chunks` and `mixed` at `wide` ended with dense requests for cells that nobody else needs.
+
+| Trial | Result |
+|---|---|
+| Guess: a sample of 8 misses the only useful relay among 1,000. Scan up to 128 masks for usable ones | mixed `wide` 1.35 to 1.38. Wrong, but kept, since it finds the first relays of a hot region |
+| Guess: the limit on a receiver's first copies is too low. Double it with urgency | chunks 1.21 to 1.19; removed |
+| An urgent receiver overbooks holders until its queue is full, not only to 60% of it | chunks 1.21 to 1.06. Behind a backlog of 2.5 rounds, 60% of a queue gives 60% of the link |
+| The same for all cells | weak-uplink 1.14 to 1.20: workers kept the hot holders above their limit, so those never chose the stages. It now applies below 16 waiters |
+| Cells are reserved for dense requests only against densities below 0.5, and not against late requests | With the overbooking, mixed `wide` 1.38 to 1.20. A request of density 0.9 had waited for a dense one with slack |
+| `holder_rounds=1.8` instead | chunks 1.09, with 14% more messages |
+| Stage sizes round their running sum. Rounding each up left 30 of 398 holders without a stage | weak-uplink `wide` 1.34 to 1.28 (1.25 to 1.35 over later runs) |
+| Each stage gets interleaved slices, so that it has some cells early | weak-uplink `wide`: p99 wait 41.2 to 40.6 s, same makespan; removed |
+
+One run of mixed `wide` ended at 1.8: one worker got a cell every 4 s, which is the idle
+timeout, from holders without load. On 1,000 machines, hundreds of workers waited up to 59 s for their
+last bytes (*real*). Cells that a relay has lacked now skip that timeout, a receiver waits for it only
+once, and the limits of the source grow with the wait. The case is too rare for a measured gain.
+
+## Connections
+
+A handshake was a fifth of a worker's CPU time at scale `wide` (*real*). In the model, hotspot `wide`
+opened 36 connections per worker, 80% of them in the first 4 s, when relays hold few cells and
+assignments have one.
+
+| Trial, hotspot `wide` | Connections | Ratio |
+|---|---|---|
+| No limit | 36 | 1.135 |
+| `connection_cost=2` | 31 | 1.13 |
+| First rounds of 0.6 in place of 0.25 of their length | 44 | 1.15 |
+| 6 connections, and more in proportion to the received bytes | 15 | 1.22: workers with poor neighbors fell behind |
+| One more every 2 rounds while underfilled | 16 | 1.12 |
+| The same limit for stages too | 12 | 1.15 to 1.23, and weak-uplink `small` 1.22 |
+| Chosen: every 1.5 rounds, stages and late receivers exempt | 15 | 1.12 |
+
+The first version counted all of a receiver's connections. At a tenth of 120 TB the ratio rose from
+1.06 to 1.26: the least loaded connections were workers that had nothing of the region, so receivers
+took extra copies from the holders. Counting only the connections that relay the region gives 1.08,
+and no limit for rounds above 4 s gives 1.06.
+
+## The longest round
+
+At 120 TB, the hot workers' links were only 75% to 90% busy from 240 to 720 s, while rounds grew to
+30 s. A new cell waits in a queue at each of about 11 doublings, so too few cells were in circulation.
+One run each; identical runs differ by about 0.02.
+
+| Change | Ratio |
+|---|---|
+| None | 1.13 |
+| Queues of 3.2 rounds (guess: the links are short of work) | 1.26 |
+| `rarity_cost=1` | 1.22 |
+| Assignments of 0.6 or 1.2 rounds in place of 0.9 | 1.19, 1.16 |
+| First rounds of 0.1 or 0.5 of their length | 1.17, 1.13 |
+| `relay_rounds=2` | 1.15 |
+| Rounds of at most 22 s, and queues of 2 rounds | 1.10 |
+| Chosen: rounds of at most 18 s, which changes no shorter job | 1.11, with 15% more messages |
+
+## Reassignment under overload
+
+Reassignment took 17 to 32 s with irregular ranges and at four times the size. Orphans were already
+served first, but their commands were not always sent: first copies, and replacements made while
+handling a report, waited for their receiver's turn in a queue that was served only when no holder was
+queued. Those are now sent at once, and receivers get a share of every step. Commands per request in
+the first 45 s of the irregular case rose from 3 to 24. Reassignment fell to 0.8 s only together with
+the credit of estimates in [the index](demand-index.md), which ended the overload.
+
 ## Not solved
 
 - Messages exceed the aim of 60 where a receiver is short of sources, since it then reports at the
-  end of every assignment: about 100 on `weak-uplink` and `chunks`, and about 600 at a tenth of the
-  full size, where sparse requests collect single cells of the hot region.
-- `basins` at scale `wide` reaches 1.6. The holders are saturated throughout, with first copies,
-  fallbacks for edges and handshakes.
+  end of every assignment. `round_count=38` saves a tenth of them and costs 0.01 to 0.025. Holding a
+  first copy back until the receiver's next report saves 7% of the commands; it was not kept, since it
+  can leave a holder idle.
+- Two of about 25 full-size runs had one orphan that took seconds (1.9 and 3.6 s). Runs with tracing
+  did not reproduce it. They did show that the model also times orphans which a block in flight completes.
+- `basins` at scale `wide` stays above 1.5. The holders are saturated throughout, with first copies,
+  fallbacks for edges and handshakes. Relays as fallbacks have not been tried.

@@ -27,9 +27,17 @@ workloads that were compared: 12.5 s for `mixed`, 17.2 s for `weak-uplink` and 2
   pulls that overlap the delivery, and counting pulls per assignment, left 12%.
 - Snapshots were built when a worker sent them. A saturated leader then had thousands in its queue,
   and the peak memory measured the model rather than the planner. They are now built when read.
+- A pull covered one run of cells, so a depth band took 3,000 pulls. A pull now spans the gaps that
+  the receiver does not need, which saves 30% of the pulls at full size. Most of the rest go to fallbacks.
+- Listing a dead source's orphans sorted every receiver's assignments: 14% of the model's time in the
+  first 45 s, and over 40% at four times the size.
+- A handshake took two bare round trips. On a full link each waits in the receiver's queue, which made
+  new connections look free.
+- The windows and report rules were copies of the worker's, and had drifted. The model now uses the
+  worker's own types, with sizes scaled to its blocks.
 
 ## What it does not show
 
 TCP (incast, slow start, retransmission), disks, the CPU of workers and holders, and the leader's
-cost of encoding and encrypting messages. The receiver's constants are copies of the real worker's
-and must follow them.
+cost of encoding and encrypting messages. A pull is at least one cell, although a slow worker's is
+half of one.

@@ -8,7 +8,8 @@ use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
 
-const MAX_ROUND_S: f64 = 30.0;
+/// A hot cell needs a few rounds per doubling of its copies, so long rounds starve large jobs.
+const MAX_ROUND_S: f64 = 18.0;
 /// Rounds start at this share of their length, so that the first cells spread quickly, and grow
 /// until the urgent requests hold about this many rounds of data.
 const FIRST_ROUND_SHARE: f64 = 0.25;

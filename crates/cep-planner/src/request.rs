@@ -88,6 +88,8 @@ pub struct DispatchState {
     pub retry_at: f64,
     /// The last time at which the receiver had an assignment, or its first report.
     pub last_active_at: f64,
+    /// Whether its last assignment came only after the idle timeout. The next does not wait again.
+    pub is_starved: bool,
     /// A relay with free capacity, and a region in which it has needed cells.
     pub offer: Option<(PeerKey, RegionId)>,
     /// Whether the receiver is queued for a search, and not only for `offer`.

@@ -165,7 +165,8 @@ impl Planner {
         }
         while self.share_late_assignment(key) {}
         while self.assign_needed_cells(key) {
-            self.requests[key].dispatch.miss_count = 0;
+            let dispatch = &mut self.requests[key].dispatch;
+            (dispatch.miss_count, dispatch.is_starved) = (0, false);
             // Receivers without data take turns, which keeps the first forwarding trees shallow.
             if self.requests[key].held_bytes == 0 {
                 if self.requests[key].assignments.len() == 1 {

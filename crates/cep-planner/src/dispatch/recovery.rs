@@ -126,7 +126,7 @@ impl Planner {
         }
         let timeout_s = IDLE_S.max(IDLE_ROUNDS * self.pace.round_s);
         let timeout_share = (self.now - request.dispatch.last_active_at) / timeout_s;
-        let is_overdue = timeout_share >= 1.0;
+        let is_overdue = timeout_share >= 1.0 || request.dispatch.is_starved;
         // The limits grow with the wait, or a few last bytes would wait for a hot holder until its
         // demand ends. Receivers without any data wait for relays instead.
         let factor = if request.held_bytes > 0 {
@@ -146,7 +146,9 @@ impl Planner {
                 } else {
                     entry.get_needed()
                         & version.get_stored_cells(entry.region)
-                        & !request.select_remainders(entry.region)
+                        & !request
+                            .count_exhausted_relays(entry.region)
+                            .select_positive()
                 };
                 is_waiting_for_holder |= skipped != 0;
                 let cells = entry.get_needed() & !skipped;
@@ -154,6 +156,7 @@ impl Planner {
             });
         match pick {
             Some(pick) if self.can_take_more(key, &pick, MAX_BUSY_SOURCE_ROUNDS, factor) => {
+                self.requests[key].dispatch.is_starved = is_overdue && request.held_bytes > 0;
                 self.assign_pick(key, pick);
             }
             // No indexed cell has a source, but a later one may.

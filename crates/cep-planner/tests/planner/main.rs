@@ -107,6 +107,25 @@ fn a_sparse_relay_serves_the_overlap_and_the_holder_only_the_rest() {
 }
 
 #[test]
+fn a_hot_holder_promptly_sends_the_bytes_that_the_only_relay_lacks() {
+    const CELL_BYTES: u64 = 16_384;
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    for _ in 0..250 {
+        add_worker(&mut cluster, 0..CELL_BYTES);
+    }
+    // The holder sends cell 40 twice, after which it leaves the cell to the relays.
+    for extent in [
+        40 * CELL_BYTES..40 * CELL_BYTES + 100,
+        0..40 * CELL_BYTES + 8000,
+    ] {
+        add_worker(&mut cluster, extent);
+        assert!(cluster.run_until_complete(TIMEOUT));
+    }
+    add_worker(&mut cluster, 0..41 * CELL_BYTES);
+    assert!(cluster.run_until_complete(Duration::from_secs(3)));
+}
+
+#[test]
 fn the_assignments_of_a_dead_holder_move_without_delay() {
     let mut cluster = Cluster::new(1, 2, &vec![vec![0, 1]; 4]);
     let worker = add_worker(&mut cluster, 0..4 * SEGMENT_BYTES);

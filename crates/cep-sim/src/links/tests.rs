@@ -80,6 +80,17 @@ fn workers_relay_a_shared_range() {
 }
 
 #[test]
+fn workers_of_a_hot_range_reuse_their_connections() {
+    let workers = vec![json!([[77, 7 * MB]]); 200];
+    let summary = run(
+        &build_workload(&[json!([[0, 8 * MB]])], &workers, json!([])),
+        vec![0],
+    );
+    // Without the pause between connections there are about 70.
+    assert!(summary.connections_per_worker < 45.0, "{summary:?}");
+}
+
+#[test]
 fn strided_requests_complete_across_files_strided_holders_and_faults() {
     let holders = [
         json!([[0, 1000, 2000, 4000]]),
