@@ -105,7 +105,8 @@ a blocked disk, its answers since the outage are withdrawn as evidence.
 With all schedulers down for 37 s, reports still came after up to 35.7 s. Direct pulls run in order, so
 an empty or blocked holder answered probes, and nobody read from it until the backlog of the others had
 drained. The worker now pulls one leaf of up to 32 segments of each such holder every 3 s, ahead of the
-rest. Damage inside a segment is still found only when it is read. Asking the holder for the list of
+rest. A deleted file was then reported one leaf at a time, so a denied sample is followed by the rest
+of its segment. Damage further inside a segment is still found only when it is read. Asking the holder for the list of
 damaged cells that it sends to a leader would close that, and was not built.
 
 ## A worker whose own disk blocks

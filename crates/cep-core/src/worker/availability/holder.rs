@@ -135,6 +135,10 @@ impl Holder {
             .max(MIN_DENIAL_THRESHOLD);
         // An assignment's fallbacks are also asked for each other's segments.
         let denied = positions.intersect(&self.positions);
+        // The rest of a denied sample's segment is tested at once.
+        if denied.count() == 1 && !denied.subtract(&self.denials.select_all()).is_empty() {
+            self.next_retry_at = now;
+        }
         self.denials.add(now, &denied, reason, threshold);
     }
 

@@ -319,19 +319,24 @@ fn holder_that_returns_with_a_blocked_disk_is_reported_in_time() {
     assert_eq!(completion, Some(Completion::Unavailable));
 }
 
-/// Returns a scenario without a leader in which the first holder's segment outlasts the limit of silence.
-fn start_with_backlog() -> Scenario {
-    let mut scenario = Scenario::new();
-    scenario.status = None;
-    scenario.worker.download_limit = Some(1500);
-    scenario
+#[test]
+fn empty_holder_is_reported_behind_a_backlog_without_a_leader() {
+    assert_report_behind_backlog(Absence::NotHeld);
 }
 
 #[test]
-fn empty_holder_is_reported_behind_a_backlog_without_a_leader() {
-    let mut scenario = start_with_backlog();
+fn deleted_file_is_reported_behind_a_backlog_without_a_leader() {
+    assert_report_behind_backlog(Absence::Damaged);
+}
+
+/// Asserts that all of the second segment, which its holder answers with `absence`, is reported.
+fn assert_report_behind_backlog(absence: Absence) {
+    let mut scenario = Scenario::new();
+    scenario.status = None;
+    // The first segment then outlasts the limit of silence.
+    scenario.worker.download_limit = Some(1500);
     scenario.run(Duration::from_secs(27), &|source, _| match source {
-        1 => Some(BlockOutcome::absent(Absence::NotHeld)),
+        1 => Some(BlockOutcome::absent(absence)),
         _ => Some(BlockOutcome::Complete),
     });
     let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);

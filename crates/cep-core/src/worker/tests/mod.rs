@@ -174,11 +174,15 @@ impl Scenario {
                     );
                     *served = served.union(leaves);
                 }
+                let has_data = outcomes.iter().any(|outcome| match outcome {
+                    BlockOutcome::Complete => true,
+                    BlockOutcome::Partial { served, .. } => !served.is_empty(),
+                });
                 let delivery = Delivery {
                     id: pull.id,
                     outcomes,
-                    selected_bytes: 1,
-                    wire_bytes: 4096,
+                    selected_bytes: has_data.into(),
+                    wire_bytes: 4096 * u64::from(has_data),
                     source_wait: Duration::ZERO,
                 };
                 self.worker.handle_delivery(self.now, &delivery);
