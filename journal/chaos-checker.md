@@ -44,19 +44,36 @@ defects were put into a copy of the product. Each was detected in one run of at 
 | A range was reported as corrupt 15 s after its holder had been repaired. The retry waited behind the worker's backlog | Only after requests longer than 30 s were added to the load | A denial must be repeated, and retries go first |
 | A permanent outage: a replica lost its identity file, kept its snapshot, won an election and never served | Only with both damage to single files and continual compaction; then in 4 of 16 clusters | The identity is restored from the snapshot |
 | A request at 95% received nothing for 32 s, without any fault | 100 machines. Its last bytes had a demand of one, on a holder without slack | None in particular; see below |
-| A report of 32 kB after 32.9 s, from a holder whose reads blocked; its other ranges after 26 s | The final run: 1 of 583 reports. Seeds 11 and 12, on earlier commits, had been clean over 5,606 faults | Open. A relay claim postpones a report for 25 s after the last relayed byte of the segment, which would fit |
-| A Python read failed after 40.7 s: holder paused, leader killed at 8 s, all schedulers down from 13.6 s | The same run | Open, and not diagnosed |
+| Reports after 30.0 to 39.9 s of bytes in cells that a relay held only partly, or that no relay held while relays delivered others | 1 of 583 reports at first; then 8 in 42,000 faults, and 3 among 600 workers | The leader claims a cell only if the relays hold all of the worker's bytes in it (`unavailability.md`) |
+| A Python read failed after 40.7 s, and a worker that was isolated just after connecting answered `retry` after 32 s | Once each | Consecutive waits for a leader share one deadline |
+| A partial output appeared before its index. A kill in between left a short file that looked complete | The first long run with `--allow-partial`: 4 requests in 20,500 faults, by the kill that waits for the output | The old output is removed and the index is written before the rename |
+| A long-lived client lost the schedulers: two replicas had been replaced at new addresses, and the third failed | 2 of 40 clusters | Every replica announces all addresses |
+| Reports after up to 34.2 s of a holder whose reads blocked during an election | 3 in 20,000 faults. Listing all delays above 26.5 s showed that nearly all had a blocked disk | A blocked read dates the evidence back, and shortens the wait |
+| Reports after up to 35.7 s: no leader, a long backlog, and a holder that answers probes but has an empty or blocked disk | 3 in 23,700 faults | Without a leader, a worker pulls one leaf of each segment ahead of its backlog |
+| After that fix, only the sampled leaves of a deleted file were reported | Read in a timeline; the judge did not flag it (see below) | A denied sample is followed by the rest of its segment |
+
+The later findings occur about once in 5,000 to 10,000 faults, so a clean run of 4,000 says little:
+seeds 11 and 12 had been clean before the first of them. Four machines of 8 cores inject 20,000 faults
+in 8 minutes, and nine such rounds (148,000 faults) found the rest. After the last two fixes, a copy of
+the checker with 4 to 12 times the weight on the faults involved injected 6,900 faults without a late report.
 
 ## Mistakes and limits
 
 - The first load had only requests of about 5 s. That left "the holder is lost while its ranges are
   still queued" untested, although the list of faults looked complete.
-- One run died because another benchmark exhausted the machine's process IDs. It proves nothing.
+- Twelve workers never made a holder stage for demand, which takes 16 waiting requests. Bursts of 24
+  do, and the stage is recognized by the payload that its interface receives, not by `cep status`.
+- The check that a rerun keeps its request ID was at first applied across `cep rm` and a new seal.
+  That was wrong: the removal answers the request, and the rerun is a new one that keeps the data.
 - The limit of 30 s without progress is stricter than the promise: a request that waits in the queue
   of a reachable holder prints progress lines and breaks no promise. The check was kept, since such
-  a stall is worth knowing about. It fires when machines are overloaded (`real-machines.md`).
-- A relay is not counted as a reachable source when a report is judged, because from outside it is
-  not known what a relay holds.
-- Staging is covered only thinly: 12 workers cause at most two stages at a time.
-- Not covered: `--allow-partial`, `cep rm`, replacing a replica, the operator override, and a full
-  disk on a scheduler or a holder.
+  a stall is worth knowing about. It fires when machines are overloaded (`real-machines.md`), and it
+  fired once at 32.2 s when the only holder returned for 0.9 s: that restarts the worker's clock
+  without a byte. The report came 20.1 s after the second loss, and the product was left as it is.
+- The judge times the reports that are made, and stalls. It misses a range that should have been
+  reported while others made progress, if its holder returns or its worker is killed first: from
+  outside it is not known which bytes a worker has.
+- For the same reason a relay is not counted as a reachable source when a report is judged.
+- Chains are shown per request: a worker is killed after it has both received 1 MB from relays and
+  sent 1 MB. Whether it forwarded a cell that it was still receiving cannot be seen from outside.
+- Not covered: a worker whose own disk blocks, and the override with a survivor whose disk is old.

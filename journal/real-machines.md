@@ -45,3 +45,15 @@ The code changed between the steps, so the rows do not isolate the effect of sca
 - The records of the 20 machines that lost power exceeded a size limit when they were collected, and
   the machines were released before that was noticed. So 120 of the 6,000 outputs of the last run are
   unverified, and its makespan covers only the other 5,880.
+
+## 6,000 workers on one machine
+
+The testbed runs this scale but records no lines, so the judge cannot read its runs. `run_local.sh`
+starts 203 launchers in one network namespace instead, each with its own loopback address.
+
+The first attempt had one launcher thread per worker. With the workers' own threads that exceeded
+the machine's 32,768 process IDs: 8,554 runs of `cep get` failed to start a thread, other users of
+the machine could not fork, and the run proved nothing. Its leader was never killed either, because
+a failed lookup of the leader was ignored. A rehearsal at a tenth of the size had used 2,350 threads,
+which I had wrongly taken as enough margin. Now one thread supervises all workers of a launcher
+(1,333 threads at a tenth), a failed lookup is recorded, and the judge checks requests in parallel.
