@@ -70,14 +70,38 @@ the ratio from 1.23 to 1.19.
 
 ## Added delay
 
-With `--delay-ms 5`, `hotspot` at scale `small` gave 1.37 to 1.84 in five runs on a loaded machine,
-and 1.09 with `--slowdown 2`. The testbed's eight forwarding processes were 60% busy and competed
-with the workers for cores, so the guess was that their jitter shrank the window. Keeping the window
-at the peak rate times the horizon should have cured that, and did not: 1.57 against 1.49. It was
-not kept. On an otherwise idle machine the same runs gave 1.49, 1.28 and 1.19, falling with the
-load of its host. The windows per source, which follow the same rule, are the next thing to try.
+With `--delay-ms 5` the ratios grew by 0.1 to 0.4. One run each on seed 31, on an idle machine; the
+controls, from two series, gave 1.19 and 1.25, 1.21 twice, and 1.41 and 1.45.
 
-## Left open
+| Change, with delay | hotspot | mixed | basins | Note |
+|---|---|---|---|---|
+| The receiver's window kept at the peak rate times the horizon | | | | 1.57 against 1.49 on a loaded machine. Failed |
+| Source window of 3 pulls in place of 1.5 | 1.25 | 1.27 | 1.48 | Failed |
+| Queue target, base window, deferred share, and five planner settings | | | 1.44 to 1.52 | None mattered. That series had no control |
+| Pulls of a third of the window | | 1.28 | 1.42 | 17% less CPU. Not kept |
+| The receiver predicts a deferral from the source's last response | 1.21 | 1.20 | 1.37 | Lost bytes rose from 0.9% to 3.4%, and no packet was saved: the notice had been the request's acknowledgement. Not kept |
+| A relay announces a deferral at once, not after 5 ms | 1.16 | 1.16 | 1.36 | Kept. Without delay it gains 0.01 |
 
-A relay with a 20 kB/s uplink delays its own requests and acknowledgements by 450 ms per frame. It
-should send smaller packets, or not relay at all.
+So the windows were large enough, but waiting pulls occupied them until their notices arrived. With
+half the rates and twice the delay, `basins` takes 1.23, so what remains is CPU contention with the
+testbed's forwarding processes.
+
+## The uplink's rate
+
+The send queue slept for its backlog over the recent *send* rate, at most 20 ms. That polled a slow
+link twice per frame, and overslept on a fast link that had been idle. It now measures how fast the
+device's queue drains: `mixed` 1.14 to 1.13, with 4% less CPU.
+
+A relay with a 20 kB/s uplink delays its own requests by 450 ms per queued frame. These runs have 240
+or 720 workers at the rates of scale `wide`.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| At most one frame in the device's queue, in place of two | weak-uplink, two seeds | 1.80, 1.81 | 1.57, 1.58 |
+| The same | mixed | 1.26 | 1.43 |
+| Horizon extended by up to 1 s of uplink delay, in place of 200 ms | weak-uplink | 1.80, 1.81 | 1.86, 1.86 |
+| Rate samples of at least 96 KiB | mixed, basins at `--slowdown 3` | 1.43, 1.76 | 1.33, 1.57 |
+
+The shorter queue therefore applies only to an uplink that is 4 times slower than the download. Samples
+of 250 ms had reported the token bucket's burst as the link's rate, so the largest requests did not
+look urgent until it was too late. 96 and 320 KiB did not differ, and 192 KiB was chosen.

@@ -109,6 +109,23 @@ rest. A deleted file was then reported one leaf at a time, so a denied sample is
 of its segment. Damage further inside a segment is still found only when it is read. Asking the holder for the list of
 damaged cells that it sends to a leader would close that, and was not built.
 
+## Probes that kept a hot holder overloaded
+
+On a machine whose host had paused it, `hotspot` with 6,000 workers ended with 5,842 of them reporting
+`unreachable`. A pause of all schedulers for 12 s reproduced it with 2,400 workers and holders of
+167 kB/s. All workers probed the two hot holders, most probes timed out, and a failed holder was probed
+again every few seconds for as long as any of its bytes were missing. So the overload outlasted the
+outage by a minute, and 908 workers exited when the staged copies ran out.
+
+| Option | Result |
+|---|---|
+| No repeated probe while the leader calls the holder live | Complete at 1.39 times the bound, with 28 temporary reports. One holder had lost its lease, and still got 300 connections per second |
+| No repeated probe at all until the evidence is stale | Failed a test: a brief return without a leader went unnoticed |
+| No repeated probe while there is a leader, until the evidence is stale | Chosen. RESULT |
+| The holder admits handshakes through its send queue, newest first | Not built. The kernel's own replies to the connections would still fill that link |
+
+The first probes remain: without a leader, each worker needs an answer from the holder within 20 s.
+
 ## A worker whose own disk blocks
 
 Small blocks are written on the transfer's thread, which also printed progress and handled signals.

@@ -69,7 +69,10 @@ impl Availability {
             let Some(address) = holder.address else {
                 continue;
             };
-            if recovery.unplanned.is_empty() && !holder.is_failing {
+            // A leader paces the retries of a failed holder. The probes of thousands of workers
+            // would prolong an overload that has made them fail.
+            let is_retried = holder.is_failing && now >= self.status_at + RETURN_THRESHOLD;
+            if recovery.unplanned.is_empty() && !is_retried {
                 continue;
             }
             // A live holder of lost positions must say why. Those of a silent one are simply late.
@@ -78,7 +81,8 @@ impl Availability {
             } else {
                 &recovery.unplanned
             });
-            if holder.needs_probe(now, &needed, coverage) {
+            let is_stale = now >= holder.evidence_at + PROBE_THRESHOLD && !needed.is_empty();
+            if is_stale || (is_retried && coverage.has_missing(&holder.positions)) {
                 probed_nodes.push(node);
             }
             if needed.is_empty() || !holder.allows_direct_pulls(now) {
@@ -147,11 +151,6 @@ impl Availability {
 }
 
 impl Holder {
-    fn needs_probe(&self, now: Duration, needed: &RangeSet, coverage: &Coverage) -> bool {
-        let is_stale = now >= self.evidence_at + PROBE_THRESHOLD && !needed.is_empty();
-        is_stale || (self.is_failing && coverage.has_missing(&self.positions))
-    }
-
     fn is_return_unnoticed(&self, now: Duration) -> bool {
         self.has_returned && now >= self.reported_live_at + RETURN_THRESHOLD
     }

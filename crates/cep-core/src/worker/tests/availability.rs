@@ -255,6 +255,18 @@ fn worker_that_a_live_leader_starves_pulls_from_the_holders() {
 }
 
 #[test]
+fn failed_holder_is_probed_under_a_leader_only_when_its_evidence_is_stale() {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, 25..65, &[1]);
+    scenario.run(Duration::from_secs(2), &|_, _| None);
+    let stall_probe_count = scenario.probe_count;
+    scenario.run(Duration::from_secs(5), &|_, _| None);
+    assert_eq!(scenario.probe_count, stall_probe_count);
+    scenario.run(Duration::from_secs(3), &|_, _| None);
+    assert!(scenario.probe_count > stall_probe_count);
+}
+
+#[test]
 fn holder_that_returns_briefly_without_a_leader_is_pulled_from() {
     let mut scenario = Scenario::new();
     scenario.status = None;

@@ -57,6 +57,7 @@ struct Scenario {
     /// How long a source takes to answer a probe, and the replies that are on their way.
     probe_delay: Duration,
     probe_replies: BTreeMap<SocketAddr, Duration>,
+    probe_count: usize,
 }
 
 impl Scenario {
@@ -110,6 +111,7 @@ impl Scenario {
             are_sources_readable: true,
             probe_delay: Duration::ZERO,
             probe_replies: BTreeMap::new(),
+            probe_count: 0,
         }
     }
 
@@ -188,6 +190,7 @@ impl Scenario {
                 self.worker.handle_delivery(self.now, &delivery);
             }
             Action::Probe(address) => {
+                self.probe_count += 1;
                 let block = ClaimedBlock {
                     segment: 0,
                     leaves: RangeSet::new(),
