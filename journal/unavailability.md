@@ -121,10 +121,11 @@ outage by a minute, and 908 workers exited when the staged copies ran out.
 |---|---|
 | No repeated probe while the leader calls the holder live | Complete at 1.39 times the bound, with 28 temporary reports. One holder had lost its lease, and still got 300 connections per second |
 | No repeated probe at all until the evidence is stale | Failed a test: a brief return without a leader went unnoticed |
-| No repeated probe while there is a leader, until the evidence is stale | Chosen. RESULT |
+| No repeated probe while there is a leader, until the evidence is stale | Chosen. Complete at 1.42, and new connections to both holders ended 15 s after the leader's return. 1,399 workers made a temporary report meanwhile |
 | The holder admits handshakes through its send queue, newest first | Not built. The kernel's own replies to the connections would still fill that link |
 
 The first probes remain: without a leader, each worker needs an answer from the holder within 20 s.
+A holder whose link cannot carry those handshakes, about 2 kB each within 12 s, is reported.
 
 ## A worker whose own disk blocks
 

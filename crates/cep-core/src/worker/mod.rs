@@ -95,6 +95,8 @@ pub struct Worker {
     /// Whether a leader has acknowledged the request in this run.
     is_acknowledged: bool,
     checked_at: Duration,
+    /// The moving average of the time by which the periodic check is late.
+    timer_delay: Duration,
     next_refresh_at: Duration,
     relay_revision: u64,
     actions: VecDeque<Action>,
@@ -126,6 +128,7 @@ impl Worker {
             upload_load: UploadLoad::default(),
             is_acknowledged: false,
             checked_at: now,
+            timer_delay: Duration::ZERO,
             next_refresh_at: now,
             relay_revision: 0,
             actions: VecDeque::new(),

@@ -46,7 +46,11 @@ impl Worker {
     pub(super) fn issue_pulls(&mut self, now: Duration) {
         self.may_pull = false;
         let recent_bytes = self.window.get_bytes(now, self.request_delay);
-        let limits = PullLimits::new(recent_bytes, self.rate_meter.get_bytes_per_s());
+        let limits = PullLimits::new(
+            recent_bytes,
+            self.rate_meter.get_bytes_per_s(),
+            self.timer_delay,
+        );
         let mut free_bytes = self.count_free_bytes(now, limits);
         // Children may be waiting for the edges that a fallback supplies, so fallbacks go first.
         let sources = self.assignments.iter().flat_map(|(&key, assignment)| {

@@ -13,6 +13,8 @@ use super::{Action, UnavailableReason, Worker};
 /// The interval of the check while there are assignments, and otherwise.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
+/// The limit of one sample of the timer's delay.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
 /// A check that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 /// The interval at which the holder list is fetched again while ranges lack evidence.
@@ -98,6 +100,7 @@ impl Worker {
             return;
         };
         self.checked_at = now;
+        self.timer_delay = (self.timer_delay * 3 + delay.min(MAX_TIMER_DELAY)) / 4;
         if delay >= PAUSE_THRESHOLD {
             self.sources.skip_pause(now, delay);
             self.availability.skip_pause(now, delay);

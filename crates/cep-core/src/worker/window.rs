@@ -30,6 +30,9 @@ const MAX_PULL_BYTES: u64 = 1 << 20;
 /// The receiver's window is divided into at least this many pulls. The CPU time of a transfer is
 /// proportional to the number of its pulls, and the delay of a relay hop to their size.
 const PULLS_PER_WINDOW: u64 = 5;
+/// Pulls are twice as large while timers are this late on average. The process then waits for a
+/// core, and CPU time limits it more than the schedule does. See `journal/worker-cpu.md`.
+const BUSY_TIMER_DELAY: Duration = Duration::from_millis(3);
 /// A pull stops counting toward the receiver's window after this many mean round trips, and no
 /// sooner than this age. Its source is then slow or stalled, and others should get the link.
 const OVERDUE_ROUND_TRIPS: u32 = 5;
@@ -49,9 +52,9 @@ pub struct PullLimits {
 }
 
 impl PullLimits {
-    /// Returns the limits for the `recent_bytes` of a [`DeliveryWindow`] and the rate of a
-    /// [`RateMeter`].
-    pub fn new(recent_bytes: u64, bytes_per_s: u64) -> Self {
+    /// Returns the limits for the `recent_bytes` of a [`DeliveryWindow`], the rate of a
+    /// [`RateMeter`], and the mean delay of the process's timers.
+    pub fn new(recent_bytes: u64, bytes_per_s: u64, timer_delay: Duration) -> Self {
         let recent_bytes = recent_bytes.min(MAX_WINDOW_BYTES);
         let is_slow = bytes_per_s < SLOW_BYTES_PER_S && recent_bytes < BASE_WINDOW_BYTES;
         let (base_bytes, min_pull_bytes) = if is_slow {
@@ -59,10 +62,13 @@ impl PullLimits {
         } else {
             (BASE_WINDOW_BYTES, MIN_PULL_BYTES)
         };
-        let pull_bytes = (recent_bytes / PULLS_PER_WINDOW).clamp(min_pull_bytes, MAX_PULL_BYTES);
+        let mut pull_bytes = min_pull_bytes.max(recent_bytes / PULLS_PER_WINDOW);
+        if timer_delay > BUSY_TIMER_DELAY && !is_slow {
+            pull_bytes *= 2;
+        }
         Self {
             window_bytes: base_bytes + recent_bytes,
-            pull_bytes: 1 << pull_bytes.ilog2(),
+            pull_bytes: 1 << pull_bytes.min(MAX_PULL_BYTES).ilog2(),
         }
     }
 
@@ -168,6 +174,17 @@ impl RateMeter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn late_timers_double_the_pulls_except_on_a_slow_link() {
+        let get_pull_bytes = |recent_bytes, bytes_per_s, delay_ms| {
+            PullLimits::new(recent_bytes, bytes_per_s, Duration::from_millis(delay_ms)).pull_bytes
+        };
+        assert_eq!(get_pull_bytes(200_000, 4_000_000, 1), 32 << 10);
+        assert_eq!(get_pull_bytes(200_000, 4_000_000, 10), 64 << 10);
+        assert_eq!(get_pull_bytes(10_000, 200_000, 10), SLOW_PULL_BYTES);
+        assert_eq!(get_pull_bytes(u64::MAX, u64::MAX, 10), MAX_PULL_BYTES);
+    }
 
     #[test]
     fn bursts_on_a_slow_link_do_not_inflate_the_peak() {

@@ -59,7 +59,11 @@ impl Receiver {
         let granularity = context.granularity;
         let recent_bytes =
             granularity.scale_down(self.window.get_bytes(context.now, Duration::ZERO));
-        let mut limits = PullLimits::new(recent_bytes, self.rate_meter.get_bytes_per_s());
+        let mut limits = PullLimits::new(
+            recent_bytes,
+            self.rate_meter.get_bytes_per_s(),
+            Duration::ZERO,
+        );
         limits.pull_bytes = limits.pull_bytes.max(GROUP_BYTES);
         let is_counted = |pull: &&OutstandingPull| context.now < pull.counted_until;
         let count_bytes = |is_included: &dyn Fn(&&OutstandingPull) -> bool| {
