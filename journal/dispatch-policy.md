@@ -112,6 +112,15 @@ below are from a shared machine and vary by a fifth.
 | A search stops after two regions with a relay, not three | Same ratios. After one: hotspot `wide` 1.13 to 1.14, with more connections |
 | An overloaded leader's longer rounds no longer turn cut-through on | That made hotspot `wide` bistable: 1.12 or 1.30 to 1.33 on the same input |
 
+With all changes of the following sections, three runs each of seed 41, old and new at the same time
+(the old one in the earlier link model):
+
+| | Old: CPU, ratio | New: CPU, ratio |
+|---|---|---|
+| hotspot `wide` | 10.7 to 13.4 s, 1.14 to 1.29 | 7.0 to 8.1 s, 1.15 |
+| mixed `wide` | 14.8 to 19.3 s, 1.38 to 1.50 | 8.7 to 14.5 s, 1.23 |
+| 120 TB, first 45 s | 14.5 to 17.3 s; rebuild 0.78 to 1.13 s | 10.6 s; rebuild 0.67 to 0.76 s |
+
 ## The last receivers
 
 Dividing each late worker's wire bytes by its link rate showed that `mixed`, `basins`, `staggered` and
@@ -189,5 +198,8 @@ the credit of estimates in [the index](demand-index.md), which ended the overloa
   can leave a holder idle.
 - Two of about 25 full-size runs had one orphan that took seconds (1.9 and 3.6 s). Runs with tracing
   did not reproduce it. They did show that the model also times orphans which a block in flight completes.
+- disjoint `wide` went from 1.05 to 1.10 on seed 41: 0.025 comes from the larger assignments, and most
+  of the rest came with the worker's own windows and rate meter in the model. The typical download
+  rate then reads 105 of 200 kB/s, probably because a sample includes a starved receiver's idle time.
 - `basins` at scale `wide` stays above 1.5. The holders are saturated throughout, with first copies,
   fallbacks for edges and handshakes. Relays as fallbacks have not been tried.
