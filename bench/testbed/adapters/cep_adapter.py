@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,7 @@ VERSION_NAME = "testbed@v1"
 FILE_NAME = "dataset.bin"
 PUBLISH_TIMEOUT_S = 120
 STATUS_TIMEOUT_S = 3
+RECEIVED_BYTES_PATTERN = re.compile(r'"received_bytes":(\d+)[,}]')
 DEFAULT_OPTIONS = {
     "binary": str(Path(__file__).resolve().parents[3] / "target" / "release" / "cep"),
     "linger": "86400s",
@@ -95,6 +97,10 @@ class CepAdapter(Adapter):
     def is_worker_complete(self, worker: Worker) -> bool:
         """The output appears by an atomic rename, after it has been verified and synced."""
         return os.access(self._output_paths[worker.id], os.F_OK)
+
+    def parse_received_bytes(self, log_tail: str) -> int | None:
+        counts = RECEIVED_BYTES_PATTERN.findall(log_tail)
+        return int(counts[-1]) if counts else None
 
     def find_leader(self) -> str | None:
         command = self._build_command("reader", "status", "--json")
