@@ -27,7 +27,7 @@ def is_covered(ranges: Ranges, cover: Ranges) -> bool:
 
 
 def list_workers_with_sources(workload: Workload) -> list[str]:
-    """Return the workers that no fault targets, and whose bytes are all on such holders."""
+    """Return the workers that no fault targets, and whose bytes are all on untargeted holders."""
     targets = {fault.target for fault in workload.faults}
     extents = [expand_selection(h.extents) for h in workload.holders if h.id not in targets]
     available = merge_ranges(np.concatenate(extents))
@@ -38,9 +38,12 @@ def list_workers_with_sources(workload: Workload) -> list[str]:
     ]
 
 
-def find_longest_stall(progress_s: list[float], start_s: float, end_s: float) -> float:
-    """Return the longest interval between two progress samples that overlaps [start_s, end_s]."""
-    intervals = itertools.pairwise(progress_s)
+def find_longest_stall(
+    progress_s: list[float], completion_s: float, start_s: float, end_s: float
+) -> float:
+    """Return the longest time without progress, after the first, that overlaps [start_s, end_s]."""
+    times_s = [*(time_s for time_s in progress_s if time_s < completion_s), completion_s]
+    intervals = itertools.pairwise(times_s)
     return max((b - a for a, b in intervals if b > start_s and a < end_s), default=0.0)
 
 
@@ -57,7 +60,7 @@ def analyze_run(directory: Path, start_s: float, end_s: float) -> dict[str, Any]
     )
     private_bytes = [hosts[worker.id]["private_bytes"] for worker in workload.workers]
     stalls_s = [
-        find_longest_stall([t for t in progress_s[host] if t < end] + [end], start_s, end_s)
+        find_longest_stall(progress_s[host], end, start_s, end_s)
         for host in list_workers_with_sources(workload)
         if host in progress_s and (end := completion_s.get(host, result["elapsed_s"])) > start_s
     ]

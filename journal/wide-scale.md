@@ -1,0 +1,51 @@
+# 6,400 processes on one machine
+
+The problem: show the schedule and the failover at 400 holders and 6,000 workers with real processes, on 32 cores. The figures of the completed runs are in [docs/performance.md](../docs/performance.md). All runs here have seed 41 and were made once.
+
+## Choosing the slowdown
+
+| `hotspot` | Ratio | Mean CPU | Commit |
+|---|---|---|---|
+| Slowdown 2 (seed 21) | 2.51 | 86% | d28f1c3 |
+| Slowdown 6 | 1.54 | 78% | d6fd9cc |
+
+`mixed` went from 2.58 at slowdown 2 (b809df2, seed 21) to 1.64 at 6. The commits differ too, so the slowdown's own share is unknown. We expected a slowdown of 6 to leave the cores mostly idle. It does not: the workers of `hotspot` used 3,510 CPU seconds in 185 s, against 2,330 in 100 s for the same bytes, so much of the cost grows with time and not with bytes.
+
+A large slowdown distorts the test. At 33 kB/s one frame of 9,000 bytes takes 0.27 s, and the shortest queue of 8 frames 2.2 s, while cep's timers stay as they are. The restart delay of the kill workloads becomes 60 s, which exceeds the 30 s after which a range is reported unavailable, and the testbed counts a worker that exits for that reason as failed.
+
+## Two collapses
+
+| | `hotspot`, 6285e73 | `leader-kill`, 248e45b | `all-kills`, 248e45b |
+|---|---|---|---|
+| CPU seconds withheld by the hypervisor | 1,345 | 1,674 | 60 |
+| Almost no progress | 60 to 120 s, then very little | 50 to 160 s | only during the kills |
+| Starts of a leader after the first | not recorded; all three schedulers used CPU | at least 7, six of them in 37 s | 1 |
+| Mean CPU | 29% | 84% | 49% |
+| CPU seconds of workers, holders | 1,140, 190 | 4,693, 1,036 | 2,630, 519 |
+| Most threads (the limit is 32,768) | 22,932 | 31,665 | 25,908 |
+| Workers that exited with `unreachable` | 5,842 | 2,283 | 86 |
+| Completed | 158 | 708 | 5,913 |
+
+No holder was killed in the first two, so those reports were false. In `leader-kill` the workers and holders used about twice the CPU of `mixed` for 57% of its payload. In `hotspot` the cores were mostly idle, and the two hot holders sent 32 MB in 250 s, 78% of what their links can carry.
+
+A hypothesis, not tested: when the leader is silent, all workers pull directly from the holders. The handshakes saturate the cores or the hot holders' links, heartbeats and probes time out, and the retries sustain the overload. The withheld CPU may be the trigger; `all-kills` includes the same leader kill, and recovered. The 86 reports there are plausible, because 40 holders were down for 60 s, but were not checked against the placement.
+
+## Stalls without faults
+
+Each worker's longest time without a new byte, after its first:
+
+| Workload | Slowdown | p50 | p90 | p99 | Maximum |
+|---|---|---|---|---|---|
+| `hotspot` | 6 | 5.7 s | 9.1 s | 12.5 s | 18.1 s |
+| `mixed` | 6 | 6.4 s | 22.9 s | 23.7 s | 27.2 s |
+| `basins` | 5 | 18.1 s | 23.5 s | 26.2 s | 50.2 s |
+| `staggered` | 3 | 3.0 s | 9.5 s | 20.4 s | 24.4 s |
+| `disjoint` | 2 | 9.1 s | 13.1 s | 15.6 s | 16.8 s |
+| `weak-uplink` | 2 | 4.1 s | 9.7 s | 14.4 s | 20.5 s |
+
+The values cluster at 22 to 24 s whatever the slowdown, which matches `STARVATION_THRESHOLD` (22 s). So a tenth of the workers of `mixed` and `basins` probably get nothing from the leader's plan for that long, and then pull directly. A limit of 2 s on stalls after a kill cannot be judged while requests wait this long for their turn without one.
+
+## The testbed's own limits
+
+- It kills processes one after another and waits for each. The 641 kills of `all-kills` took 7.2 s, during which it took no progress samples. The median stall of 8.0 s in that run is therefore an artefact; only the tail is meaningful.
+- The link counters cannot separate a hot holder's payload from its handshakes and retransmissions. The 5.3 copies of `hotspot` are an upper bound on the payload. They were 2.45 in the run of 100 s at slowdown 2.
