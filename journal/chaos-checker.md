@@ -51,6 +51,7 @@ defects were put into a copy of the product. Each was detected in one run of at 
 | Reports after up to 34.2 s of a holder whose reads blocked during an election | 3 in 20,000 faults. Listing all delays above 26.5 s showed that nearly all had a blocked disk | A blocked read dates the evidence back, and shortens the wait |
 | Reports after up to 35.7 s: no leader, a long backlog, and a holder that answers probes but has an empty or blocked disk | 3 in 23,700 faults | Without a leader, a worker pulls one leaf of each segment ahead of its backlog |
 | After that fix, only the sampled leaves of a deleted file were reported | Read in a timeline; the judge did not flag it (see below) | A denied sample is followed by the rest of its segment |
+| A Python read failed after 31.6 s: its holder had lost its state, all schedulers restarted, and five more faults of replicas followed | The final code: once in 49,500 faults, in a repetition of seed 13, after four new seeds (26,851 faults) had been clean | Open, and not diagnosed. Python reads of a holder without its state often take 26.8 s when there is no leader, so their margin is the smallest |
 
 The later findings occur about once in 5,000 to 10,000 faults, so a clean run of 4,000 says little:
 seeds 11 and 12 had been clean before the first of them. Four machines of 8 cores inject 20,000 faults

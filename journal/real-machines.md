@@ -57,3 +57,5 @@ the machine could not fork, and the run proved nothing. Its leader was never kil
 a failed lookup of the leader was ignored. A rehearsal at a tenth of the size had used 2,350 threads,
 which I had wrongly taken as enough margin. Now one thread supervises all workers of a launcher
 (1,333 threads at a tenth), a failed lookup is recorded, and the judge checks requests in parallel.
+The full size still peaks at 28,700 threads on the machine, more than twice the extrapolation. It has
+no violation, and neither had the same workload on 19 machines.
