@@ -49,3 +49,11 @@ The values cluster at 22 to 24 s whatever the slowdown, which matches `STARVATIO
 
 - It kills processes one after another and waits for each. The 641 kills of `all-kills` took 7.2 s, during which it took no progress samples. The median stall of 8.0 s in that run is therefore an artefact; only the tail is meaningful.
 - The link counters cannot separate a hot holder's payload from its handshakes and retransmissions. The 5.3 copies of `hotspot` are an upper bound on the payload. They were 2.45 in the run of 100 s at slowdown 2.
+
+## Two more runs, on commit 3e11f37
+
+On another machine `leader-kill` completed at 1.83 times the bound. `mixed` with `--delay-ms 5` collapsed
+without any fault: 4,139 workers failed, and those whose logs were read had received about 100 kB of the
+hot region. So the collapse needs no leader kill. The likely trigger is `STARVATION_THRESHOLD`: a slow
+start sends every hot worker to the two holders in the same seconds. Runs at slowdown 2 completed before
+that rule existed. The next trial is to move it into the leader, which knows how many workers wait.
