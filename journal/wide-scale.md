@@ -54,6 +54,8 @@ The values cluster at 22 to 24 s whatever the slowdown, which matches `STARVATIO
 
 On another machine `leader-kill` completed at 1.83 times the bound. `mixed` with `--delay-ms 5` collapsed
 without any fault: 4,139 workers failed, and those whose logs were read had received about 100 kB of the
-hot region. So the collapse needs no leader kill. The likely trigger is `STARVATION_THRESHOLD`: a slow
-start sends every hot worker to the two holders in the same seconds. Runs at slowdown 2 completed before
-that rule existed. The next trial is to move it into the leader, which knows how many workers wait.
+hot region. The first guess was `STARVATION_THRESHOLD`. The logs contradict it: most reports came 25 to
+30 s after the start, from workers that had received a byte in the last 20 s. The schedulers could not
+connect to each other within 2 s and changed leaders, so the testbed's delay processes were probably
+overloaded. The first two collapses also had several leaders or signs of them. The next trials are an
+election timeout that grows after repeated elections, and first probes paced by the number of workers.
