@@ -204,15 +204,16 @@ async fn check_block(
 impl Responder {
     async fn answer_pull(self: Arc<Self>, pull: Pull) -> Result<(), ServeError> {
         let (id, received_at) = (pull.id, Instant::now());
+        let origin = self.state.find_origin(pull.source);
         // A wait for a relay's own source, or behind a backlog, is seldom brief.
-        let is_deferral_likely = matches!(self.state.find_origin(pull.source), Origin::Relay(_))
-            || self.state.send_queue.has_backlog();
+        let is_deferral_likely =
+            matches!(origin, Origin::Relay(_)) || self.state.send_queue.has_backlog();
         let _pending = self.state.contention.add_pull(&self.pending_pull_count);
         let mut prepare = pin!(async {
             tokio::select! {
                 biased;
                 () = self.wait_until_busy(), if pull.is_optional => None,
-                prepared = self.prepare_response(pull) => Some(prepared),
+                prepared = self.prepare_response(origin, pull) => Some(prepared),
             }
         });
         let prompt = if is_deferral_likely {
@@ -257,9 +258,10 @@ impl Responder {
     /// Waits for the data of `pull`, reads it, and waits for the link.
     async fn prepare_response(
         &self,
+        origin: Origin<'_>,
         pull: Pull,
     ) -> (Response, Admission<'_>, Option<SemaphorePermit<'_>>) {
-        let (origin, precedence) = (self.state.find_origin(pull.source), Precedence::from(&pull));
+        let precedence = Precedence::from(&pull);
         let lacking = match &origin {
             Origin::Relay(receiver) => relay::wait_for_leaves(receiver, &pull).await,
             _ => Vec::new(),
