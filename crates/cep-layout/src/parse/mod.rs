@@ -46,6 +46,12 @@ pub enum ParseError {
         "column {column:?} has the number {value:?}; rename it to stride or count, or remove it"
     )]
     UnknownColumn { column: String, value: String },
+    #[error("a quoted field continues over rows of ranges; close or remove its quote")]
+    UnclosedQuote,
+    #[error("the header follows a row that is a range; move that row down, or remove it")]
+    RangeBeforeHeader,
+    #[error("a stride and a count of 0 select nothing; for a single run, leave both empty")]
+    ZeroStrideAndCount,
     #[error("file name {0:?} is not UTF-8; save the selection file as UTF-8")]
     InvalidEncoding(String),
     #[error("it is not a text file; save a workbook as CSV in UTF-8")]

@@ -14,13 +14,10 @@ pub(super) fn parse_spreadsheet_size(text: &str) -> Result<u64, ParseError> {
     parse_number(text, false)
 }
 
-/// Parses a duration such as `500ms`, `30s` or `1h 30m`. A number without a unit is in seconds.
+/// Parses a duration such as `500ms`, `30s` or `1h 30m`. A bare number is in seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, ParseError> {
-    let unit = if text.trim().ends_with(|c: char| c.is_ascii_digit()) {
-        "s"
-    } else {
-        ""
-    };
+    let has_unit = text.contains(char::is_alphabetic);
+    let unit = if has_unit { "" } else { "s" };
     humantime::parse_duration(&format!("{}{unit}", text.trim()))
         .map_err(|_| ParseError::InvalidDuration(text.to_owned()))
 }

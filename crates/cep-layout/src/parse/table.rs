@@ -1,7 +1,7 @@
 //! CSV selection files, as programs and spreadsheets save them.
 //!
 //! A row is skipped only if it cannot be a range: it is empty, a comment, or a title before the
-//! first range. Any other row that does not parse is an error.
+//! first range. Any other row that does not parse is an error, and so is one that could be misread.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +33,11 @@ pub(super) fn parse_table(text: &str) -> Result<Vec<NamedPattern>, ParseError> {
         let record = record?;
         let row = get_fields(&record);
         let may_be_title = header.is_none() && patterns.is_empty();
-        let result = if is_header(&row) {
+        let result = if row.iter().any(|field| has_quoted_range(field, delimiter)) {
+            Err(ParseError::UnclosedQuote)
+        } else if is_header(&row) && header.is_none() && !patterns.is_empty() {
+            Err(ParseError::RangeBeforeHeader)
+        } else if is_header(&row) {
             Header::parse(&row).map(|parsed| header = Some(parsed))
         } else if is_ignored(&row, may_be_title, has_header) {
             Ok(())
@@ -56,10 +60,22 @@ pub(super) fn parse_table(text: &str) -> Result<Vec<NamedPattern>, ParseError> {
     Ok(patterns)
 }
 
-/// Replaces each run of spaces between two fields with a tab.
+/// Replaces each run of spaces between two fields with a tab. A leading `# ` is not a field.
 fn replace_spaces(text: &str) -> String {
-    let join_fields = |line: &str| line.split_whitespace().collect::<Vec<_>>().join("\t") + "\n";
-    text.lines().map(join_fields).collect()
+    let join_fields = |line: &str| {
+        let line = line.split_whitespace().collect::<Vec<_>>().join("\t") + "\n";
+        line.strip_prefix("#\t")
+            .map(|rest| format!("# {rest}"))
+            .unwrap_or(line)
+    };
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    lines.map(join_fields).collect()
+}
+
+/// Returns whether a later line of `field` is a range: a stray quote has swallowed the next rows.
+fn has_quoted_range(field: &str, delimiter: u8) -> bool {
+    let later_lines = field.split_once(['\r', '\n']);
+    later_lines.is_some_and(|(_, lines)| score_delimiter(lines, delimiter).1[0] > 0)
 }
 
 fn read_records(text: &str, delimiter: u8) -> csv::StringRecordsIntoIter<&[u8]> {
@@ -85,11 +101,11 @@ fn find_line(text: &str, offset: usize) -> usize {
 }
 
 /// Returns the trimmed fields without trailing empty ones. The reader keeps the quotes of a field
-/// that starts with a space.
+/// that starts with a space, and the byte order marks of concatenated files.
 fn get_fields(record: &csv::StringRecord) -> Vec<&str> {
     let mut fields: Vec<_> = record
         .iter()
-        .map(str::trim)
+        .map(|field| field.trim_start_matches('\u{feff}').trim())
         .map(|field| {
             field
                 .strip_prefix('"')
@@ -146,7 +162,8 @@ fn is_ignored(row: &[&str], may_be_title: bool, has_header: bool) -> bool {
             .iter()
             .all(|&other| score_delimiter(first, other).1[0] == 0);
     let is_title = may_be_title && (has_header || is_single_text);
-    (is_title || first.starts_with('#')) && count_numbers(row) < 2
+    // `#a.bin,0,10` may be a range of the file `#a.bin`.
+    first.starts_with("# ") || ((is_title || first.starts_with('#')) && count_numbers(row) < 2)
 }
 
 /// Parses a row whose columns are in the standard order.
@@ -161,7 +178,16 @@ fn parse_row(row: &[&str]) -> Result<NamedPattern, ParseError> {
         }
         numbers => ("", numbers),
     };
-    name_pattern(file, parse_pattern(numbers, parse_spreadsheet_size)?)
+    parse_range(file, numbers)
+}
+
+fn parse_range(file: &str, numbers: &[&str]) -> Result<NamedPattern, ParseError> {
+    let pattern = parse_pattern(numbers, parse_spreadsheet_size)?;
+    // Zeros are a common filler of unused columns, and would drop the row.
+    if pattern.length() > 0 && pattern.dimensions().contains(&(0, 0)) {
+        return Err(ParseError::ZeroStrideAndCount);
+    }
+    name_pattern(file, pattern)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -273,9 +299,6 @@ impl Header {
         let mut pairs = self.pairs.iter().map(|pair| pair.map(get_field));
         let mut numbers = Vec::from(pairs.next().unwrap_or_default());
         numbers.extend(pairs.filter(|pair| *pair != ["", ""]).flatten());
-        name_pattern(
-            self.file.map_or("", get_field),
-            parse_pattern(&numbers, parse_spreadsheet_size)?,
-        )
+        parse_range(self.file.map_or("", get_field), &numbers)
     }
 }

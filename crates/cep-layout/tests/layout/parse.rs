@@ -30,6 +30,9 @@ fn equivalent_files_give_the_same_patterns() {
         "\u{feff}file,offset,length,stride,count\r\na.nc,1024.0,\"2,000,000\",,\r\n,,,,\r\nb.nc,0,640,2880,120\r\n",
         "Run 7, basin;;\nCOUNT;Length;File name;Stride;Offset (bytes);Note\n;2.000.000;a.nc;;1024,00;all\n120;640;b.nc;2 880;0",
         "\tfile\toffset\tlength\tstride_1\tcount_1\r0\ta.nc\t1024\t2000000\r1\tb.nc\t0\t640\t2880\t120\r",
+        "# file offset length stride count\ra.nc 1024 2000000\r# rows 1 to 120\rb.nc 0 640 2880 120\r",
+        "\u{feff}a.nc,1024,2000000\n# c.nc,0,5\n\u{feff}b.nc,0,640,2880,120",
+        "file,offset,length,stride,count,note\na.nc,1024,2MB,,,\"two\nlines\"\nb.nc,0,640,2880,120",
     ];
     for file in files {
         assert_eq!(format_patterns(file.as_bytes()), expected, "{file:?}");
@@ -40,6 +43,8 @@ fn equivalent_files_give_the_same_patterns() {
         format_patterns(b"0,5\n10,5,20,2,100,3"),
         "=0:5 =10:5:20:2:100:3"
     );
+    assert_eq!(format_patterns(b"0 5\r10 5\r"), "=0:5 =10:5");
+    assert_eq!(format_patterns(b"#a.nc,0,5"), "#a.nc=0:5");
     assert_eq!(
         format_patterns(b"count2,count1,stride1,stride2,offset,length\n3,2,20,100,10,5"),
         "=10:5:20:2:100:3"
@@ -48,7 +53,7 @@ fn equivalent_files_give_the_same_patterns() {
 
 #[test]
 fn ambiguous_or_invalid_files_name_line_and_value() {
-    let cases: [(&[u8], &str); 15] = [
+    let cases: [(&[u8], &str); 19] = [
         (b"PK\x03\x04\x14\0", "not a text file"),
         (b"0 5\n\n7 many", "line 3: invalid number \"many\""),
         (
@@ -77,6 +82,13 @@ fn ambiguous_or_invalid_files_name_line_and_value() {
             b"offset,length\n0,1,234",
             "line 2: column \"3\" has the number \"234\"",
         ),
+        (
+            b"offset,length,note\n0,1,\"a\n5,1,b",
+            "line 2: a quoted field",
+        ),
+        (b"0,1\n# a,\"b\n5,1", "line 2: a quoted field"),
+        (b"120,26\noffset,length\n0,1", "line 2: the header follows"),
+        (b"0,1,4,2\n9,1,0,0", "line 2: a stride and a count of 0"),
         (b"\xe9.nc,0,1", "line 1: file name"),
         (b"[[0, 1],\n[0, 1, 9223372036854775808, 3]]", "overflows"),
     ];
@@ -126,5 +138,7 @@ fn sizes_ranges_and_durations_accept_units() {
             Duration::from_millis(expected_ms)
         );
     }
-    assert!(parse_duration("-1s").is_err());
+    for text in ["-1s", "1h30", ""] {
+        assert!(parse_duration(text).is_err(), "{text:?}");
+    }
 }
