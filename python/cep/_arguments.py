@@ -28,9 +28,9 @@ def find_config(config: PathArgument | None) -> str:
     return os.path.abspath(os.path.expanduser(path))
 
 
-def split_url(url: str) -> tuple[str, str]:
+def split_url(url: PathArgument) -> tuple[str, str]:
     """Splits `[cep://]NAME@VERSION[/path]` into the version and the path."""
-    version, _, path = url.removeprefix("cep://").lstrip("/").partition("/")
+    version, _, path = os.fspath(url).removeprefix("cep://").lstrip("/").partition("/")
     return version, path.strip("/")
 
 

@@ -32,6 +32,12 @@ def find_indexes(
             )
         indexes[dimension] = values
 
+    for name, indexer in (*positions.items(), *labels.items()):
+        if isinstance(indexer, xr.DataArray | xr.Variable) and indexer.dims not in ((), (name,)):
+            raise InvalidRequestError(
+                f"the indexer of {name!r} has the dimensions {indexer.dims}, but pointwise "
+                "selection is not supported; pass its values, and select from the result"
+            )
     for name, position in positions.items():
         if name not in dataset.sizes:
             raise KeyError(f"isel names {name!r}; the dimensions are {list(dataset.sizes)}")
@@ -72,7 +78,10 @@ def _search_index(coordinate: xr.DataArray, label: object) -> NDArray[np.intp]:
 
 
 def _needs_wrapping(coordinate: xr.DataArray, label: slice) -> bool:
-    """Returns whether `label` is a range of longitudes that leaves the convention of the grid."""
+    """Returns whether `label` is a range of longitudes that a plain slice of the grid would miss.
+
+    It leaves the convention of the grid, or the grid itself wraps, as in 170, 180, -170.
+    """
     attributes = coordinate.attrs
     units = str(attributes.get("units", "degrees"))
     is_longitude = (
@@ -80,9 +89,13 @@ def _needs_wrapping(coordinate: xr.DataArray, label: slice) -> bool:
         or attributes.get("standard_name") == "longitude"
         or (coordinate.name in ("lon", "longitude") and units.lower().startswith("deg"))
     )
-    if not is_longitude or label.start is None or label.stop is None or coordinate.size == 0:
+    if not is_longitude or coordinate.size == 0:
+        return False
+    if any(bound is None or math.isinf(bound) for bound in (label.start, label.stop)):
         return False
     values = coordinate.values
+    if values.ndim == 1 and np.any(values[1:] > values[:-1]) and np.any(values[1:] < values[:-1]):
+        return True
     lowest, highest = np.nanmin(values), np.nanmax(values)
     west = -_FULL_CIRCLE_DEGREES / 2 if lowest < 0 else 0
     east = west + _FULL_CIRCLE_DEGREES
@@ -109,6 +122,10 @@ def _match_longitudes(values: NDArray[Any], label: slice) -> tuple[NDArray[np.bo
 
 def _build_mask(coordinate: xr.DataArray, label: object) -> xr.Variable:
     """Returns where a coordinate without an index, such as a curvilinear one, lies in `label`."""
+    if coordinate.ndim == 0:
+        raise InvalidRequestError(
+            f"coordinate {coordinate.name!r} is a scalar, so sel cannot use it"
+        )
     if not isinstance(label, slice) or label.step is not None:
         raise InvalidRequestError(
             f"coordinate {coordinate.name!r} has no index, so it needs slice(start, stop), "

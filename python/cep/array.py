@@ -46,13 +46,13 @@ def read_array(
     if order not in ("C", "F"):
         raise InvalidRequestError(f"order is {order!r}; expected 'C' or 'F'")
 
-    filesystem = CepFileSystem(config)
+    client = CepFileSystem(config).client
     # A wrong shape or dtype would otherwise go unnoticed whenever the slice fits the file.
     end = offset + math.prod(lengths) * dtype.itemsize
-    if end > (size := filesystem.info(url)["size"]):
+    if (size := client.stat(url).size) is not None and end > size:
         raise InvalidRequestError(f"the array ends at byte {end}, but {url} has {size} bytes")
     array = StoredArray.from_shape(offset, dtype, lengths, order)
-    return read_indexed(filesystem.client, url, array, lengths, index)
+    return read_indexed(client, url, array, lengths, index)
 
 
 def read_indexed(

@@ -1,6 +1,7 @@
 """The blocking client: publish, seal, list, and read into memory or to a file."""
 
 from collections.abc import Iterable
+from os.path import expanduser
 from typing import NamedTuple
 
 from cep import _native
@@ -102,6 +103,7 @@ class Client:
             patterns: The ranges of `path` that are valid.
         """
         selection = None if patterns is None else convert_patterns(patterns)
+        path, node_directory = expanduser(path), expanduser(node_directory)
         operation = self.binding.publish(
             version, path, node_directory, file_name, offset, file_size, selection
         )
@@ -173,7 +175,7 @@ class Client:
         selection = [] if patterns is None else convert_patterns(patterns)
         if patterns is not None and not selection:
             raise InvalidRequestError("patterns is empty; pass None to download whole files")
-        paths = [path] if path else []
+        paths, output = [path] if path else [], expanduser(output)
         return Download(*self.binding.download(version, paths, selection, output, overwrite).wait())
 
     def get_statistics(self) -> Statistics:

@@ -98,6 +98,15 @@ def test_downloads_and_resumes(url: str, content: bytes, tmp_path: Path) -> None
     assert output.read_bytes() == content[1:3] + content[11:13]
 
 
+def test_accepts_path_objects_and_the_home_directory(
+    url: str, content: bytes, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.chdir(tmp_path)
+    cep.Client().download(Path(url.removeprefix("cep://")), "~/output")
+    assert (tmp_path / "output").read_bytes() == content
+
+
 @pytest.mark.parametrize(
     "pattern", [(3_000_000, 2), (0, 1, 1 << 62, 9), (0, 1, 2), (-1, 5), (), (1 << 70, 1)]
 )

@@ -5,8 +5,10 @@ import pytest
 import xarray as xr
 
 from cep._coordinates import find_indexes
+from cep.errors import InvalidRequestError
 
 EASTERN, CENTERED, SHIFTED = [0, 90, 180, 270], [-180, -90, 0, 90], [20, 110, 200, 290, 370]
+UNSORTED = [0, 90, -180, -90]
 
 
 @pytest.mark.parametrize(
@@ -22,6 +24,9 @@ EASTERN, CENTERED, SHIFTED = [0, 90, 180, 270], [-180, -90, 0, 90], [20, 110, 20
         (CENTERED, slice(90, -90), [90, -180, -90]),
         (CENTERED, slice(270, 360), [-90, 0]),
         (SHIFTED, slice(0, 30), [370, 20]),
+        (UNSORTED, slice(-90, 90), [-90, 0, 90]),
+        (UNSORTED, slice(-100, 10), [-90, 0]),
+        (EASTERN, slice(-np.inf, 90), [0, 90]),
         ([0.1, 180.1, 359.9], slice(359.9, 0.1), [359.9, 0.1]),
     ],
 )
@@ -40,3 +45,12 @@ def test_longitudes_in_other_units_do_not_wrap() -> None:
 def test_curvilinear_range_in_either_direction(label: slice) -> None:
     dataset = xr.Dataset(coords={"nav_lat": (("y", "x"), [[-20, -10], [-10, 0], [10, 20]])})
     assert find_indexes(dataset, {"nav_lat": label}, {})["y"].tolist() == [1, 2]
+
+
+def test_pointwise_indexers_and_scalar_coordinates_are_rejected() -> None:
+    dataset = xr.Dataset(coords={"lon": EASTERN, "depth": 500})
+    assert find_indexes(dataset, {"lon": dataset.lon[1:3]}, {})["lon"].tolist() == [1, 2]
+    with pytest.raises(InvalidRequestError, match="pointwise"):
+        find_indexes(dataset, {"lon": xr.DataArray([0, 90], dims="station")}, {})
+    with pytest.raises(InvalidRequestError, match="'depth' is a scalar"):
+        find_indexes(dataset, {"depth": slice(0, 200)}, {})

@@ -161,6 +161,7 @@ def test_curvilinear_grid_of_a_real_file(cluster: LocalCluster) -> None:
 def test_reports_invalid_arguments(cluster: LocalCluster, tmp_path: Path) -> None:
     WRITERS["contiguous.nc"](build_snapshot(2, 30), tmp_path / "a.nc")
     (tmp_path / "text").write_text("not a dataset")
+    (tmp_path / "truncated.nc").write_bytes(b"CDF\x01\0\0")
     version = cluster.publish_path(tmp_path)
     url = f"{version}/a.nc"
     for options in ({"variables": "absent"}, {"sel": {"absent": 1}}, {"isel": {"absent": 1}}):
@@ -170,5 +171,9 @@ def test_reports_invalid_arguments(cluster: LocalCluster, tmp_path: Path) -> Non
         cep.read_dataset(url, sel={"depth": 0}, isel={"depth": 0})
     with pytest.raises(cep.InvalidRequestError, match="not a NetCDF file"):
         cep.read_dataset(f"{version}/text")
+    with pytest.raises(cep.InvalidRequestError, match="NetCDF-3 header"):
+        cep.read_dataset(f"{version}/truncated.nc")
     with pytest.raises(FileNotFoundError):
         cep.read_dataset(f"{version}/absent.nc")
+    with pytest.raises(cep.VersionNotFoundError):
+        cep.read_dataset("absent@v1/a.nc")

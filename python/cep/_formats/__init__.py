@@ -29,7 +29,7 @@ class Source(Protocol):
 
 def open_source(filesystem: CepFileSystem, url: str) -> AbstractContextManager[Source]:
     """Opens the dataset at `url`: a Zarr group if it is a directory, and NetCDF otherwise."""
-    if filesystem.info(url)["type"] == "directory":
+    if filesystem.client.stat(url).size is None:
         from cep._formats.zarr import open_zarr
 
         return open_zarr(filesystem, url)

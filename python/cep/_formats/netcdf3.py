@@ -17,7 +17,7 @@ from cep._formats import METADATA_BLOCK_BYTES, Selections
 from cep._strided import StoredArray, convert_to_native_order, read_stored_arrays
 from cep.array import read_indexed
 from cep.client import Client
-from cep.errors import InvalidRequestError
+from cep.errors import CepError, InvalidRequestError
 from cep.filesystem import CepFileSystem
 
 _SUPPORTED_SIGNATURES = (b"CDF\x01", b"CDF\x02")
@@ -109,7 +109,15 @@ def open_netcdf3(filesystem: CepFileSystem, url: str) -> Iterator[_NetCdf3Source
                 "64-bit offset formats are supported, and not CDF-5"
             )
         file.seek(0)
-        yield _NetCdf3Source(filesystem.client, url, _Header(file, mmap=False))
+        try:
+            header = _Header(file, mmap=False)
+        except CepError:
+            raise
+        except (LookupError, ValueError) as error:
+            raise InvalidRequestError(
+                f"{url} has a truncated or invalid NetCDF-3 header"
+            ) from error
+        yield _NetCdf3Source(filesystem.client, url, header)
 
 
 def _count_record_bytes(variables: Mapping[str, _Variable]) -> int:
