@@ -14,18 +14,12 @@ pub trait TreeSource {
 
     /// Returns the hash of `node` if it is stored and valid for this tree.
     ///
-    /// Otherwise the hash is computed: from the node's children above
-    /// [`get_stored_level`](Self::get_stored_level), and from its bytes at or below that level. A
-    /// holder therefore returns `None` for the nodes that a segment boundary cuts.
+    /// Otherwise the hash is computed: from the node's children above [`GROUP_LEVEL`], and from its
+    /// bytes at or below that level.
     fn get_stored_hash(&mut self, node: Node) -> Result<Option<Hash>, Self::Error>;
 
     /// Appends the bytes at the file offsets `offsets` to `output`.
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> Result<(), Self::Error>;
-
-    /// Returns the lowest level whose hashes are stored as a rule.
-    fn get_stored_level(&self) -> u8 {
-        GROUP_LEVEL
-    }
 
     /// Returns the members of `leaves` whose bytes can be read. A source that lacks some must store
     /// the hash of every sibling of the leaves that it has.
@@ -69,7 +63,7 @@ pub fn compute_hashes<S: TreeSource>(
     for (&node, hash) in nodes.iter().zip(&mut hashes) {
         match source.get_stored_hash(node)? {
             Some(stored_hash) => *hash = stored_hash,
-            None if node.level > source.get_stored_level() => {
+            None if node.level > GROUP_LEVEL => {
                 *hash = hash_children(tree, node, source)?;
             }
             None => low_nodes.push((node, hash)),

@@ -16,6 +16,7 @@ use super::connection::{Refusal, STALL_TIMEOUT};
 use super::holders::{HolderPool, MAX_CONNECTION_COUNT};
 use super::locations::LocatedSegment;
 use super::packed::FileSelection;
+use crate::transfer::resume_panic;
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
@@ -203,12 +204,8 @@ async fn verify_block(block: &PlannedBlock<'_>, payload: Bytes) -> Result<BlockD
         return verify_payload(&record.extent, &record.root, leaves, payload);
     }
     let (extent, root, leaves) = (record.extent.clone(), record.root, leaves.clone());
-    match tokio::spawn(async move { verify_payload(&extent, &root, &leaves, payload) }).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this future.
-        Err(_) => std::future::pending().await,
-    }
+    let task = tokio::spawn(async move { verify_payload(&extent, &root, &leaves, payload) });
+    resume_panic(task.await).await
 }
 
 fn verify_payload(

@@ -35,7 +35,6 @@ impl BlockFetcher {
             runtime: Handle::current(),
             version: records.version.id,
             addresses: records.addresses.clone(),
-
             connection: None,
         }
     }

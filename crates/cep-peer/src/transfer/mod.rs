@@ -162,7 +162,7 @@ async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + '
 }
 
 /// Returns the value of a task that has ended, and continues its panic.
-async fn resume_panic<T>(result: Result<T, JoinError>) -> T {
+pub(crate) async fn resume_panic<T>(result: Result<T, JoinError>) -> T {
     match result {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

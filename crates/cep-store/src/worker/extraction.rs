@@ -25,11 +25,8 @@ impl WorkerStore {
 
     /// Returns `None` if `extent` is too complex to intersect with the request.
     fn count_held_bytes(&self, file: FileId, extent: &Extent) -> Option<u64> {
-        let segments = self.layout.segments();
-        let first_index = segments.partition_point(|segment| segment.file < file);
-        let segments = segments[first_index..].iter();
         let mut byte_count = 0;
-        for segment in segments.take_while(|segment| segment.file == file) {
+        for segment in self.get_file_segments(file) {
             let selected = self.layout.get_selected_extent(segment.id);
             let common = selected.intersect(extent).ok()?;
             let index = self.index.lock();

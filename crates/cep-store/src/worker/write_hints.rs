@@ -49,7 +49,7 @@ pub(super) fn write_and_start_writeback(file: &File, offset: u64, data: &[u8]) -
 
 /// Starts writing the dirty pages of `offsets` to the disk. The next fsync reports any error.
 #[expect(unsafe_code, reason = "no safe binding has sync_file_range")]
-pub(super) fn start_writeback(file: &File, offsets: Range<u64>) {
+fn start_writeback(file: &File, offsets: Range<u64>) {
     let (start, length) = (offsets.start as i64, (offsets.end - offsets.start) as i64);
     // SAFETY: the call takes no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, libc::SYNC_FILE_RANGE_WRITE) };
