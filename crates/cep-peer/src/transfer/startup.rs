@@ -118,6 +118,10 @@ async fn open_store(
     let query = match (result, previous) {
         (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
             let started = verify_offline(lock, previous, error).await?;
+            if *has_index {
+                let store = started.store.clone();
+                run_blocking(move || store.write_index()).await?;
+            }
             return Ok(Opened::VerifiedOffline(started));
         }
         (result, _) => result?,

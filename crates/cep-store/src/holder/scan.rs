@@ -120,7 +120,7 @@ impl PublicationSource {
         let entries = WalkDir::new(root).follow_links(true).into_iter();
         let (mut files, mut external_links) = (Vec::new(), Vec::new());
         for entry in entries.filter_entry(|entry| entry.path() != excluded) {
-            let entry = entry.map_err(create_input_error)?;
+            let entry = entry.map_err(describe_walk_error)?;
             let path = resolve_link(&entry)?;
             if entry.path_is_symlink() && !path.starts_with(root) {
                 external_links.push((entry.path().to_owned(), path.clone()));
@@ -241,6 +241,15 @@ fn resolve_link(entry: &DirEntry) -> Result<PathBuf, IoError> {
         path.canonicalize().context("resolve", path)
     } else {
         Ok(path.to_owned())
+    }
+}
+
+fn describe_walk_error(error: walkdir::Error) -> HolderError {
+    match error.path() {
+        Some(path) if path.is_symlink() && !path.exists() => {
+            create_input_error(format!("symbolic link {path:?} has no accessible target"))
+        }
+        _ => create_input_error(error),
     }
 }
 

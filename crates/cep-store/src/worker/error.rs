@@ -6,16 +6,20 @@ use cep_proof::ProofError;
 
 use crate::IoError;
 
+/// Users expect a merge, so each message that suggests `--overwrite` for an output says otherwise.
+const OVERWRITE_ADVICE: &str =
+    "--overwrite replaces it, and deletes a directory with all files in it";
+
 /// Why a store operation failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("cannot use {path:?} as the output: {reason}")]
     InvalidOutput { path: PathBuf, reason: &'static str },
-    #[error("{path:?} already exists; use --overwrite to replace it")]
+    #[error("{path:?} already exists; {OVERWRITE_ADVICE}")]
     OutputExists { path: PathBuf },
     #[error("{path:?} holds the state of another request; use --overwrite to discard it")]
     OtherRequest { path: PathBuf },
-    #[error("{path:?} does not match its request: {reason}; get it again with --overwrite")]
+    #[error("{path:?} does not match its request: {reason}; `cep get` with {OVERWRITE_ADVICE}")]
     OutputMismatch { path: PathBuf, reason: String },
     #[error("{path:?} is missing or damaged, so the output cannot be verified")]
     NoState { path: PathBuf },

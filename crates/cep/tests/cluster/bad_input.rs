@@ -57,7 +57,7 @@ fn existing_output_is_replaced_only_with_overwrite() {
 
     cluster
         .cep("get ocean@v1 --output foreign")
-        .expect_failure(2, &["foreign", "--overwrite"]);
+        .expect_failure(2, &["foreign", "--overwrite", "deletes a directory"]);
     cluster
         .cep("get ocean@v1 --output other")
         .expect_failure(2, &["other", "--overwrite"]);
@@ -101,6 +101,15 @@ fn failed_seal_names_the_ranges_and_leaves_the_version_open() {
     cluster.cep("seal ocean@v1").expect_success();
 
     cluster.assert_download(&content);
+}
+
+#[test]
+fn dangling_link_fails_a_publication() {
+    Cluster::start(1)
+        .build_script(
+            "mkdir run; ln -s absent run/latest; cep publish a@1 run --node cluster/node-0",
+        )
+        .expect_failure(2, &["symbolic link", "latest"]);
 }
 
 #[test]

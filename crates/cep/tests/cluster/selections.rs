@@ -161,6 +161,8 @@ fn rerun_and_verify_check_a_complete_output() {
     assert_eq!(summary["resumed_bytes"], 30_000);
     cluster.cep("cluster down cluster").expect_success();
     cluster.cep("verify output").expect_success();
+    cluster.cep(&format!("{command} --index")).expect_success();
+    assert!(cluster.get_path("output.index.json").is_file());
 
     flip_byte(&cluster.get_path("output"), 12_345);
     cluster.cep("verify output").expect_failure(1, &["output"]);
