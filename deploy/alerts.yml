@@ -3,7 +3,7 @@ groups:
   - name: cep
     rules:
       - alert: CepNoLeader
-        expr: max(cep_is_leader) == 0
+        expr: absent(cep_is_leader == 1)
         for: 1m
         annotations:
           summary: No scheduler leads, so new requests fail with status 4.
