@@ -52,6 +52,31 @@ Of 88 variants of three selection files, as spreadsheets and people save them, n
 Columns separated by spaces and exact exponents, which `numpy.savetxt` writes, were refused and are
 now read.
 
+## Faults of the third audit, all fixed
+
+A third model used the command line and Python on a local cluster, with mistakes and untidy input,
+and read the stores, the transport, the proofs and the clients again. All faults but the last two
+were reproduced.
+
+| Fault | Fix |
+|---|---|
+| **A range of longitudes selected its complement** on an unsorted grid such as 0 to 179, -180 to -1, if both bounds were grid values | Such a grid is matched by value |
+| **A selection file lost rows silently**: all rows after an unclosed quote in a note or a comment, and a row with a stride and a count of 0 as fillers | Errors with the line |
+| **A selection file gained bytes silently**: lines that end in CR and have spaces between columns became one strided range, and a title of two numbers above the header became a range | CR ends a line. The title is an error |
+| `read_dataset` took pointwise indexers for an outer product, ignored `sel` on a scalar coordinate, and selected no longitude from `-inf` | Errors; an infinite bound does not wrap |
+| `--timeout 1h30` meant one hour and 30 seconds | Only a bare number counts seconds |
+| The message for an existing directory recommended `--overwrite` without saying that it deletes all files in it | It says so |
+| Comments with two numbers, and the header that `numpy.savetxt` writes, were refused | A row that starts with `# ` is a comment or a header |
+| `Client.download(url, "~/x")` created a directory named `~`, and path objects as URLs raised `AttributeError` | Both work |
+| A dangling link, a truncated NetCDF-3 header, and an unknown version in `read_dataset` gave errors that named another cause | Their own errors |
+| A rerun with `--index` and without a cluster exited with 0 and wrote no index | It writes the index |
+| The alert for a missing leader did not fire when no scheduler could be scraped | It uses `absent` |
+
+Two simplifications were rejected. A read cannot pass its real start to its scheduled request: a direct
+pull that receives for a minute would use up every deadline. The registration cannot have one minimum
+timeout: with 5 s, a read into memory could wait 29.6 s before any scheduling delay, and with 2 s, a
+rerun that has hashed a large output would fail during an ordinary election.
+
 ## Replicas of a part of a segment
 
 | Option | Assessment |
