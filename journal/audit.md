@@ -72,6 +72,9 @@ were reproduced.
 | A rerun with `--index` and without a cluster exited with 0 and wrote no index | It writes the index |
 | The alert for a missing leader did not fire when no scheduler could be scraped | It uses `absent` |
 
+Of 700 generated variants of one selection, with other delimiters, line ends, encodings, quotes and
+titles, none was then misread. 42 were refused, all for a title of several cells without a header.
+
 Two simplifications were rejected. A read cannot pass its real start to its scheduled request: a direct
 pull that receives for a minute would use up every deadline. The registration cannot have one minimum
 timeout: with 5 s, a read into memory could wait 29.6 s before any scheduling delay, and with 2 s, a
