@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use cep_layout::{NodeId, PeerId, RangeSet};
+use cep_layout::{LEAF_BYTES, NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
+use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
 use super::availability::DirectPull;
-use super::coverage::Coverage;
+use super::coverage::{ClaimedBlock, Coverage};
 use super::positions::{PositionSet, clip};
 
 /// Orders the active assignments of a worker. The sequence number is local.
@@ -118,6 +119,29 @@ impl ActiveAssignment {
     /// from a holder, which never waits, so it cannot close a cycle.
     pub fn precedes(&self, child_rank: Rank) -> bool {
         self.get_rank().is_none_or(|rank| rank < child_rank)
+    }
+
+    /// Claims the blocks of the next pull of about `pull_bytes` from the source of `source_index`.
+    ///
+    /// A direct pull waits for positions that are in flight from another source. A range is reported
+    /// only after each of its holders has denied it, so each must get its turn at once.
+    pub fn claim_blocks(
+        &mut self,
+        source_index: usize,
+        coverage: &mut Coverage,
+        pull_bytes: u64,
+    ) -> Vec<ClaimedBlock> {
+        let assigned = &mut self.sources[source_index];
+        // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
+        let shift = (pull_bytes / LEAF_BYTES).ilog2() + assigned.empty_response_count;
+        let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
+        let postponed = match self.message {
+            Some(_) => RangeSet::new(),
+            None => coverage.select_in_flight(&assigned.pending),
+        };
+        let blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+        assigned.pending.extend(postponed.iter());
+        blocks
     }
 
     pub fn has_pending(&self) -> bool {

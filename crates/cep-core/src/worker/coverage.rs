@@ -88,6 +88,14 @@ impl Coverage {
         intersect(&self.in_flight, positions)
     }
 
+    /// Returns those of `pending` that are in flight, in time proportional to the flights.
+    pub fn select_in_flight(&self, pending: &PositionSet) -> RangeSet {
+        let flights = self.in_flight.iter();
+        flights
+            .flat_map(|range| clip(pending, range.clone()))
+            .collect()
+    }
+
     pub fn intersect_unverified(&self, positions: &RangeSet) -> RangeSet {
         intersect(&self.unverified, positions)
     }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, PeerId};
 use cep_messages::dispatch::Rank;
-use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
 use super::assignment::AssignmentKey;
 use super::window::PullLimits;
@@ -113,13 +112,8 @@ impl Worker {
         let evicted = self.sources.take_evicted();
         self.actions
             .extend(evicted.into_iter().map(Action::Disconnect));
-        let assigned = &mut self.assignments.get_mut(&key)?.sources[source_index];
-        // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
-        let shift = (limits.pull_bytes / LEAF_BYTES).ilog2() + assigned.empty_response_count;
-        let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
-        let blocks = self
-            .coverage
-            .claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+        let assignment = self.assignments.get_mut(&key)?;
+        let blocks = assignment.claim_blocks(source_index, &mut self.coverage, limits.pull_bytes);
         let leaf_count: u64 = blocks.iter().map(|block| block.leaves.count()).sum();
         let byte_count = leaf_count * LEAF_BYTES;
         if byte_count == 0 {

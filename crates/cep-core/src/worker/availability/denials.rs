@@ -74,10 +74,6 @@ impl Denials {
         self.select(|denial| denial.is_confirmed)
     }
 
-    pub fn select_unconfirmed(&self) -> RangeSet {
-        self.select(|denial| !denial.is_confirmed)
-    }
-
     pub fn select_by_reason(&self, reason: UnavailableReason) -> RangeSet {
         self.select(|denial| denial.reason == reason)
     }

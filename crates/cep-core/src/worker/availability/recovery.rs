@@ -15,7 +15,9 @@ use crate::worker::coverage::Coverage;
 const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
 /// A holder that answers is pulled from directly after this long without the leader's word.
 const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
-/// A holder that has returned is pulled from after this long without the leader's word and without
+/// The leader's last status, and its last word about a holder, are overdue after this long.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A holder that has returned without the leader's notice is pulled from after this long without
 /// any byte. Its answer postpones the report, so it must also lead to progress.
 const RETURN_THRESHOLD: Duration = Duration::from_secs(3);
 /// The holders of a range are left alone while its relays' evidence is younger than this.
@@ -57,7 +59,6 @@ impl Availability {
         let returned = self.find_returned(now, coverage);
         let unsupported = subtract_relayed(self.unsupported.union(&returned));
         let lost = subtract_relayed(coverage.intersect_missing(&self.repeatedly_lost));
-        let unconfirmed = self.find_unconfirmed();
         let mut recovery = Recovery {
             unplanned: unsupported
                 .union(&lost)
@@ -71,7 +72,7 @@ impl Availability {
             };
             // A leader paces the retries of a failed holder. The probes of thousands of workers
             // would prolong an overload that has made them fail.
-            let is_retried = holder.is_failing && now >= self.status_at + RETURN_THRESHOLD;
+            let is_retried = holder.is_failing && now >= self.status_at + STATUS_TIMEOUT;
             if recovery.unplanned.is_empty() && !is_retried {
                 continue;
             }
@@ -89,7 +90,7 @@ impl Availability {
                 continue;
             }
             let denied = needed.intersect(&holder.denials.select_all());
-            let retried = holder.take_retry(now, &needed, &unconfirmed, coverage);
+            let retried = holder.take_retry(now, &needed, coverage);
             let pulls = [(needed.subtract(&denied), false), (retried, true)].into_iter();
             let pulls = pulls.filter(|(positions, _)| !positions.is_empty());
             recovery
@@ -140,19 +141,11 @@ impl Availability {
             .flat_map(|holder| coverage.intersect_missing(&holder.positions))
             .collect()
     }
-
-    /// Returns the positions that a reachable holder has denied without confirmation.
-    fn find_unconfirmed(&self) -> RangeSet {
-        let reachable = self.holders.values().filter(|holder| !holder.is_failing);
-        reachable
-            .flat_map(|holder| holder.denials.select_unconfirmed())
-            .collect()
-    }
 }
 
 impl Holder {
     fn is_return_unnoticed(&self, now: Duration) -> bool {
-        self.has_returned && now >= self.reported_live_at + RETURN_THRESHOLD
+        self.has_returned && now >= self.reported_live_at + STATUS_TIMEOUT
     }
 
     fn allows_direct_pulls(&self, now: Duration) -> bool {
@@ -163,28 +156,18 @@ impl Holder {
 
     /// Returns those of `needed` that are to be asked for ahead of all others now: the denied ones,
     /// and samples of the rest if no leader reports on this holder.
-    fn take_retry(
-        &mut self,
-        now: Duration,
-        needed: &RangeSet,
-        unconfirmed: &RangeSet,
-        coverage: &Coverage,
-    ) -> RangeSet {
+    fn take_retry(&mut self, now: Duration, needed: &RangeSet, coverage: &Coverage) -> RangeSet {
         if now < self.next_retry_at {
             return RangeSet::new();
         }
         let denied = needed.intersect(&self.denials.select_all());
-        // A leaf is in flight from one source at a time, so a holder with a confirmed denial
-        // yields to the replicas that have yet to confirm theirs.
-        let mut retried = denied.subtract(&unconfirmed.intersect(&self.denials.select_confirmed()));
-        let is_unleased = now >= self.reported_live_at + RETURN_THRESHOLD;
-        if is_unleased {
-            let untested = needed.subtract(&denied);
-            retried = retried.union(&self.select_samples(&untested, &coverage.positions));
-        }
+        let is_unleased = now >= self.reported_live_at + STATUS_TIMEOUT;
         if is_unleased || !denied.is_empty() {
             self.next_retry_at = now + DENIAL_RETRY_INTERVAL;
         }
-        retried
+        if !is_unleased {
+            return denied;
+        }
+        denied.union(&self.select_samples(&needed.subtract(&denied), &coverage.positions))
     }
 }

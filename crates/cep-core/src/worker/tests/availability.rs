@@ -205,6 +205,29 @@ fn range_that_two_replicas_have_lost_is_reported() {
 }
 
 #[test]
+fn small_range_that_many_replicas_have_lost_is_reported_in_time() {
+    for replica_count in 1..=8 {
+        let mut scenario = Scenario::new();
+        let mut segments = scenario.layout.segments().to_vec();
+        segments[1].holders = (1..=replica_count).map(NodeId).collect();
+        // A node that loses its state returns at the same address with a new ID.
+        let addresses = (1..=replica_count).map(|index| (NodeId(index), get_source(1).address));
+        scenario
+            .worker
+            .set_holders(scenario.now, &segments, addresses);
+        // The lost range fits one pull, so the replicas must take turns.
+        scenario.assign(1, 0..63, &[2]);
+        scenario.run(TICK, &serve_all);
+        scenario.status = None;
+        scenario.run(Duration::from_secs(24), &|_, _| {
+            Some(BlockOutcome::absent(Absence::NotHeld))
+        });
+        let completion = scenario.worker.get_completion();
+        assert_eq!(completion, Some(Completion::Unavailable), "{replica_count}");
+    }
+}
+
+#[test]
 fn each_of_a_thousand_silent_holders_is_probed_in_time() {
     let mut scenario = Scenario::new();
     let mut segments = scenario.layout.segments().to_vec();
