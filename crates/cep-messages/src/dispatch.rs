@@ -12,6 +12,7 @@
 //!   wait for leaves that one of its own assignments with a lower `rank` has yet to deliver.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use cep_layout::{NodeId, PeerId, RangeSet, Selection, VersionId};
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,9 @@ pub struct Revocation {
     pub cells: RangeSet,
 }
 
+/// The time over which receivers spread their first probes after they have lost their leader.
+pub const PROBE_SPREAD: Duration = Duration::from_secs(8);
+
 /// The leader's current evidence about sources. Every holder that it does not list is live.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceStatus {
@@ -93,6 +97,9 @@ pub struct SourceStatus {
     /// which one has not yet been tried. Needed only for cells whose holders are all silent, or
     /// failing for this receiver.
     pub relayed_cells: RangeSet,
+    /// The live holders whose links cannot carry a handshake with each of their waiting receivers
+    /// within [`PROBE_SPREAD`], and how much longer this status counts as evidence about each.
+    pub probe_delays: Vec<(NodeId, Duration)>,
 }
 
 /// From a receiver to the leader.

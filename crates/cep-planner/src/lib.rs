@@ -18,6 +18,7 @@ mod membership;
 mod pace;
 mod peer;
 mod planner;
+mod probe_delays;
 mod rates;
 mod reports;
 mod request;

@@ -1,14 +1,17 @@
 //! The state of a replica that exists before openraft starts, and that its network layer uses.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use cep_core::recovery::Recovery;
 use cep_messages::raft::{Incarnation, ReplicaId, ReplicaPosition};
 use cep_transport::{Endpoint, SchedulerAddress};
 use openraft::raft::VoteRequest;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::{
+    contact::ContactHistory,
     network::{PeerClient, Refusal},
     storage::Storage,
     types::{TypeConfig, encode_term, get_log_position},
@@ -22,6 +25,7 @@ pub(super) struct ReplicaContext {
     pub storage: Storage,
     pub peers: BTreeMap<ReplicaId, PeerClient>,
     pub recovery: watch::Sender<Recovery>,
+    pub contacts: Mutex<ContactHistory>,
     /// Signals that the current snapshot is unusable and must be rebuilt.
     pub snapshot_request: Notify,
 }
@@ -57,6 +61,7 @@ impl ReplicaContext {
             storage,
             peers,
             recovery: watch::Sender::new(recovery),
+            contacts: Mutex::new(ContactHistory::new(Instant::now())),
             snapshot_request: Notify::new(),
         }
     }
@@ -85,6 +90,13 @@ impl ReplicaContext {
         let peer = peers.find(|&peer| self.get_name(peer).as_deref() == Some(name));
         let own_name = &self.own_address.name;
         peer.ok_or_else(|| Refusal::Invalid(format!("{name:?} is not a peer of {own_name:?}")))
+    }
+
+    /// Returns whether the last leader may be merely slow, and not stopped.
+    pub fn is_leader_awaited(&self) -> bool {
+        let leader = self.contacts.lock().find_awaited_leader(Instant::now());
+        let client = leader.and_then(|leader| self.peers.get(&leader));
+        client.is_some_and(|client| !client.is_stopped())
     }
 
     /// Applies the recovery rule to a vote request from another replica or from this one.

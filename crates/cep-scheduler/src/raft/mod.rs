@@ -3,6 +3,7 @@
 //! The replica runs on a runtime of its own, with the sockets of its connections, so that
 //! thousands of client handshakes cannot delay a heartbeat.
 
+mod contact;
 mod context;
 mod handle;
 mod metadata;

@@ -1,11 +1,15 @@
 //! Background tasks of a running replica: leadership, cluster ID, replacement and snapshots.
 
-use std::{convert::Infallible, time::Duration};
+use std::{
+    convert::Infallible,
+    time::{Duration, Instant},
+};
 
 use cep_messages::session::Leadership;
-use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver};
+use openraft::{Instant as _, RaftMetrics, async_runtime::WatchReceiver};
 
 use super::{
+    contact::Contact,
     context::ReplicaContext,
     metadata::MetadataChange,
     replica::Replica,
@@ -15,7 +19,7 @@ use crate::Error;
 
 /// A leader without a quorum's response for this long stops serving, and a follower without a
 /// message from the leader stops naming it. It exceeds the lease, so that a slow fsync does not
-/// end every session.
+/// end every session. It grows with the tolerance of [`super::contact`].
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -31,6 +35,8 @@ pub(super) async fn publish_changes(replica: &Replica, raft: &Raft) -> Error {
         replica
             .applied_index
             .send_if_modified(|current| std::mem::replace(current, applied_index) != applied_index);
+        let (contacts, contact) = (&replica.context.contacts, get_last_contact(&metrics));
+        contacts.lock().record_poll(Instant::now(), contact);
         let leadership = derive_leadership(replica, &metrics);
         if *replica.leadership.borrow() != leadership {
             let Leadership {
@@ -57,16 +63,25 @@ pub(super) fn has_applied_current_term(metrics: &RaftMetrics<TypeConfig>) -> boo
             .is_some_and(|log_id| log_id.leader_id == metrics.vote.leader_id)
 }
 
-fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Leadership {
-    let context = &replica.context;
-    let is_leader = metrics.state.is_leader();
-    let last_contact = if is_leader {
+fn get_last_contact(metrics: &RaftMetrics<TypeConfig>) -> Option<Contact> {
+    let time = if metrics.state.is_leader() {
         metrics.last_quorum_acked
     } else {
         metrics.last_leader_contact
     };
+    Some(Contact {
+        term: encode_term(&metrics.vote.leader_id),
+        leader: metrics.current_leader?,
+        time: Instant::now() - time?.elapsed(),
+    })
+}
+
+fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Leadership {
+    let context = &replica.context;
+    let is_leader = metrics.state.is_leader();
+    let timeout = CONTACT_TIMEOUT.max(context.contacts.lock().get_tolerance(Instant::now()));
     let has_contact = context.peers.is_empty()
-        || last_contact.is_some_and(|time| time.elapsed() < CONTACT_TIMEOUT);
+        || get_last_contact(metrics).is_some_and(|contact| contact.time.elapsed() < timeout);
     let is_serving = is_leader
         && has_contact
         && has_applied_current_term(metrics)

@@ -24,10 +24,14 @@ pub(super) struct Holder {
     pub address: Option<SocketAddr>,
     pub positions: RangeSet,
     pub denials: Denials,
+    /// Both times are in the future while a `probe_delay` lasts.
     pub evidence_at: Duration,
     pub reported_live_at: Duration,
-    /// Whether the leader's last status lists the holder as silent.
-    pub is_reported_silent: bool,
+    /// How much longer than usual the leader's last word that the holder is live counts.
+    pub probe_delay: Duration,
+    /// The times of the statuses that have listed the holder as silent since it was last live or
+    /// answered, if the last status has.
+    pub reported_silence: Option<Range<Duration>>,
     /// Whether the holder has answered this worker, and has not failed since.
     pub has_answered: bool,
     /// Whether the holder has answered after a failure, and the leader has not called it live since.
@@ -44,6 +48,8 @@ pub(super) struct Holder {
     pub probed_at: Option<Duration>,
     pub next_probe_at: Duration,
     pub next_retry_at: Duration,
+    /// Until this time its missing positions are pulled directly, whatever the leader plans.
+    pub starved_until: Duration,
 }
 
 impl Holder {
@@ -63,15 +69,26 @@ impl Holder {
         }
     }
 
-    pub fn handle_status(&mut self, status_at: Duration, is_silent: bool) {
-        self.is_reported_silent = is_silent;
-        if !is_silent {
-            self.has_returned = false;
-            self.reported_live_at = self.reported_live_at.max(status_at);
-            if !self.is_failing {
-                self.accept_status();
-                self.failing_since = self.probed_at;
-            }
+    pub fn handle_silent_status(&mut self, status_at: Duration) {
+        self.reported_silence
+            .get_or_insert(status_at..status_at)
+            .end = status_at;
+    }
+
+    pub fn handle_live_status(
+        &mut self,
+        now: Duration,
+        status_at: Duration,
+        probe_delay: Duration,
+    ) {
+        self.reported_silence = None;
+        self.has_returned = false;
+        self.probe_delay = probe_delay;
+        self.reported_live_at = status_at + probe_delay;
+        self.evidence_at = self.evidence_at.min(now + probe_delay);
+        if !self.is_failing {
+            self.accept_status();
+            self.failing_since = self.probed_at;
         }
     }
 
@@ -87,6 +104,7 @@ impl Holder {
             self.outage = Some(self.evidence_at..now);
         }
         self.evidence_at = now;
+        self.restart_reported_silence(now);
         self.has_answered = true;
         self.has_returned |= self.is_failing;
         self.is_failing = false;
@@ -142,9 +160,17 @@ impl Holder {
         self.denials.add(now, &denied, reason, threshold);
     }
 
+    fn restart_reported_silence(&mut self, now: Duration) {
+        if let Some(silence) = &mut self.reported_silence {
+            silence.start = now;
+        }
+    }
+
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
-        self.evidence_at = now.min(self.evidence_at + pause);
-        self.reported_live_at = now.min(self.reported_live_at + pause);
+        let shift = |time: Duration| now.min(time + pause).max(time);
+        self.evidence_at = shift(self.evidence_at);
+        self.reported_live_at = shift(self.reported_live_at);
+        self.restart_reported_silence(now);
         self.failing_since = self.probed_at.map(|_| now);
         self.denials = Denials::default();
     }

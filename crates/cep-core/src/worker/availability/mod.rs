@@ -49,8 +49,6 @@ pub(super) struct Availability {
     acknowledged_at: Option<Duration>,
     /// The time of the first check since the acknowledgement or the last verified bytes.
     idle_since: Option<Duration>,
-    /// Until this time every missing position is pulled directly.
-    starved_until: Duration,
     has_queued_probes: bool,
 }
 
@@ -81,7 +79,13 @@ impl Availability {
     pub fn handle_status(&mut self, now: Duration, status: &SourceStatus, positions: &Positions) {
         self.status_at = now.min(self.status_at + MAX_STATUS_INTERVAL);
         for (node, holder) in &mut self.holders {
-            holder.handle_status(self.status_at, status.silent_holders.contains(node));
+            if status.silent_holders.contains(node) {
+                holder.handle_silent_status(self.status_at);
+            } else {
+                let delay = status.probe_delays.iter().find(|(other, _)| other == node);
+                let delay = delay.map_or(Duration::ZERO, |&(_, delay)| delay);
+                holder.handle_live_status(now, self.status_at, delay);
+            }
         }
         let lost = positions.expand_cells(&status.lost_cells);
         self.repeatedly_lost = lost.intersect(&self.lost);

@@ -77,11 +77,13 @@ impl Availability {
                 continue;
             }
             // A live holder of lost positions must say why. Those of a silent one are simply late.
-            let needed = holder.positions.intersect(if holder.is_reported_silent {
-                &unsupported
-            } else {
-                &recovery.unplanned
-            });
+            let needed = holder
+                .positions
+                .intersect(if holder.reported_silence.is_some() {
+                    &unsupported
+                } else {
+                    &recovery.unplanned
+                });
             let is_stale = now >= holder.evidence_at + PROBE_THRESHOLD && !needed.is_empty();
             if is_stale || (is_retried && coverage.has_missing(&holder.positions)) {
                 probed_nodes.push(node);
@@ -106,16 +108,19 @@ impl Availability {
         recovery
     }
 
-    /// Returns all missing positions while the worker is starved, and otherwise none.
+    /// Returns the missing positions of the holders that a starved worker may pull from now.
     fn find_starved(&mut self, now: Duration, coverage: &Coverage) -> RangeSet {
-        if now >= *self.idle_since.get_or_insert(now) + STARVATION_THRESHOLD {
-            self.starved_until = now + STARVATION_PULL_DURATION;
+        let starved_at = *self.idle_since.get_or_insert(now) + STARVATION_THRESHOLD;
+        let mut starved = RangeSet::new();
+        for holder in self.holders.values_mut() {
+            if now >= starved_at + holder.probe_delay {
+                holder.starved_until = now + STARVATION_PULL_DURATION;
+            }
+            if now < holder.starved_until {
+                starved = starved.union(&coverage.intersect_missing(&holder.positions));
+            }
         }
-        if now < self.starved_until {
-            coverage.get_missing()
-        } else {
-            RangeSet::new()
-        }
+        starved
     }
 
     /// Returns the missing positions that every holder has denied or has no recent evidence for.

@@ -1,5 +1,6 @@
 //! Finds the ranges to report as unavailable, and their reasons.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
@@ -16,6 +17,8 @@ pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
 const BLOCKAGE_THRESHOLD: Duration = Duration::from_secs(13);
 /// The same for the evidence of relays, about which the last word can be a whole lease late.
 const RELAY_THRESHOLD: Duration = Duration::from_secs(16);
+/// The same for a holder whose probes are delayed, from the first status that lists it as silent.
+const SILENCE_THRESHOLD: Duration = Duration::from_secs(17);
 /// A holder counts as unreachable only after failing for this long. Evidence can be old merely
 /// because the holder was not needed, and one reset or failed proof must then not end the request.
 pub(super) const FAILURE_THRESHOLD: Duration = Duration::from_secs(4);
@@ -72,7 +75,14 @@ impl Holder {
         } else {
             UNAVAILABLE_THRESHOLD
         };
-        now >= self.evidence_at + threshold
-            && (self.failing_since.is_some_and(has_failed) || self.address.is_none())
+        let has_own_verdict = now >= self.evidence_at + threshold
+            && (self.failing_since.is_some_and(has_failed) || self.address.is_none());
+        has_own_verdict || self.is_unreachable_by_status()
+    }
+
+    /// Returns whether the leader's word replaces the probes that this worker had to delay.
+    fn is_unreachable_by_status(&self) -> bool {
+        let is_long = |silence: &Range<Duration>| silence.end >= silence.start + SILENCE_THRESHOLD;
+        !self.probe_delay.is_zero() && self.reported_silence.as_ref().is_some_and(is_long)
     }
 }

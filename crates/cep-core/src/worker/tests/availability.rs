@@ -51,6 +51,7 @@ fn start_with_lost_segment(relayed: std::ops::Range<u64>) -> Scenario {
         silent_holders: vec![NodeId(1)],
         lost_cells: (25..65).into(),
         relayed_cells: relayed.into(),
+        ..SourceStatus::default()
     });
     scenario
 }

@@ -142,7 +142,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _option: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        if self.context.storage.log.is_election_pending() {
+        if self.context.storage.log.is_election_pending() || self.context.is_leader_awaited() {
             return Ok(VoteResponse::new(decode_term(0), None, false));
         }
         Ok(self.request_vote(request, Request::PreVote).await?)

@@ -1,6 +1,7 @@
 //! The calling side of the Raft service.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use cep_transport::{Connection, Endpoint, SchedulerAddress, Service};
 use parking_lot::Mutex;
@@ -35,6 +36,11 @@ impl RpcError {
             Self::Refused(refusal) => matches!(refusal, Refusal::Invalid(_)),
             Self::Timeout(_) | Self::UnexpectedResponse => false,
         }
+    }
+
+    fn is_connection_refused(&self) -> bool {
+        matches!(self, Self::Transport(cep_transport::Error::Io(error))
+            if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 }
 
@@ -105,6 +111,7 @@ pub(in crate::raft) struct PeerClient {
     idle_connections: Mutex<Vec<RpcConnection>>,
     /// The result of the last connection attempt, so that only changes are logged.
     last_error: Mutex<Option<String>>,
+    is_stopped: AtomicBool,
 }
 
 impl PeerClient {
@@ -121,6 +128,7 @@ impl PeerClient {
             target,
             idle_connections: Mutex::default(),
             last_error: Mutex::default(),
+            is_stopped: AtomicBool::new(false),
         }
     }
 
@@ -132,6 +140,11 @@ impl PeerClient {
             .to_owned()
     }
 
+    /// Returns whether nothing listened at the peer's address at the last connection attempt.
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+
     /// Opens a connection outside the pool.
     pub async fn connect(&self) -> Result<RpcConnection, RpcError> {
         let hello = Hello {
@@ -141,6 +154,8 @@ impl PeerClient {
             metadata: self.identity.get_metadata(),
         };
         let result = RpcConnection::open(&self.endpoint, &self.get_address(), hello).await;
+        let is_refused = result.as_ref().is_err_and(RpcError::is_connection_refused);
+        self.is_stopped.store(is_refused, Ordering::Relaxed);
         self.log_change(result.as_ref().err().map(RpcError::to_string));
         let (connection, metadata) = result?;
         self.identity.learn_addresses(metadata).await;

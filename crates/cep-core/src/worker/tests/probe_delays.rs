@@ -1,0 +1,70 @@
+//! Scenarios with holders whose links are too slow for a handshake with every waiting worker.
+
+use super::*;
+
+const PROBE_DELAY: Duration = Duration::from_secs(100);
+
+/// Returns a scenario whose leader has just delayed the probes of both holders.
+fn start_with_probe_delays() -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.status = Some(SourceStatus {
+        probe_delays: vec![(NodeId(0), PROBE_DELAY), (NodeId(1), PROBE_DELAY)],
+        ..SourceStatus::default()
+    });
+    scenario.run(TICK, &forbid_contact);
+    scenario
+}
+
+fn forbid_contact(source: u16, _: &ClaimedBlock) -> Option<BlockOutcome> {
+    panic!("source {source} got a pull or a probe");
+}
+
+#[test]
+fn worker_without_a_leader_waits_for_its_turn_and_then_pulls() {
+    let mut scenario = start_with_probe_delays();
+    scenario.status = None;
+    scenario.run(PROBE_DELAY / 2, &forbid_contact);
+    // A pause of the worker does not end the delay.
+    scenario.now += Duration::from_secs(2);
+    scenario.run(PROBE_DELAY / 2, &forbid_contact);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    scenario.run(Duration::from_secs(14), &serve_all);
+    scenario.assert_complete();
+}
+
+#[test]
+fn starved_worker_waits_for_its_turn_and_then_pulls() {
+    let mut scenario = start_with_probe_delays();
+    scenario.run(PROBE_DELAY + Duration::from_secs(20), &forbid_contact);
+    scenario.run(Duration::from_secs(5), &serve_all);
+    scenario.assert_complete();
+}
+
+#[test]
+fn word_of_the_leader_reports_a_silent_holder_and_withdraws_the_report() {
+    let mut scenario = start_with_probe_delays();
+    let live_status = scenario.status.replace(SourceStatus {
+        silent_holders: vec![NodeId(1)],
+        probe_delays: vec![(NodeId(0), PROBE_DELAY)],
+        ..SourceStatus::default()
+    });
+    scenario.run(Duration::from_secs(16), &forbid_contact);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    scenario.run(Duration::from_secs(2), &forbid_contact);
+    let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
+    assert_eq!(scenario.list_unavailable().0, expected);
+    scenario.status = live_status;
+    scenario.run(Duration::from_secs(1), &forbid_contact);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
+fn status_without_a_delay_restores_the_usual_deadline() {
+    let mut scenario = start_with_probe_delays();
+    scenario.status = Some(SourceStatus::default());
+    scenario.run(TICK, &forbid_contact);
+    scenario.status = None;
+    scenario.run(Duration::from_secs(21), &|_, _| None);
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
+}

@@ -1,0 +1,78 @@
+//! Spreads the contacts that receivers make on their own with a holder whose link is too slow for
+//! a handshake with each of them. See `journal/unavailability.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cep_layout::{NodeId, PeerId};
+use cep_messages::dispatch::PROBE_SPREAD;
+
+use crate::planner::Planner;
+
+/// What a holder sends in one TLS handshake, with packet headers.
+const HANDSHAKE_BYTES: f64 = 2000.0;
+/// The share of a holder's link that these handshakes may take.
+const LINK_SHARE: f64 = 0.25;
+/// Fewer receivers are never delayed, whatever the estimate of the link's rate.
+const MIN_WAITER_COUNT: usize = 256;
+const MAX_DELAY_S: f64 = 300.0;
+
+impl Planner {
+    /// Returns the holders that `peer` must probe later than usual, each with its delay.
+    pub fn list_probe_delays(&self, peer: PeerId) -> Vec<(NodeId, Duration)> {
+        let Some((_, request)) = self.find_request(peer) else {
+            return Vec::new();
+        };
+        let version = &self.versions[&request.version];
+        let mut delays = BTreeMap::new();
+        for entry in request.entries.iter().filter(|entry| entry.missing != 0) {
+            let waiter_count = version.get_region(entry.region).waiters.len();
+            if waiter_count < MIN_WAITER_COUNT {
+                continue;
+            }
+            for &(holder, _) in version.get_holders(entry.region) {
+                let delay = compute_delay(peer, waiter_count, self.get_upload_rate(holder));
+                if let Some(node) = self.peers[holder].node.filter(|_| !delay.is_zero()) {
+                    let longest = delays.entry(node).or_default();
+                    *longest = delay.max(*longest);
+                }
+            }
+        }
+        delays.into_iter().collect()
+    }
+}
+
+/// Returns the turn of `peer`, in whole seconds, among `waiter_count` receivers of one holder.
+fn compute_delay(peer: PeerId, waiter_count: usize, bytes_per_s: f64) -> Duration {
+    // The multiples of 2^64 divided by the golden ratio spread consecutive IDs evenly.
+    let share = peer.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
+    let total_s = waiter_count as f64 * HANDSHAKE_BYTES / (LINK_SHARE * bytes_per_s);
+    Duration::from_secs((share * total_s.min(MAX_DELAY_S)) as u64).saturating_sub(PROBE_SPREAD)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_delays(bytes_per_s: f64) -> Vec<Duration> {
+        let peers = (1000..7000).map(PeerId);
+        peers
+            .map(|peer| compute_delay(peer, 6000, bytes_per_s))
+            .collect()
+    }
+
+    #[test]
+    fn holder_with_a_fast_link_is_probed_without_delay() {
+        assert!(list_delays(10e6).iter().all(Duration::is_zero));
+    }
+
+    #[test]
+    fn handshakes_of_each_second_fit_a_slow_link() {
+        let (delays, bytes_per_s) = (list_delays(200e3), 200e3);
+        for second in 1..240 {
+            let is_due = |delay: &&Duration| delay.as_secs() == second;
+            let byte_count = delays.iter().filter(is_due).count() as f64 * HANDSHAKE_BYTES;
+            assert!(byte_count < bytes_per_s / 3.0, "{byte_count} at {second} s");
+        }
+    }
+}
