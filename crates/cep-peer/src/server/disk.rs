@@ -13,7 +13,7 @@ use super::connection::Response;
 use super::count_pull_bytes;
 
 /// The limit of concurrent reads, and so of the threads that a blocked disk can occupy.
-const MAX_CONCURRENT_READ_COUNT: usize = 64;
+const MAX_CONCURRENT_READ_COUNT: usize = 16;
 /// A read that takes this long is answered as damaged, so that one blocked file among readable
 /// ones cannot make a request hang.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
