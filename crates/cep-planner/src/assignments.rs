@@ -42,6 +42,8 @@ pub struct ActiveAssignment {
     /// The peer whose backlog includes this assignment, or the null key.
     pub link_owner: PeerKey,
     pub is_direct: bool,
+    /// Whether it only ends a stall. Its receiver then still counts as idle.
+    pub is_keep_alive: bool,
     /// The number of relays above this assignment that were still receiving its cells.
     pub depth: u32,
     pub pieces: Pieces,
@@ -141,6 +143,7 @@ impl Planner {
             source,
             link_owner,
             is_direct: self.holders.contains_key(source),
+            is_keep_alive: false,
             depth: parent.map_or(0, |parent| parent.depth + 1),
             pieces,
             issued_at: self.now,
@@ -206,7 +209,9 @@ impl Planner {
                     entry.assigned = assigned;
                 });
             }
-            self.requests[key].dispatch.last_active_at = self.now;
+            if !assignment.is_keep_alive {
+                self.requests[key].dispatch.last_active_at = self.now;
+            }
         }
         removed
     }

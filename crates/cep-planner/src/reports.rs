@@ -59,7 +59,8 @@ impl Planner {
 
     fn apply_snapshot(&mut self, key: PeerKey, snapshot: &Snapshot) {
         if self.requests[key].shape.is_none() {
-            self.requests[key].dispatch.last_active_at = self.now;
+            let dispatch = &mut self.requests[key].dispatch;
+            (dispatch.last_active_at, dispatch.progressed_at) = (self.now, self.now);
         }
         let cells_hash = FxBuildHasher.hash_one((&snapshot.missing_cells, &snapshot.held_cells));
         let is_unchanged = self.requests[key].snapshot_hash.replace(cells_hash) == Some(cells_hash);
@@ -132,7 +133,10 @@ impl Planner {
 
     fn apply_progress(&mut self, key: PeerKey, progress: &Progress) {
         self.record_download(key, progress);
-        self.requests[key].held_bytes = progress.held_bytes;
+        let request = &mut self.requests[key];
+        if std::mem::replace(&mut request.held_bytes, progress.held_bytes) < progress.held_bytes {
+            request.dispatch.progressed_at = self.now;
+        }
         if !self.requests[key].is_stage {
             self.record_upload_load(key, progress.upload);
         }

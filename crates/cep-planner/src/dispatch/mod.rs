@@ -9,6 +9,7 @@ mod drafting;
 mod fallbacks;
 mod first_copy;
 mod holder_search;
+mod keep_alive;
 mod lost_cells;
 mod offers;
 mod recovery;
@@ -176,6 +177,7 @@ impl Planner {
             }
         }
         self.assign_to_idle_receiver(key);
+        self.assign_keep_alive(key);
         let min_retry_s = self.pace.active_count as f64 / MAX_RETRIES_PER_S;
         let max_retry_s = self.get_max_retry_s();
         let dispatch = &mut self.requests[key].dispatch;

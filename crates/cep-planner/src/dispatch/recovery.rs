@@ -27,7 +27,7 @@ const MAX_EXHAUSTED_RELAY_EXPONENT: usize = 3;
 const IDLE_ROUNDS: f64 = 8.0;
 const IDLE_S: f64 = 4.0;
 /// The backlog from which a source is too busy even for that. It exceeds every other limit.
-const MAX_BUSY_SOURCE_ROUNDS: f64 = 8.0;
+pub(super) const MAX_BUSY_SOURCE_ROUNDS: f64 = 8.0;
 const MAX_LAST_ENTRY_COUNT: usize = 4;
 const IDLE_ENTRY_SAMPLE_COUNT: usize = 4096;
 
@@ -96,7 +96,13 @@ impl Planner {
 
     /// Returns whether the source of `pick` is below `limit_rounds`, and below the limits of a hot
     /// holder if a relay offers some of the cells. `factor` multiplies all limits.
-    fn can_take_more(&self, key: PeerKey, pick: &Pick, limit_rounds: f64, factor: f64) -> bool {
+    pub(super) fn can_take_more(
+        &self,
+        key: PeerKey,
+        pick: &Pick,
+        limit_rounds: f64,
+        factor: f64,
+    ) -> bool {
         let request = &self.requests[key];
         let id = request.entries[pick.entry as usize].region;
         let region = self.versions[&request.version].get_region(id);

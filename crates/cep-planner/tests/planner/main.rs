@@ -10,7 +10,9 @@ use cep_layout::{
     Extent, ManifestBuilder, NodeId, Pattern, PeerId, Placement, RangeSet, Selection, SelectionItem,
 };
 use cep_messages::admin::Bottleneck;
-use cep_messages::dispatch::{Holdings, Progress, Snapshot, WorkerCommand, WorkerReport};
+use cep_messages::dispatch::{
+    Assignment, Holdings, Progress, Snapshot, WorkerCommand, WorkerReport,
+};
 use cep_planner::{Output, Planner};
 use cluster::{Cluster, SEGMENT_BYTES, VERSIONS};
 use rand::Rng;
@@ -123,6 +125,30 @@ fn a_hot_holder_promptly_sends_the_bytes_that_the_only_relay_lacks() {
     }
     add_worker(&mut cluster, 0..41 * CELL_BYTES);
     assert!(cluster.run_until_complete(Duration::from_secs(3)));
+}
+
+#[test]
+fn a_receiver_behind_a_backlog_gets_one_cell_that_passes_the_queue() {
+    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 8]);
+    let workers: Vec<_> = (0..8)
+        .map(|index| {
+            add_worker(
+                &mut cluster,
+                index * SEGMENT_BYTES..(index + 1) * SEGMENT_BYTES,
+            )
+        })
+        .collect();
+    // No receiver runs, so the holder's backlog stays.
+    while cluster.now < Duration::from_secs(12) {
+        cluster.run_planner();
+        cluster.now += Duration::from_millis(250);
+    }
+    for worker in workers {
+        let assignments = cluster.get_assignments(worker);
+        let is_keep_alive =
+            |assignment: &&Assignment| assignment.rank.order == 0 && assignment.cells.count() == 1;
+        assert_eq!(assignments.iter().filter(is_keep_alive).count(), 1);
+    }
 }
 
 #[test]
