@@ -5,6 +5,7 @@
 //! that stays connected to a follower learns of a new leader without polling.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -133,6 +134,16 @@ pub enum Subject {
     Request(RequestId),
     Node(NodeId),
     Stage { holder: PeerId, stage_id: u64 },
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Request(request) => write!(formatter, "request {request}"),
+            Self::Node(node) => write!(formatter, "node {node}"),
+            Self::Stage { stage_id, .. } => write!(formatter, "stage {stage_id}"),
+        }
+    }
 }
 
 /// The parameters of a session.

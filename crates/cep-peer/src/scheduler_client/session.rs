@@ -277,7 +277,8 @@ impl SessionTask {
             CloseReason::LeaseExpired => self.detach(),
             CloseReason::Superseded => {
                 tracing::warn!(
-                    "the session of {:?} was superseded; registering again",
+                    "the session of {} was superseded; registering again. If this repeats, \
+                     another process is running on a copy of its directory",
                     self.subject
                 );
                 self.detach();
