@@ -32,7 +32,7 @@ impl Planner {
             }
             for &(holder, _) in version.get_holders(entry.region) {
                 let delay = compute_delay(peer, waiter_count, self.get_upload_rate(holder));
-                if let Some(node) = self.peers[holder].node.filter(|_| !delay.is_zero()) {
+                if let Some((node, delay)) = self.peers[holder].node.zip(delay) {
                     let longest = delays.entry(node).or_default();
                     *longest = delay.max(*longest);
                 }
@@ -42,12 +42,14 @@ impl Planner {
     }
 }
 
-/// Returns the turn of `peer`, in whole seconds, among `waiter_count` receivers of one holder.
-fn compute_delay(peer: PeerId, waiter_count: usize, bytes_per_s: f64) -> Duration {
+/// Returns the turn of `peer`, in whole seconds, among `waiter_count` receivers of one holder, or
+/// none if its link needs no turns.
+fn compute_delay(peer: PeerId, waiter_count: usize, bytes_per_s: f64) -> Option<Duration> {
     // The multiples of 2^64 divided by the golden ratio spread consecutive IDs evenly.
     let share = peer.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
     let total_s = waiter_count as f64 * HANDSHAKE_BYTES / (LINK_SHARE * bytes_per_s);
-    Duration::from_secs((share * total_s.min(MAX_DELAY_S)) as u64).saturating_sub(PROBE_SPREAD)
+    let turn = Duration::from_secs((share * total_s.min(MAX_DELAY_S)) as u64);
+    (total_s > PROBE_SPREAD.as_secs_f64()).then(|| turn.saturating_sub(PROBE_SPREAD))
 }
 
 #[cfg(test)]
@@ -57,18 +59,19 @@ mod tests {
     fn list_delays(bytes_per_s: f64) -> Vec<Duration> {
         let peers = (1000..7000).map(PeerId);
         peers
-            .map(|peer| compute_delay(peer, 6000, bytes_per_s))
+            .filter_map(|peer| compute_delay(peer, 6000, bytes_per_s))
             .collect()
     }
 
     #[test]
     fn holder_with_a_fast_link_is_probed_without_delay() {
-        assert!(list_delays(10e6).iter().all(Duration::is_zero));
+        assert_eq!(list_delays(10e6), []);
     }
 
     #[test]
     fn handshakes_of_each_second_fit_a_slow_link() {
         let (delays, bytes_per_s) = (list_delays(200e3), 200e3);
+        assert_eq!(delays.len(), 6000);
         for second in 1..240 {
             let is_due = |delay: &&Duration| delay.as_secs() == second;
             let byte_count = delays.iter().filter(is_due).count() as f64 * HANDSHAKE_BYTES;

@@ -27,8 +27,9 @@ pub(super) struct Holder {
     /// Both times are in the future while a `probe_delay` lasts.
     pub evidence_at: Duration,
     pub reported_live_at: Duration,
-    /// How much longer than usual the leader's last word that the holder is live counts.
-    pub probe_delay: Duration,
+    /// Set if the holder is *crowded*: its link is too slow for a handshake with each waiting
+    /// worker. The leader's last word that it is live then counts this much longer.
+    pub probe_delay: Option<Duration>,
     /// The times of the statuses that have listed the holder as silent since it was last live or
     /// answered, if the last status has.
     pub reported_silence: Option<Range<Duration>>,
@@ -79,13 +80,13 @@ impl Holder {
         &mut self,
         now: Duration,
         status_at: Duration,
-        probe_delay: Duration,
+        delay: Option<Duration>,
     ) {
         self.reported_silence = None;
         self.has_returned = false;
-        self.probe_delay = probe_delay;
-        self.reported_live_at = status_at + probe_delay;
-        self.evidence_at = self.evidence_at.min(now + probe_delay);
+        self.probe_delay = delay;
+        self.reported_live_at = status_at + delay.unwrap_or_default();
+        self.evidence_at = self.evidence_at.min(now + delay.unwrap_or_default());
         if !self.is_failing {
             self.accept_status();
             self.failing_since = self.probed_at;

@@ -83,8 +83,7 @@ impl Availability {
                 holder.handle_silent_status(self.status_at);
             } else {
                 let delay = status.probe_delays.iter().find(|(other, _)| other == node);
-                let delay = delay.map_or(Duration::ZERO, |&(_, delay)| delay);
-                holder.handle_live_status(now, self.status_at, delay);
+                holder.handle_live_status(now, self.status_at, delay.map(|&(_, delay)| delay));
             }
         }
         let lost = positions.expand_cells(&status.lost_cells);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
+use cep_messages::dispatch::PROBE_SPREAD;
 
 use super::Availability;
 use super::holder::Holder;
@@ -30,6 +31,9 @@ const FIRST_STATUS_TIMEOUT: Duration = FIRST_STATUS_DELAY.saturating_add(Duratio
 /// thousands of workers may be waiting for the same holder.
 const STARVATION_THRESHOLD: Duration = Duration::from_secs(22);
 const STARVATION_PULL_DURATION: Duration = Duration::from_secs(2);
+/// The bytes of a worker's first pulls over those of a handshake. At a crowded holder, such pulls
+/// would queue ahead of the first copies that all of its workers are waiting for.
+const PULL_DELAY_FACTOR: u32 = 16;
 /// The interval at which a holder is asked again for the ranges that it has denied, and sampled.
 const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -88,6 +92,11 @@ impl Availability {
             if is_stale || (is_retried && coverage.has_missing(&holder.positions)) {
                 probed_nodes.push(node);
             }
+            let needed = if holder.is_pull_delayed(now) {
+                needed.intersect(&lost)
+            } else {
+                needed
+            };
             if needed.is_empty() || !holder.allows_direct_pulls(now) {
                 continue;
             }
@@ -113,7 +122,7 @@ impl Availability {
         let starved_at = *self.idle_since.get_or_insert(now) + STARVATION_THRESHOLD;
         let mut starved = RangeSet::new();
         for holder in self.holders.values_mut() {
-            if now >= starved_at + holder.probe_delay {
+            if now >= starved_at + holder.get_pull_delay() {
                 holder.starved_until = now + STARVATION_PULL_DURATION;
             }
             if now < holder.starved_until {
@@ -149,6 +158,18 @@ impl Availability {
 }
 
 impl Holder {
+    /// Returns how much later than usual a crowded holder is pulled from without an assignment.
+    fn get_pull_delay(&self) -> Duration {
+        let scale = |delay| (delay + PROBE_SPREAD) * PULL_DELAY_FACTOR;
+        self.probe_delay.map_or(Duration::ZERO, scale)
+    }
+
+    fn is_pull_delayed(&self, now: Duration) -> bool {
+        self.probe_delay.is_some()
+            && now < self.reported_live_at + self.get_pull_delay()
+            && now >= self.starved_until
+    }
+
     fn is_return_unnoticed(&self, now: Duration) -> bool {
         self.has_returned && now >= self.reported_live_at + STATUS_TIMEOUT
     }

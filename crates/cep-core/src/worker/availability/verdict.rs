@@ -83,6 +83,6 @@ impl Holder {
     /// Returns whether the leader's word replaces the probes that this worker had to delay.
     fn is_unreachable_by_status(&self) -> bool {
         let is_long = |silence: &Range<Duration>| silence.end >= silence.start + SILENCE_THRESHOLD;
-        !self.probe_delay.is_zero() && self.reported_silence.as_ref().is_some_and(is_long)
+        self.probe_delay.is_some() && self.reported_silence.as_ref().is_some_and(is_long)
     }
 }

@@ -2,7 +2,8 @@
 
 use super::*;
 
-const PROBE_DELAY: Duration = Duration::from_secs(100);
+const PROBE_DELAY: Duration = Duration::from_secs(20);
+const PULL_DELAY: Duration = Duration::from_secs(448);
 
 /// Returns a scenario whose leader has just delayed the probes of both holders.
 fn start_with_probe_delays() -> Scenario {
@@ -20,22 +21,25 @@ fn forbid_contact(source: u16, _: &ClaimedBlock) -> Option<BlockOutcome> {
 }
 
 #[test]
-fn worker_without_a_leader_waits_for_its_turn_and_then_pulls() {
+fn worker_without_a_leader_waits_for_its_turns_to_probe_and_to_pull() {
     let mut scenario = start_with_probe_delays();
     scenario.status = None;
     scenario.run(PROBE_DELAY / 2, &forbid_contact);
     // A pause of the worker does not end the delay.
     scenario.now += Duration::from_secs(2);
     scenario.run(PROBE_DELAY / 2, &forbid_contact);
+    scenario.run(PULL_DELAY - Duration::from_secs(5), &serve_all);
+    assert!(scenario.probe_count > 0);
+    assert_eq!(scenario.served, [RangeSet::new(), RangeSet::new()]);
     assert_eq!(scenario.list_unavailable().0, RangeSet::new());
-    scenario.run(Duration::from_secs(14), &serve_all);
+    scenario.run(Duration::from_secs(12), &serve_all);
     scenario.assert_complete();
 }
 
 #[test]
 fn starved_worker_waits_for_its_turn_and_then_pulls() {
     let mut scenario = start_with_probe_delays();
-    scenario.run(PROBE_DELAY + Duration::from_secs(20), &forbid_contact);
+    scenario.run(PULL_DELAY + Duration::from_secs(20), &forbid_contact);
     scenario.run(Duration::from_secs(5), &serve_all);
     scenario.assert_complete();
 }
@@ -56,6 +60,16 @@ fn word_of_the_leader_reports_a_silent_holder_and_withdraws_the_report() {
     scenario.status = live_status;
     scenario.run(Duration::from_secs(1), &forbid_contact);
     assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
+fn lost_cells_of_a_live_holder_are_reported_without_delay() {
+    let mut scenario = start_with_probe_delays();
+    scenario.status.as_mut().unwrap().lost_cells = (25..65).into();
+    scenario.run(Duration::from_secs(15), &|_, _| {
+        Some(BlockOutcome::absent(Absence::NotHeld))
+    });
+    assert_eq!(scenario.list_unavailable().1, [UnavailableReason::Missing]);
 }
 
 #[test]
