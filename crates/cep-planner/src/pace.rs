@@ -31,6 +31,8 @@ const FULL_SEARCH_REQUEST_COUNT: usize = 1500;
 const MAX_ASSIGNMENT_FACTOR: f64 = 1.5;
 /// The quantile of the requests' remaining times that counts as the job's, to ignore outliers.
 const TIME_LEFT_QUANTILE: f64 = 0.98;
+/// The remaining time of a request, over the mean, from which it lags.
+const MIN_LAG_FACTOR: f64 = 1.05;
 /// The size up to which a request is small whatever the round is.
 const SMALL_REQUEST_BYTES: f64 = 131_072.0;
 
@@ -39,6 +41,8 @@ pub struct Pace {
     pub round_s: f64,
     /// The estimated time until the current requests are complete.
     pub time_left_s: f64,
+    /// The mean remaining download time of the incomplete workers.
+    mean_remaining_s: f64,
     pub max_missing_bytes: f64,
     /// The number of incomplete workers.
     pub active_count: usize,
@@ -53,6 +57,7 @@ impl Default for Pace {
         Self {
             round_s: 1.0,
             time_left_s: 1.0,
+            mean_remaining_s: 1.0,
             max_missing_bytes: 1.0,
             active_count: 0,
             min_queue_delay_s: None,
@@ -127,6 +132,12 @@ impl Planner {
         self.get_urgency(request) > 1.0
     }
 
+    /// Returns whether `request` has no slack, and more left than the others have on average.
+    pub(crate) fn is_lagging(&self, request: &Request) -> bool {
+        self.is_critical(request)
+            && self.get_remaining_s(request) > MIN_LAG_FACTOR * self.pace.mean_remaining_s
+    }
+
     pub(crate) fn is_small(&self, request: &Request) -> bool {
         let round_bytes = self.typical.worker_bytes_per_s * self.pace.round_s;
         !request.is_stage && request.get_shape().total_bytes <= SMALL_REQUEST_BYTES.max(round_bytes)
@@ -160,12 +171,14 @@ impl Planner {
         self.typical = self.estimate_typical_rates(&workers);
         let missing_bytes = workers.iter().map(|request| request.get_missing_bytes());
         self.pace.max_missing_bytes = missing_bytes.fold(1.0, f64::max);
-        let download_times = workers.iter().map(|request| self.get_remaining_s(request));
+        let get_remaining_s = |request: &&Request| self.get_remaining_s(request);
+        let download_times: Vec<_> = workers.iter().map(get_remaining_s).collect();
+        self.pace.mean_remaining_s = download_times.iter().sum::<f64>() / workers.len() as f64;
         self.pace.time_left_s = self
             .holders
             .values()
             .map(|holder| holder.first_copy_s)
-            .chain(get_quantile(download_times, TIME_LEFT_QUANTILE))
+            .chain(get_quantile(download_times.into_iter(), TIME_LEFT_QUANTILE))
             .fold(f64::MIN_POSITIVE, f64::max);
         let round_s =
             self.compute_round_s(&workers).unwrap_or(MAX_ROUND_S) * self.pace.overload_factor;
@@ -177,7 +190,7 @@ impl Planner {
         let get_total_s =
             |request: &Request| request.get_shape().total_bytes / self.get_download_rate(request);
         let total_s = get_mean(workers.iter().map(|request| get_total_s(request)))?;
-        let remaining_s = get_mean(workers.iter().map(|request| self.get_remaining_s(request)))?;
+        let remaining_s = self.pace.mean_remaining_s;
         let wait_factor = (self.pace.time_left_s / remaining_s)
             .sqrt()
             .clamp(1.0, MAX_WAIT_FACTOR);

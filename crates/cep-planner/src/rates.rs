@@ -24,14 +24,18 @@ const TYPICAL_QUANTILE: f64 = 0.85;
 /// The factor by which one tick can lower the typical rate. The first samples are too low.
 const MAX_TYPICAL_DECLINE: f64 = 0.9;
 
-/// The delay of an assignment that suggests a slower download link than estimated, and the factors
-/// by which each round of it lowers the estimate's upper and lower bound.
+/// The delay of an assignment that suggests a slower download link than estimated, and the factor
+/// by which each round of it lowers the estimate's upper bound.
 const LATE_ROUNDS: f64 = 0.5;
 const LIMIT_DECAY: f64 = 0.85;
+/// The factor by which each round lowers a peak that the receiver no longer reports. Its first
+/// reports can include a burst, and with too high a rate it would become urgent too late.
 const PEAK_DECAY: f64 = 0.95;
 /// The share of its rate from which a download link is the limit.
 const BUSY_DOWNLINK_SHARE: f64 = 0.8;
 
+/// The share of the typical download rate below which an uplink is weak.
+const WEAK_UPLINK_SHARE: f64 = 0.25;
 /// The rounds over which an upload rate is averaged, and the least time.
 const UPLOAD_WINDOW_ROUNDS: f64 = 3.0;
 const MIN_UPLOAD_WINDOW_S: f64 = 0.5;
@@ -132,6 +136,14 @@ impl Planner {
         uplink.silent_until = 0.0;
     }
 
+    /// Keeps a lagging worker from relaying over a weak uplink. Its own pulls would wait there behind
+    /// the responses, which slows its download by more than the others gain.
+    pub(crate) fn update_uplink_reservation(&mut self, key: PeerKey) {
+        let max_weak_rate = WEAK_UPLINK_SHARE * self.typical.worker_bytes_per_s;
+        self.uplinks[key].is_reserved =
+            self.get_upload_rate(key) < max_weak_rate && self.is_lagging(&self.requests[key]);
+    }
+
     /// Updates the estimate of a download link. Call it before `progress` is otherwise applied.
     pub(crate) fn record_download(&mut self, key: PeerKey, progress: &Progress) {
         let request = &self.requests[key];
@@ -147,10 +159,8 @@ impl Planner {
         let weight = elapsed_s / window_s;
         if is_limiting && downlink.peak_bytes_per_s > 0.0 {
             downlink.max_bytes_per_s = rate * LIMIT_DECAY.powf(weight);
-            downlink.peak_bytes_per_s *= PEAK_DECAY.powf(weight);
         }
-        downlink.peak_bytes_per_s = downlink
-            .peak_bytes_per_s
+        downlink.peak_bytes_per_s = (downlink.peak_bytes_per_s * PEAK_DECAY.powf(weight))
             .max(progress.download_bytes_per_s as f64);
         downlink.recent_bytes_per_s =
             downlink.recent_bytes_per_s * (1.0 - weight) + new_bytes / window_s;

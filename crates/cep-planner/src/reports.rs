@@ -137,9 +137,6 @@ impl Planner {
         if std::mem::replace(&mut request.held_bytes, progress.held_bytes) < progress.held_bytes {
             request.dispatch.progressed_at = self.now;
         }
-        if !self.requests[key].is_stage {
-            self.record_upload_load(key, progress.upload);
-        }
         let completed_masks = self.collect_masks(key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {
             let target = self.get_or_insert_entry(key, region);
@@ -155,6 +152,10 @@ impl Planner {
                 request.complete_entries.push_back(target.index);
                 request.exclusions.remove(&region);
             }
+        }
+        if !self.requests[key].is_stage {
+            self.record_upload_load(key, progress.upload);
+            self.update_uplink_reservation(key);
         }
         for result in &progress.ended_assignments {
             self.record_result(key, result);

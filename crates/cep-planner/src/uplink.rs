@@ -26,6 +26,8 @@ pub struct Uplink {
     pub silent_until: f64,
     /// Set after consecutive failures.
     pub failing_until: f64,
+    /// Set while a worker needs the link for its own pulls.
+    pub is_reserved: bool,
     /// The estimated capacity if `is_measured`, and otherwise a lower bound of it.
     bytes_per_s: f32,
     /// Whether the link has been saturated.
@@ -40,6 +42,7 @@ impl Uplink {
             backlog_bytes: 0,
             silent_until: 0.0,
             failing_until: 0.0,
+            is_reserved: false,
             bytes_per_s: 1.0,
             is_measured: false,
         }
@@ -47,7 +50,7 @@ impl Uplink {
 
     /// Returns whether the peer should be a source only if there is no other.
     pub fn is_suspended(&self, now: f64) -> bool {
-        now < self.silent_until.max(self.failing_until)
+        self.is_reserved || now < self.silent_until.max(self.failing_until)
     }
 
     /// Returns the estimated capacity. `prior` applies until the link has been saturated.

@@ -101,7 +101,11 @@ impl Worker {
             held_bytes: self
                 .held_bytes
                 .min(self.coverage.positions.layout().requested_bytes()),
-            download_bytes_per_s: self.rate_meter.get_bytes_per_s(),
+            // The limit paces pulls, whose responses can still arrive in a burst.
+            download_bytes_per_s: self
+                .rate_meter
+                .get_bytes_per_s()
+                .min(self.download_limit.unwrap_or(u64::MAX)),
             upload: self.upload_load,
         }
     }

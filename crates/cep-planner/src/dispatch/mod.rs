@@ -235,10 +235,10 @@ impl Planner {
     }
 
     /// Returns the assigned work of `request` over its limit. The limit grows with the urgency,
-    /// which gives a late receiver a larger share of its sources.
+    /// because saturated sources serve each receiver in proportion to its assigned work.
     fn get_assigned_share(&self, request: &Request) -> f64 {
         let factor =
-            1.0 + (self.get_urgency(request) - self.settings.critical_urgency).clamp(0.0, 0.5);
+            1.0 + (self.get_urgency(request) - self.settings.critical_urgency).clamp(-0.5, 0.5);
         let limit_rounds = self.settings.receiver_rounds * factor;
         self.get_download_rounds(request, request.assigned_bytes) / limit_rounds
     }

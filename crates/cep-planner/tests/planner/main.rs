@@ -1,6 +1,7 @@
 //! Checks what the planner assigns, and that every request with a source completes.
 
 mod cluster;
+mod rates;
 
 use std::ops::Range;
 use std::sync::Arc;
