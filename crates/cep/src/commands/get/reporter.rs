@@ -1,6 +1,5 @@
 //! Shows the events of a transfer as JSON lines, or as a progress bar and text on stderr.
 
-use std::cell::RefCell;
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::path::PathBuf;
@@ -8,7 +7,8 @@ use std::time::Duration;
 
 use cep_peer::{Error, Summary, UnavailableRange, UnavailableRanges};
 use indicatif::{ProgressBar, ProgressStyle};
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use super::{Arguments, json};
 use crate::terminal::{format_bytes, is_stdout_writable, print_diagnostic, print_line};
@@ -26,8 +26,8 @@ pub struct Reporter {
     /// `None` in a dry run.
     output: Option<PathBuf>,
     started_at: Instant,
-    /// The last reported progress, and when it was reported.
-    latest: RefCell<(Summary, Instant)>,
+    /// The last reported progress.
+    latest: watch::Sender<Summary>,
 }
 
 impl Reporter {
@@ -43,20 +43,21 @@ impl Reporter {
                 .clone()
                 .filter(|_| !arguments.batch.dry_run),
             started_at: Instant::now(),
-            latest: RefCell::new((Summary::default(), Instant::now())),
+            latest: watch::Sender::default(),
         }
     }
 
     /// Repeats the last progress whenever the transfer is silent, as it is before the
     /// acknowledgement, during the final fsync, and while its disk blocks.
     pub async fn repeat_progress(&self) -> Infallible {
+        let mut latest = self.latest.subscribe();
         loop {
-            let (summary, reported_at) = self.latest.borrow().clone();
-            let deadline = reported_at + MAX_PROGRESS_INTERVAL;
-            if Instant::now() >= deadline {
+            if timeout(MAX_PROGRESS_INTERVAL, latest.changed())
+                .await
+                .is_err()
+            {
+                let summary = latest.borrow().clone();
                 self.print_progress(summary);
-            } else {
-                tokio::time::sleep_until(deadline).await;
             }
         }
     }
@@ -66,7 +67,7 @@ impl Reporter {
         Summary {
             error: Some(error),
             unavailable: UnavailableRanges::default(),
-            ..self.latest.borrow().0.clone()
+            ..self.latest.borrow().clone()
         }
     }
 
@@ -74,7 +75,11 @@ impl Reporter {
         if self.bar.is_none() {
             json::print_event("acknowledged", &summary);
         }
-        self.latest.borrow_mut().0 = summary;
+        // This is no progress line, so it does not postpone the next one.
+        self.latest.send_if_modified(|latest| {
+            *latest = summary;
+            false
+        });
     }
 
     pub fn print_progress(&self, summary: Summary) {
@@ -87,7 +92,7 @@ impl Reporter {
             None if is_stdout_writable() => json::print_event("progress", &summary),
             _ => {}
         }
-        self.latest.replace((summary, Instant::now()));
+        self.latest.send_replace(summary);
     }
 
     pub fn print_unavailable(&self, summary: &Summary) {
