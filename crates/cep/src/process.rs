@@ -1,4 +1,4 @@
-//! Process-wide setup: logging, signals, descriptor limits and runtimes.
+//! Process-wide setup: logging, signals, descriptor limits, priorities and runtimes.
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
@@ -22,6 +22,8 @@ const PARENT_VARIABLE: &str = "CEP_EXIT_WITH_PARENT";
 const THREAD_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 /// With one thread per core, a few hundred nodes on one host would exhaust its thread IDs.
 const MAX_NODE_THREAD_COUNT: usize = 8;
+/// A leader works for thousands of peers, and cannot do so with the CPU share of one of them.
+const SCHEDULER_NICE_VALUE: i32 = -15;
 
 /// Logs to stderr at `default_level`, unless `CEP_LOG` says otherwise.
 pub fn initialize_logging(default_level: LevelFilter) {
@@ -105,6 +107,9 @@ pub fn run_client<T>(client: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// Runs `scheduler` as a server with one thread per core.
 pub fn run_scheduler(scheduler: impl Future<Output = Result<()>>) -> Result<()> {
+    if let Err(error) = raise_priority() {
+        tracing::debug!("cannot set the nice value to {SCHEDULER_NICE_VALUE}: {error}");
+    }
     run_server(Builder::new_multi_thread(), scheduler)
 }
 
@@ -147,6 +152,19 @@ fn run_to_completion<T>(mut builder: Builder, task: impl Future<Output = Result<
     // Everything acknowledged is durable, so a thread that is blocked on I/O need not finish.
     runtime.shutdown_background();
     result
+}
+
+/// Lowers the nice value of this thread and of later ones, unless the user has chosen one.
+fn raise_priority() -> io::Result<()> {
+    if rustix::process::getpriority_process(None)? != 0 {
+        return Ok(());
+    }
+    rustix::process::setpriority_process(None, SCHEDULER_NICE_VALUE)?;
+    // Linux may divide the CPU time among sessions first. Another process's session is left alone.
+    if rustix::process::getsid(None)? == rustix::process::getpid() {
+        std::fs::write("/proc/self/autogroup", SCHEDULER_NICE_VALUE.to_string())?;
+    }
+    Ok(())
 }
 
 fn raise_descriptor_limit() {
