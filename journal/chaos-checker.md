@@ -70,7 +70,7 @@ the checker with 4 to 12 times the weight on the faults involved injected 6,900 
   of a reachable holder prints progress lines and breaks no promise. The check was kept, since such
   a stall is worth knowing about. It fires when machines are overloaded (`real-machines.md`), and it
   fired once at 32.2 s when the only holder returned for 0.9 s: that restarts the worker's clock
-  without a byte. The report came 20.1 s after the second loss, and the product was left as it is.
+  without a byte. The report came 20.1 s after the second loss; `unavailability.md` has the fix.
 - The judge times the reports that are made, and stalls. It misses a range that should have been
   reported while others made progress, if its holder returns or its worker is killed first: from
   outside it is not known which bytes a worker has.

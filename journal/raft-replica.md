@@ -49,6 +49,22 @@ openraft waits only for the entries that the heartbeat names. The path was remov
 1.8 s whenever its lease lapses, so every stall of 0.6 s would become an election. Over TCP a leader
 that cannot receive stops sending anyway.
 
+## Elections on overloaded machines
+
+With 6,000 workers on the same 32 saturated cores, a leader that was merely slow lost its quorum three
+times in ten seconds, and was then replaced. Each time 6,400 peers attached again, which was the next
+overload. A longer fixed timeout would slow every failover.
+
+The timeouts now follow the gaps that a replica has seen end by themselves, its own stalls included. A
+leader whose port refuses connections is not waited for, so a killed process is replaced as fast as before.
+openraft has no hook for its election timer, so the replica withholds its own pre-votes, as it does for
+a slow disk. In one run each of `leader-kill` at slowdown 2, the quorum was lost three times before and
+once after; the probe delays of `unavailability.md` were added in the same step.
+
+That does not give the leader more CPU time. With the share of one process among thousands its
+dispatcher nearly stopped: 7 of 12 runs with 1,500 workers on 8 cores failed, and none of 9 with the
+schedulers at a higher priority. The scheduler therefore raises its own priority where it may.
+
 ## One port, two runtimes
 
 A tokio socket is woken by the runtime that registered it, so moving only the Raft tasks would leave

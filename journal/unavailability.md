@@ -124,8 +124,52 @@ outage by a minute, and 908 workers exited when the staged copies ran out.
 | No repeated probe while there is a leader, until the evidence is stale | Chosen. Complete at 1.42, and new connections to both holders ended 15 s after the leader's return. 1,399 workers made a temporary report meanwhile |
 | The holder admits handshakes through its send queue, newest first | Not built. The kernel's own replies to the connections would still fill that link |
 
-The first probes remain: without a leader, each worker needs an answer from the holder within 20 s.
-A holder whose link cannot carry those handshakes, about 2 kB each within 12 s, is reported.
+The first probes remained: without a leader, each worker needed an answer from the holder within 20 s,
+and 6,000 handshakes are 12 MB.
+
+## Crowded holders
+
+With holders of 83 kB/s, the two halves of the promise conflict: no worker can learn in 20 s that the
+holder is live. These options were compared on paper:
+
+| Option | Why not |
+|---|---|
+| The holder answers "busy" without TLS | SYN, ClientHello and FIN still take 560 bytes per worker, five times that link |
+| Probes over UDP | They would fit, but need another port, are unauthenticated, and say nothing about TCP |
+| Followers vouch for holders | No help while all schedulers are down or starved |
+| Workers pass on their evidence | At the start of a job they have no connections to each other |
+| Report on time, but exit only after a paced probe | Every outage of 20 s would give thousands of false reports, and Python reads would raise |
+
+We chose to be late when both the leader and a crowded holder are gone, and right otherwise. The leader
+knows the number of waiters and the link's rate, so it gives each worker its turn. While there is a leader, its
+word alone reports such a holder on time, and only the exit waits for the probe. `hotspot` with 2,400 workers and all schedulers paused for 24 s then
+had no report. A pause of 12 s had caused 1,399.
+
+That was half of it. In `mixed` with 6,000 workers, all 2,001 hot requests stopped at the same 800 kB, and
+gained 16 kB per half minute. The two hot holders had sent 25 MB each. The workers with the
+shortest delays were starved, and each pulled the same first 32 kB directly, ahead of the first copies
+that would have fed all of them. A direct pull costs about 16 handshakes, so it now waits 16 times as long.
+Pulls that a busy holder refuses would do too, but a refused worker makes no progress without a leader
+at any size, and the handshake is paid anyway.
+
+## Replicas that took turns
+
+One Python read raised after 31.6 s, amid six scheduler faults. We suspected the client's sum of waits, and
+that was wrong. The holder's log showed that it had lost its state twice before. Each time it returned with a new ID and
+published again, so the segment had three holders at one address, and each had to confirm its denial. A
+leaf is in flight from one source at a time, and a pull dropped the leaves that were in flight
+from another. With a range that fits one pull, one holder had its turn per retry.
+
+| Holders that have lost the range | 1 | 2 | 3 | 4 | 8 |
+|---|---|---|---|---|---|
+| Report in a unit test, before | 21.8 s | 25.3 s | 28.8 s | 32.3 s | 45.8 s |
+| After | 21.8 s | 21.8 s | 21.8 s | 21.8 s | 21.3 s |
+
+A direct pull now keeps such leaves until their flight ends. That also replaced the earlier rule by which
+a confirmed denial yielded to the others, which had been tested with two replicas only.
+
+A holder that returned for 0.9 s once restarted the 20 s without sending a byte. Its probe reply now
+starts the direct pull at once, and not at the next check.
 
 ## A worker whose own disk blocks
 

@@ -31,6 +31,10 @@ On saturated cores the leader's thread ran for 5 s and waited for 19 s. Two runt
 changed nothing. A higher weight for the schedulers gave 1.51 in place of 1.68; a deployment gets the
 same by giving them machines of their own.
 
+At 40 kB/s a worker's main thread, which only prints progress, still ran 6.7 times per second and took
+0.41 of the worker's 3.8 ms. Its timer for repeated lines expired although lines had been printed. Restarting
+it with each line left 2.4 runs and 0.2 ms.
+
 ## Larger pulls while the process waits for a core
 
 A late timer shows that the process waits for a core. While the periodic check is 3 ms late on average,

@@ -44,7 +44,12 @@ impl Worker {
         } else if let Some(source) = self.sources.get_mut(address) {
             source.is_probe_pending = false;
             source.heard_at = now;
+            let has_returned = self.availability.is_failing(address);
             self.availability.handle_answer(now, address);
+            // The answer postpones a report, and the holder may be gone again by the next check.
+            if has_returned && self.is_acknowledged {
+                self.recover_ranges(now);
+            }
         }
     }
 
@@ -211,6 +216,9 @@ impl Worker {
         self.is_exhausted = !unavailable.is_empty()
             && !self.coverage.is_verifying()
             && !self.availability.is_relay_delivering(now)
+            && !self
+                .availability
+                .is_awaiting_delayed_probe(now, &self.coverage)
             && !self.has_selected_leaf(&self.subtract_from_missing(&unavailable));
         if unavailable != self.unavailable {
             self.unavailable = unavailable;

@@ -99,6 +99,11 @@ impl Availability {
             .for_each(|holder| holder.handle_answer(now));
     }
 
+    /// Returns whether this worker's last attempt to reach the holder at `address` has failed.
+    pub fn is_failing(&mut self, address: SocketAddr) -> bool {
+        self.find_holders(address).any(|holder| holder.is_failing)
+    }
+
     /// Records that the source at `address` has not answered since `attempt_at`.
     pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr) {
         self.find_holders(address)

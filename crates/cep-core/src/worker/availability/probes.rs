@@ -9,10 +9,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::NodeId;
+use cep_messages::dispatch::PROBE_SPREAD;
 
 use super::Availability;
 use super::holder::Holder;
-use super::verdict::{FAILURE_THRESHOLD, UNAVAILABLE_THRESHOLD};
+use super::recovery::PROBE_THRESHOLD;
+use super::verdict::UNAVAILABLE_THRESHOLD;
 use crate::worker::sources::MAX_SOURCE_COUNT;
 
 /// The interval of the checks while probes are queued.
@@ -114,7 +116,7 @@ fn count_first_probes(now: Duration, holders: &[&Holder]) -> usize {
     let Some(oldest) = holders.first() else {
         return 0;
     };
-    let deadline = oldest.evidence_at + UNAVAILABLE_THRESHOLD - FAILURE_THRESHOLD;
+    let deadline = oldest.evidence_at + PROBE_THRESHOLD + PROBE_SPREAD;
     let check_count = deadline
         .saturating_sub(now)
         .div_duration_f64(PROBE_BATCH_INTERVAL) as usize;

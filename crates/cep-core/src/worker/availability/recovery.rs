@@ -13,7 +13,7 @@ use crate::leader::FIRST_STATUS_DELAY;
 use crate::worker::coverage::Coverage;
 
 /// The holders of a range are probed after this long without evidence.
-const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
+pub(super) const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
 /// A holder that answers is pulled from directly after this long without the leader's word.
 const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
 /// The leader's last status, and its last word about a holder, are overdue after this long.

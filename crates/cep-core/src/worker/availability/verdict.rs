@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
+use cep_messages::dispatch::PROBE_SPREAD;
 
 use super::Availability;
 use super::holder::Holder;
+use super::recovery::PROBE_THRESHOLD;
 use crate::worker::coverage::Coverage;
 
 /// A range is reported after this long without evidence. The leader's last word about a holder can
@@ -19,9 +21,12 @@ const BLOCKAGE_THRESHOLD: Duration = Duration::from_secs(13);
 const RELAY_THRESHOLD: Duration = Duration::from_secs(16);
 /// The same for a holder whose probes are delayed, from the first status that lists it as silent.
 const SILENCE_THRESHOLD: Duration = Duration::from_secs(17);
-/// A holder counts as unreachable only after failing for this long. Evidence can be old merely
-/// because the holder was not needed, and one reset or failed proof must then not end the request.
-pub(super) const FAILURE_THRESHOLD: Duration = Duration::from_secs(4);
+/// A holder counts as unreachable only after failing for the 4 s that remain after the last first
+/// probe. Evidence can be old merely because the holder was not needed, and one reset or failed
+/// proof must then not end the request.
+const FAILURE_THRESHOLD: Duration = UNAVAILABLE_THRESHOLD
+    .saturating_sub(PROBE_THRESHOLD)
+    .saturating_sub(PROBE_SPREAD);
 
 /// Why a range is unavailable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +49,7 @@ impl Availability {
         let unsupported = self.find_unsupported(
             coverage,
             |holder| holder.denials.select_confirmed(),
-            |holder| holder.is_unreachable(now),
+            |holder| holder.is_unreachable(now) || holder.is_unreachable_by_status(),
         );
         let mut unavailable = self
             .relays
@@ -65,6 +70,15 @@ impl Availability {
         groups.retain(|(_, positions)| !positions.is_empty());
         groups
     }
+
+    /// Returns whether a report rests on the leader's word alone, until a delayed probe has failed.
+    pub fn is_awaiting_delayed_probe(&self, now: Duration, coverage: &Coverage) -> bool {
+        self.holders.values().any(|holder| {
+            holder.is_unreachable_by_status()
+                && !holder.is_unreachable(now)
+                && coverage.has_missing(&holder.positions)
+        })
+    }
 }
 
 impl Holder {
@@ -75,9 +89,8 @@ impl Holder {
         } else {
             UNAVAILABLE_THRESHOLD
         };
-        let has_own_verdict = now >= self.evidence_at + threshold
-            && (self.failing_since.is_some_and(has_failed) || self.address.is_none());
-        has_own_verdict || self.is_unreachable_by_status()
+        now >= self.evidence_at + threshold
+            && (self.failing_since.is_some_and(has_failed) || self.address.is_none())
     }
 
     /// Returns whether the leader's word replaces the probes that this worker had to delay.

@@ -299,7 +299,7 @@ fn holder_that_returns_briefly_without_a_leader_is_pulled_from() {
     scenario
         .worker
         .handle_probe_reply(scenario.now, get_source(1).address, true);
-    scenario.run(Duration::from_secs(2), &serve_all);
+    scenario.run(TICK, &serve_all);
     let expected = scenario.layout.get_selected_leaves(1, 0..FILE_BYTES);
     assert_eq!(scenario.served[1], expected);
 }

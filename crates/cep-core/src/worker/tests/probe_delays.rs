@@ -63,6 +63,18 @@ fn word_of_the_leader_reports_a_silent_holder_and_withdraws_the_report() {
 }
 
 #[test]
+fn request_outlasts_the_word_of_the_leader_until_its_own_probe_has_failed() {
+    let mut scenario = start_with_probe_delays();
+    scenario.status.as_mut().unwrap().silent_holders = vec![NodeId(0), NodeId(1)];
+    scenario.run(PROBE_DELAY + Duration::from_secs(19), &|_, _| None);
+    assert!(!scenario.list_unavailable().0.is_empty());
+    assert_eq!(scenario.worker.get_completion(), None);
+    scenario.run(Duration::from_secs(2), &|_, _| None);
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
+}
+
+#[test]
 fn lost_cells_of_a_live_holder_are_reported_without_delay() {
     let mut scenario = start_with_probe_delays();
     scenario.status.as_mut().unwrap().lost_cells = (25..65).into();
