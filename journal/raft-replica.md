@@ -62,8 +62,16 @@ a slow disk. In one run each of `leader-kill` at slowdown 2, the quorum was lost
 once after; the probe delays of `unavailability.md` were added in the same step.
 
 That does not give the leader more CPU time. With the share of one process among thousands its
-dispatcher nearly stopped: 7 of 12 runs with 1,500 workers on 8 cores failed, and none of 9 with the
-schedulers at a higher priority. The scheduler therefore raises its own priority where it may.
+dispatcher nearly stopped, and workers exited with false reports. Runs with 1,500 workers on 8 cores:
+
+| Schedulers | Failed runs |
+|---|---|
+| Normal priority, one planner step per batch of up to 512 events | 7 of 12; 4 of 11 with the delays for crowded holders |
+| Higher priority | 0 of 9 |
+| Normal priority, one step per two events | 0 of 12 |
+
+A starved thread had read reports and assigned almost nothing. Both changes are kept: the scheduler raises
+its own priority where it may, which also keeps its rounds short.
 
 ## One port, two runtimes
 

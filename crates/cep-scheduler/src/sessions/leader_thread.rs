@@ -1,4 +1,4 @@
-//! The thread that owns the [`Leader`]. It handles events in batches, and plans once per batch.
+//! The thread that owns the [`Leader`]. It handles events in batches, and plans after each.
 //!
 //! It never waits in order to fill a batch: batches grow only while it is busy.
 
@@ -21,8 +21,11 @@ use crate::raft::RaftHandle;
 
 /// Connections stop reading while this many events wait.
 const MAX_QUEUED_EVENTS: usize = 16_384;
-/// The most events between two planner steps.
+/// The most events in one batch.
 const MAX_BATCH_EVENTS: usize = 512;
+/// A batch is followed by up to one step per this many events. With one step per batch, a thread
+/// that is short of CPU time would read reports and assign almost nothing.
+const EVENTS_PER_STEP: usize = 2;
 
 type Inspection = Box<dyn FnOnce(&Leader, Duration) + Send>;
 
@@ -163,20 +166,21 @@ impl LeaderThread {
         }
     }
 
-    /// Handles and clears `batch`, and runs one step. Returns whether more work is pending.
+    /// Handles and clears `batch`, and runs its steps. Returns whether more work is pending.
     fn run_batch(&mut self, batch: &mut Vec<Event>) -> bool {
         let now = self.origin.elapsed();
         // After the dequeue, so that the leader has every version that an event can refer to.
         if let Some((_, leader)) = self.leader.as_mut().filter(|_| self.is_serving) {
             self.raft.read(|state| leader.synchronize(now, state));
         }
+        let step_count = 1 + batch.len() / EVENTS_PER_STEP;
         for event in batch.drain(..) {
             self.handle_event(now, event);
         }
         let now = self.origin.elapsed();
         let has_pending_work = self
             .get_serving_leader()
-            .is_some_and(|leader| leader.run_step(now));
+            .is_some_and(|leader| (0..step_count).all(|_| leader.run_step(now)));
         self.flush_outputs();
         has_pending_work
     }
