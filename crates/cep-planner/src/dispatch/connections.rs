@@ -11,7 +11,8 @@ pub(super) const MAX_SMALL_REGION_RELAY_COUNT: usize = 24;
 /// The time between two further connections of an underfilled receiver, and of an idle one.
 const PAUSE_ROUNDS: f64 = 1.5;
 const IDLE_PAUSE_ROUNDS: f64 = 0.75;
-/// The round from which a handshake is negligible beside an assignment.
+/// The round from which a handshake is negligible beside an assignment. An overloaded leader's
+/// longer rounds do not count, since searches for new connections would sustain the overload.
 const MAX_LIMITED_ROUND_S: f64 = 4.0;
 
 pub(super) fn is_large(region: &Region) -> bool {
@@ -24,7 +25,7 @@ impl Planner {
     pub(super) fn get_next_connection_at(&self, request: &Request) -> f64 {
         if request.is_stage
             || self.is_late(request)
-            || self.pace.round_s > MAX_LIMITED_ROUND_S
+            || self.pace.round_s / self.pace.overload_factor > MAX_LIMITED_ROUND_S
             || (request.connections.len() as f64) < self.settings.free_connections
         {
             return self.now;
