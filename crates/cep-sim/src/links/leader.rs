@@ -13,8 +13,9 @@ use super::events::{Event, PeerIndex};
 use super::peers::Role;
 use super::seal::VERSION;
 
-/// The messages that the leader handles between two steps of the planner.
+/// The limit of a batch of messages, and the number of them for which the planner gets a step.
 const MAX_BATCH_LENGTH: usize = 64;
+const MESSAGES_PER_STEP: usize = 2;
 /// The virtual time of a step, so that the clock advances even if no CPU time is measured.
 const MIN_STEP_TIME: Duration = Duration::from_micros(1);
 
@@ -90,7 +91,7 @@ impl Simulation<'_> {
         }
     }
 
-    /// Handles a batch of messages, runs one step, and sends the commands.
+    /// Handles a batch of messages, runs its steps, and sends the commands.
     pub(super) fn run_leader(&mut self) {
         let Some(mut leader) = self
             .leader
@@ -99,20 +100,17 @@ impl Simulation<'_> {
             return;
         };
         leader.busy_until = leader.busy_until.max(self.queue.now()) + MIN_STEP_TIME;
-        for _ in 0..leader.inbox.len().min(MAX_BATCH_LENGTH) {
+        let batch_length = leader.inbox.len().min(MAX_BATCH_LENGTH);
+        for _ in 0..batch_length {
             let input = leader
                 .inbox
                 .pop_front()
                 .expect("the loop is bounded by the length");
             self.apply_input(&mut leader, input);
         }
-        let (has_work, outputs) = self.call_planner(&mut leader, "run_step", |planner, now| {
-            (
-                planner.run_step(now),
-                std::iter::from_fn(|| planner.poll_output()).collect::<Vec<_>>(),
-            )
-        });
-        for (PeerId(peer), output) in outputs {
+        let has_work = (0..=batch_length / MESSAGES_PER_STEP)
+            .all(|_| self.call_planner(&mut leader, "run_step", Planner::run_step));
+        while let Some((PeerId(peer), output)) = leader.planner.poll_output() {
             let peer = peer as PeerIndex;
             if let Output::Worker(WorkerCommand::Assign { assignments, .. }) = &output {
                 self.statistics
