@@ -190,8 +190,72 @@ queued. Those are now sent at once, and receivers get a share of every step. Com
 the first 45 s of the irregular case rose from 3 to 24. Reassignment fell to 0.8 s only together with
 the credit of estimates in [the index](demand-index.md), which ended the overload.
 
+## The late workers of real runs
+
+A trace of every assignment and report showed which workers were last. *Real* runs used the testbed at
+a sixteenth to a quarter of scale `wide` with its rates, each on a virtual machine with 8 cores, and seeds 41
+to 43. The machines differ in speed by up to a factor of 2, so saturated runs differ by 0.1 or more.
+
+**Rates that were too high.** On `mixed` and `basins`, nearly every late worker had an estimate of 124 to
+227 kB/s for a link of 100 kB/s. Its first rate sample had included a burst, and the planner kept the
+highest report. It therefore became urgent too late, and then downloaded at its full rate to the end.
+The link model has no bursts, so it never showed this.
+
+| Change (*real*, 375 workers, mean of three seeds) | mixed | basins |
+|---|---|---|
+| None | 1.19 | 1.43 |
+| Reports replace the peak during a worker's first 250 kB | 1.18 | 1.44 |
+| Urgency uses at most the typical rate | | 1.42 |
+| Chosen: the peak always decays to the latest report, which removes a condition | 1.17 | 1.40 |
+
+A worker with `--download-limit` also reports at most that limit. Its gain alone was not measured.
+
+**Unequal shares.** On `weak-uplink` the median worker ended at 1.15 and the last at 1.68. Saturated
+sources serve each receiver in proportion to its assigned work, and that limit only grew with urgency.
+The laggards were also the workers that had relayed most: one frame of 8 kB blocks an uplink of
+20 kB/s for 0.4 s, and their own pulls wait behind it.
+
+| Change (250 workers, two seeds) | *Real* | Model, `wide` |
+|---|---|---|
+| None | 1.68 | 1.40 |
+| Eight planner settings, one at a time | 1.61 to 1.73 | |
+| Guess: the window is too small. Its horizon counts 1 s of uplink delay, or deferred pulls count less | 1.73, 1.68 | |
+| A lowered rate estimate recovers by 10% per round (slowdown 2, where none gives 1.71) | 1.71 | 1.31 |
+| No worker with a weak uplink relays | 1.64 | |
+| A receiver's limit also falls with its slack, to half | 1.62 | 1.23 |
+| Laggards with a weak uplink do not relay | 1.58 | 1.51 |
+| Chosen: the last two together | 1.43; 1.45 at slowdown 2 | 1.23 |
+
+The smaller limit changes the other workloads at scale `small` by less than 0.015, with up to 10% fewer
+assignments. With it, the recovering estimate costs 0.04 in the model and was dropped. Without stages,
+the rule for laggards costs 3% on `weak-uplink` `small`.
+
+**Long waits for a byte.** With rates divided by 6, rounds take 3 s and the idle timeout 24 s, so workers
+pulled directly first. A shorter timeout would not suffice, since an assignment also waits for its
+source's backlog. A stalled receiver now gets one cell at the lowest rank. In the model, the longest
+wait on `disjoint` fell from 30 to 21 s and the p90 from 24 to 13 s, for 0.02 of the ratio. At 120 TB it
+costs 0.01 (1.114 to 1.124, three seeds). Lower limits on its source gained nothing.
+
+**A leader without CPU time.** With 1,500 workers on 8 cores, 7 of 12 runs collapsed, while all 9
+completed with the schedulers at a higher priority. The leader's thread ran one planner step per
+batch of up to 512 events, so a starved thread read reports and assigned almost nothing. With one step
+per two events, 12 of 12 runs completed at normal priority, against 7 of 12 controls.
+
+**Overload at scale `fleet`** (model, a slow machine). An overloaded leader's rounds exceeded 4 s, which
+lifted the connection limit and made searches larger still. Keeping the limit took `hotspot` from 1.40 to
+1.33, from 78 to 26 connections and from 53 to 32 s of CPU (six pairs of runs, each on one machine).
+
+| Other trial | Result |
+|---|---|
+| `rarity_cost=0` | Seemed to take `hotspot` `fleet` from 1.41 to 1.16. That was a faster machine; paired runs show no gain |
+| No cut-through under overload | No gain beyond the spread between machines |
+| Six fallbacks per assignment in place of three | `mixed` `fleet` 1.57 to 1.51, within the spread. Not kept |
+| Double pulls on slow links too while timers are late | `basins` 1.73 to 1.61 with 750 workers, but 1.74 to 1.84 with 1,500 at slowdown 5. Not kept |
+
 ## Not solved
 
+- `mixed` at scale `fleet` needs more CPU than one slow core has: 1.57 with the planner's time, 1.22
+  without. Its last workers select a narrow basin of the whole dataset, in assignments of 50 to 100 kB.
 - Messages exceed the aim of 60 where a receiver is short of sources, since it then reports at the
   end of every assignment. `round_count=38` saves a tenth of them and costs 0.01 to 0.025. Holding a
   first copy back until the receiver's next report saves 7% of the commands; it was not kept, since it
