@@ -51,12 +51,17 @@ defects were put into a copy of the product. Each was detected in one run of at 
 | Reports after up to 34.2 s of a holder whose reads blocked during an election | 3 in 20,000 faults. Listing all delays above 26.5 s showed that nearly all had a blocked disk | A blocked read dates the evidence back, and shortens the wait |
 | Reports after up to 35.7 s: no leader, a long backlog, and a holder that answers probes but has an empty or blocked disk | 3 in 23,700 faults | Without a leader, a worker pulls one leaf of each segment ahead of its backlog |
 | After that fix, only the sampled leaves of a deleted file were reported | Read in a timeline; the judge did not flag it (see below) | A denied sample is followed by the rest of its segment |
-| A Python read failed after 31.6 s: its holder had lost its state, all schedulers restarted, and five more faults of replicas followed | The final code: once in 49,500 faults, in a repetition of seed 13, after four new seeds (26,851 faults) had been clean | Open, and not diagnosed. Python reads of a holder without its state often take 26.8 s when there is no leader, so their margin is the smallest |
+| A Python read failed after 31.6 s: its holder had lost its state, all schedulers restarted, and five more faults of replicas followed | Once in 49,500 faults, in a repetition of seed 13, after four new seeds (26,851 faults) had been clean | The scheduler faults were incidental: the holder had three node IDs, whose denials were confirmed in turn (`unavailability.md`) |
 
 The later findings occur about once in 5,000 to 10,000 faults, so a clean run of 4,000 says little:
 seeds 11 and 12 had been clean before the first of them. Four machines of 8 cores inject 20,000 faults
 in 8 minutes, and nine such rounds (148,000 faults) found the rest. After the last two fixes, a copy of
 the checker with 4 to 12 times the weight on the faults involved injected 6,900 faults without a late report.
+
+The 31.6 s needed a coincidence, since no episode damaged more than one holder. One now truncates all
+of 3 to 6 replicas, one of which has up to three node IDs, under requests of at most 4 kB, and half the time
+stops all schedulers. Nine such episodes gave two late reports before the fix (34.7 s in Python, 35.8 s in
+`cep get`). With the fix and the same seed, the latest came after 22.4 s.
 
 ## Mistakes and limits
 

@@ -20,6 +20,8 @@ use crate::blackbox::network::Network;
 /// What all clusters of a run share.
 pub struct Environment {
     pub binary: PathBuf,
+    /// An interpreter that has the `cep` package, if its clients are checked.
+    pub python_interpreter: Option<PathBuf>,
     /// Whether this process has its own mount namespace and can create network namespaces.
     pub has_namespaces: bool,
     pub can_block_reads: bool,
@@ -30,7 +32,7 @@ pub struct Environment {
 
 impl Environment {
     /// Detects which faults are possible and prints the others. Must precede any thread.
-    pub fn prepare(binary: PathBuf) -> anyhow::Result<Self> {
+    pub fn prepare(binary: PathBuf, python_interpreter: Option<PathBuf>) -> anyhow::Result<Self> {
         let has_namespaces = isolate_mounts().is_ok()
             && Network::new()
                 .and_then(|network| network.add_host("probe"))
@@ -58,6 +60,7 @@ impl Environment {
         }
         Ok(Self {
             binary,
+            python_interpreter,
             has_namespaces,
             can_block_reads,
             is_interrupted,

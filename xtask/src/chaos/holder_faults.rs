@@ -14,7 +14,7 @@ use super::cluster::{Cluster, Disruption};
 use super::damage::Damage;
 use super::environment::block_reads;
 use super::placement::HOT_REGION;
-use super::{Episode, choose_weighted, scheduler_faults, version_faults};
+use super::{Episode, choose_weighted, replica_loss, scheduler_faults, version_faults};
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version, flip_byte};
 use crate::blackbox::record::{ActiveFault, Effect};
 use crate::blackbox::service::{Service, wait_until};
@@ -31,7 +31,7 @@ const DISRUPTIONS: [(u32, Disruption); 4] = [
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 15] = [
+const EPISODES: [(u32, Episode); 16] = [
     (12, disrupt_holder),
     (3, disrupt_hot_holders),
     (2, kill_during_election),
@@ -46,6 +46,7 @@ const EPISODES: [(u32, Episode); 15] = [
     (2, version_faults::move_sealed_version),
     (3, version_faults::remove_version),
     (2, version_faults::publish_on_full_disk),
+    (3, replica_loss::truncate_all_replicas),
     (1, jump_clock),
 ];
 

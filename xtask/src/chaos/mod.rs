@@ -7,12 +7,13 @@ mod holder_faults;
 mod load;
 mod placement;
 mod python;
+mod replica_loss;
 mod scheduler_faults;
 mod version_faults;
 mod worker_faults;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -68,7 +69,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
     let binary = arguments
         .binary
         .map_or_else(build_binary, |path| Ok(fs::canonicalize(path)?))?;
-    let environment = Environment::prepare(binary)?;
+    let environment = Environment::prepare(binary, arguments.python)?;
     let data_directory =
         tempfile::TempDir::with_prefix_in("cep-chaos-", &arguments.data_directory)?;
     let output_directory = match &arguments.output_directory {
@@ -88,7 +89,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
             &log_directory,
             arguments.duration,
         )
-        .map(|cluster| run_cluster(&cluster, seed, arguments.python.as_deref()))
+        .map(|cluster| run_cluster(&cluster, seed))
         .with_context(|| format!("running {name}; logs are in {}", log_directory.display()))?;
         History::new(read_cluster_records(&[log_directory])?)
     };
@@ -132,7 +133,7 @@ fn build_binary() -> anyhow::Result<PathBuf> {
 }
 
 /// Runs the load and the faults of schedulers, holders and workers concurrently.
-fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, interpreter: Option<&'a Path>) {
+fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) {
     let mut seeds = StdRng::seed_from_u64(seed);
     thread::scope(|scope| {
         let mut spawn_loop = |step: Box<Step<'a>>| {
@@ -144,7 +145,7 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, interpreter: Option<&'a Path
         spawn_loop(Box::new(|rng| worker_faults::preempt_half(cluster, rng)));
         spawn_loop(Box::new(|rng| load::run_small_request(cluster, rng)));
         spawn_loop(Box::new(|rng| load::run_burst(cluster, rng)));
-        if let Some(interpreter) = interpreter {
+        if let Some(interpreter) = &cluster.environment.python_interpreter {
             spawn_loop(Box::new(|rng| python::run_reads(cluster, interpreter, rng)));
         }
         for index in 0..cluster.workers.len() {

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
@@ -14,7 +15,8 @@ use serde_json::json;
 use super::cluster::Cluster;
 use super::load::{ANSWER_TIMEOUT, repeat_attempt, run_download, select_ranges};
 use crate::blackbox::attempt::Download;
-use crate::blackbox::dataset::SINGLE_FILE_NAME;
+use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version};
+use crate::blackbox::ranges::Selection;
 use crate::blackbox::record::{Event, Exit, Line};
 use crate::blackbox::service::{Process, open_log};
 
@@ -29,33 +31,20 @@ pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> any
         let range_count = rng.random_range(1..12);
         let selection = select_ranges(rng, range_count, 100_000);
         let version = cluster.versions[rng.random_range(0..2)].clone();
-        run_download(
-            cluster,
-            &cluster.python_worker,
-            version,
-            selection,
-            false,
-            |download| {
-                repeat_attempt(|_| {
-                    reader.run_attempt(
-                        cluster,
-                        download,
-                        METHODS[rng.random_range(0..METHODS.len())],
-                    )
-                })
-            },
-        )?;
+        reader.run_read(cluster, version, selection, rng)?;
     }
     Ok(())
 }
 
-struct Reader {
+/// One Python process, whose client keeps its connections and caches between reads.
+pub struct Reader {
     process: Process,
     answers: Receiver<String>,
 }
 
 impl Reader {
-    fn start(cluster: &Cluster, interpreter: &Path) -> anyhow::Result<Self> {
+    /// Starts a process of `interpreter`.
+    pub fn start(cluster: &Cluster, interpreter: &Path) -> anyhow::Result<Self> {
         let mut command = Command::new(interpreter);
         command
             .args(["-c", SCRIPT])
@@ -74,6 +63,23 @@ impl Reader {
                 .try_for_each(|line| sender.send(line))
         });
         Ok(Self { process, answers })
+    }
+
+    /// Reads `selection` until that completes, with a random method in each attempt.
+    pub fn run_read(
+        &mut self,
+        cluster: &Cluster,
+        version: Arc<Version>,
+        selection: Selection,
+        rng: &mut StdRng,
+    ) -> anyhow::Result<()> {
+        let host = &cluster.python_worker;
+        run_download(cluster, host, version, selection, false, |download| {
+            repeat_attempt(|_| {
+                let method = METHODS[rng.random_range(0..METHODS.len())];
+                self.run_attempt(cluster, download, method)
+            })
+        })
     }
 
     /// Returns whether the read completed.

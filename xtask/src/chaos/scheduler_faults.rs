@@ -73,7 +73,7 @@ pub fn list_replicas<'a>(
 }
 
 /// Applies `disruption` to all `replicas` while `action` runs.
-fn disrupt_all(
+pub fn disrupt_all(
     cluster: &Cluster,
     replicas: &[&Service],
     disruption: Disruption,

@@ -20,7 +20,7 @@ use crate::blackbox::record::{Effect, Event};
 use crate::blackbox::service::Service;
 
 /// Returns an unpublished version of one file, of which each of `holders` stores one of `extents`.
-fn create_version(
+pub fn create_version(
     cluster: &Cluster,
     holders: &[&Service],
     extents: &[Range<u64>],
@@ -39,13 +39,19 @@ fn create_version(
     Arc::new(version)
 }
 
-fn publish_parts(cluster: &Cluster, version: &Version, holders: &[&Service]) -> anyhow::Result<()> {
+/// Writes and publishes the extents of `holders`.
+pub fn publish_parts(
+    cluster: &Cluster,
+    version: &Version,
+    holders: &[&Service],
+) -> anyhow::Result<()> {
     holders
         .iter()
         .try_for_each(|holder| cluster.restore_part(version, holder))
 }
 
-fn publish_and_seal(
+/// Publishes the extents of `holders`, and seals `version`.
+pub fn publish_and_seal(
     cluster: &Cluster,
     version: &Version,
     holders: &[&Service],
