@@ -241,6 +241,16 @@ completed with the schedulers at a higher priority. The leader's thread ran one 
 batch of up to 512 events, so a starved thread read reports and assigned almost nothing. With one step
 per two events, 12 of 12 runs completed at normal priority, against 7 of 12 controls.
 
+That has a cost where the leader's own core is saturated, because reports then queue. Neither
+compromise prevented the collapse, so the product keeps one step per two events.
+
+| Steps per batch | Starved runs that collapsed (*real*) | `mixed` `fleet` (model) | Reassignment at 4 times 120 TB (model, slow cores) |
+|---|---|---|---|
+| One | 5 of 12 | 1.59 | 0.5 s; once 2.6 s |
+| One per 2 events | 0 of 24 | 2.05 | 10 and 30 s |
+| One per 8 events | 4 of 12 | 1.62 | 0.6 s |
+| One per 2 events, but one after a full batch | 8 of 12 | | 0.5 s |
+
 **Overload at scale `fleet`** (model, a slow machine). An overloaded leader's rounds exceeded 4 s, which
 lifted the connection limit and made searches larger still. Keeping the limit took `hotspot` from 1.40 to
 1.33, from 78 to 26 connections and from 53 to 32 s of CPU (six pairs of runs, each on one machine).
@@ -254,8 +264,8 @@ lifted the connection limit and made searches larger still. Keeping the limit to
 
 ## Not solved
 
-- `mixed` at scale `fleet` needs more CPU than one slow core has: 1.57 with the planner's time, 1.22
-  without. Its last workers select a narrow basin of the whole dataset, in assignments of 50 to 100 kB.
+- `mixed` at scale `fleet` needs more CPU than one slow core has: 1.8 to 2.4 with the planner's time,
+  1.22 without. Its last workers select a narrow basin of the whole dataset, in assignments of 50 to 100 kB.
 - Messages exceed the aim of 60 where a receiver is short of sources, since it then reports at the
   end of every assignment. `round_count=38` saves a tenth of them and costs 0.01 to 0.025. Holding a
   first copy back until the receiver's next report saves 7% of the commands; it was not kept, since it

@@ -59,3 +59,21 @@ which I had wrongly taken as enough margin. Now one thread supervises all worker
 (1,333 threads at a tenth), a failed lookup is recorded, and the judge checks requests in parallel.
 The full size still peaks at 28,700 threads on the machine, more than twice the extrapolation. It has
 no violation, and neither had the same workload on 19 machines.
+
+## 6,000 workers on 24 machines
+
+Scale `wide` on 24 machines with 8 cores leaves a third of the CPU idle, and costs a fifth of the cores
+of 1,000 machines. The launcher's limits apply per process, so these runs set `host_affinity=false`.
+They count no handshakes or packet headers, unlike the testbed.
+
+`mixed` first took 1.34 times the bound, with 99% complete at 1.2. The last workers had reported up to
+2.3 times their download limit: the limit paces pulls, and deferred responses arrive together. The run
+on 1,000 machines had the same code, so that may be part of its 1.81. With the changes in
+[the dispatch policy](dispatch-policy.md) another seed took 1.15.
+
+With the leader killed and two machines without power for 10 s, 99% were complete after 64 s and the
+last after 77 s. The last three waited for bytes whose only holder had been on one of those machines.
+Why they needed 13 s more than the others was not traced.
+
+One run was lost to the set-up: its holders started while the previous run's schedulers were still
+running their audit, and published to those.
