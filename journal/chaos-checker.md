@@ -63,6 +63,27 @@ of 3 to 6 replicas, one of which has up to three node IDs, under requests of at 
 stops all schedulers. Nine such episodes gave two late reports before the fix (34.7 s in Python, 35.8 s in
 `cep get`). With the fix and the same seed, the latest came after 22.4 s.
 
+## Crowded holders
+
+Commit 503c432 passed 48,339 faults, 15 machines and `all-kills` with 6,000 workers. None of these
+takes away both holders of a range that 256 workers wait for, or the leader for more than a few seconds at that size.
+Four runs that did all had violations (`docs/guarantees.md`), and the product was not changed afterwards.
+They are `mixed` with `--slowdown 6`, and either a `kill` of `h0` and `h1` (`at_s` 2, `duration_s` 7.5) or
+SIGSTOP of all schedulers from 15 to 40 s.
+
+| Run | Observation |
+|---|---|
+| Hot holders killed, 375 workers per 4 cores | A collapse. The machines were about 90% busy or stolen, and 4,420 leases of workers expired, from 21 s on. That looked like overload alone |
+| The same with 150 workers per 4 cores, 70% busy | The first reports were on time. But new hot bytes arrived only 40 s after the holders' return, so overload was not the whole cause |
+| The same with 250 workers per 8 cores, 6,000 in all | That gap was 93 s, about in proportion to the waiters (2,001 against 801). 37 s after the kill, 1,924 leases expired within one second, under an unchanged leader; not diagnosed |
+| Schedulers paused | The false reports named many holders besides the hot two. Whether their links or the machine's cores were saturated was not measured |
+
+The probable cause of the gap was read from the code, and not tested. A probe delay runs from the leader's last word that
+the holder is live, so it expires during the outage. The returning holder then gets a handshake from every waiter, which takes
+48 s of its link. The direct pull that ends other stalls after 22 s waits 16 times the probe delay.
+
+Earlier benchmarks on 100 to 1,000 machines had unjustified reports and stalls too; see `real-machines.md`.
+
 ## Mistakes and limits
 
 - The first load had only requests of about 5 s. That left "the holder is lost while its ranges are
