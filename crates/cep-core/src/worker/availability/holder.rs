@@ -82,6 +82,11 @@ impl Holder {
         status_at: Duration,
         delay: Option<Duration>,
     ) {
+        let has_crowded_return = self.is_crowded_and_silent();
+        // The outage explains the failure. Every waiter's own test would overload the holder.
+        self.is_failing &= !has_crowded_return;
+        // The planner may not know its holdings yet.
+        let delay = delay.or(self.probe_delay.filter(|_| has_crowded_return));
         self.reported_silence = None;
         self.has_returned = false;
         self.probe_delay = delay;
@@ -91,6 +96,10 @@ impl Holder {
             self.accept_status();
             self.failing_since = self.probed_at;
         }
+    }
+
+    pub fn is_crowded_and_silent(&self) -> bool {
+        self.probe_delay.is_some() && self.reported_silence.is_some()
     }
 
     /// Counts the leader's last word that the holder is live as evidence.

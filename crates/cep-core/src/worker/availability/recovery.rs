@@ -77,7 +77,9 @@ impl Availability {
             // A leader paces the retries of a failed holder. The probes of thousands of workers
             // would prolong an overload that has made them fail.
             let is_retried = holder.is_failing && now >= self.status_at + STATUS_TIMEOUT;
-            if recovery.unplanned.is_empty() && !is_retried {
+            // Only the leader watches for the return of a crowded holder.
+            let is_left_to_leader = holder.is_failing && holder.is_crowded_and_silent();
+            if (recovery.unplanned.is_empty() || is_left_to_leader) && !is_retried {
                 continue;
             }
             // A live holder of lost positions must say why. Those of a silent one are simply late.

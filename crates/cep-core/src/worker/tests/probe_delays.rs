@@ -75,6 +75,19 @@ fn request_outlasts_the_word_of_the_leader_until_its_own_probe_has_failed() {
 }
 
 #[test]
+fn silent_holder_is_probed_once_and_not_at_its_return() {
+    let mut scenario = start_with_probe_delays();
+    let live_status = scenario.status.clone();
+    scenario.status.as_mut().unwrap().silent_holders = vec![NodeId(1)];
+    scenario.run(PROBE_DELAY * 3, &|_, _| None);
+    assert_eq!(scenario.probe_count, 1);
+    assert!(!scenario.list_unavailable().0.is_empty());
+    scenario.status = live_status;
+    scenario.run(PROBE_DELAY, &forbid_contact);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
 fn lost_cells_of_a_live_holder_are_reported_without_delay() {
     let mut scenario = start_with_probe_delays();
     scenario.status.as_mut().unwrap().lost_cells = (25..65).into();
