@@ -93,13 +93,12 @@ impl Planner {
     fn select_untried_cells(&self, target: EntryRef, cells: CellMask) -> CellMask {
         let request = &self.requests[target.request];
         let mut untried = 0;
-        for pick in self.iter_untried_relays(target, cells) {
-            if self.is_working_source(request, pick.source) {
-                untried |= pick.cells;
-            }
-            if untried == cells {
-                break;
-            }
+        // Each search evaluates only relays that add a cell. A hot region has thousands of others.
+        while let Some(pick) = self
+            .iter_untried_relays(target, cells & !untried)
+            .find(|pick| self.is_working_source(request, pick.source))
+        {
+            untried |= pick.cells;
         }
         untried
     }
