@@ -1,6 +1,6 @@
 # 6,400 processes on one machine
 
-The problem: show the schedule and the failover at 400 holders and 6,000 workers with real processes, on 32 cores. The figures of the completed runs are in [docs/performance.md](../docs/performance.md). All runs here have seed 41 and were made once.
+The problem: show the schedule and the failover at 400 holders and 6,000 workers with real processes, on 32 cores. The figures of the completed runs are in [docs/performance.md](../docs/performance.md). Unless a section says otherwise, all runs have seed 41 and were made once.
 
 ## Choosing the slowdown
 
@@ -59,3 +59,27 @@ hot region. The first guess was `STARVATION_THRESHOLD`. The logs contradict it: 
 connect to each other within 2 s and changed leaders, so the testbed's delay processes were probably
 overloaded. The first two collapses also had several leaders or signs of them. The next trials are an
 election timeout that grows after repeated elections, and first probes paced by the number of workers.
+
+## What ended most collapses
+
+These runs have other seeds, and each was made once.
+
+| Step | Run | Before | After |
+|---|---|---|---|
+| Delayed probes of crowded holders, and election timeouts that follow the heartbeat gaps | `leader-kill`, slowdown 2 | 1,637 false exits | 462 |
+| 16 in place of 64 reading threads per node | The same | The nodes had 19,000 threads, and 1,530 workers could not start one | All complete, at 2.44 |
+| Delayed direct pulls from crowded holders, keep-alive assignments, real-time delay processes | `mixed` with delay, slowdown 5 and then 7 | 2,057 incomplete | 1.34, with the next step too |
+| A higher priority for the schedulers, and corrected rate estimates | `hotspot`, slowdown 5 and then 6 | 1.82; the hot holders sent 6.4 copies | 1.19; 1.8 copies |
+| A status evaluates only relays that add a lost cell | Both hot holders killed for 45 s, on 27 machines | 1,920 late answers | 1 |
+
+The last was first blamed on repeated probes at the holders' return. Removing those alone made the run collapse. The
+leader's thread was saturated: each status of each of 2,001 workers evaluated every relay of the hot region.
+`unavailability.md` and `raft-replica.md` have the other steps.
+
+A slowdown used to extend faults too. The outages in the later runs are therefore shorter, 10 s in place of 60 s.
+Sampling progress between the testbed's kills, to measure stalls during 600 restarts, delayed the kills by up to 82 s
+and spoiled two runs. It was removed.
+
+`basins` still collapsed at slowdown 6. Each worker probably has dozens of holders to probe that are not crowded,
+and all handshakes run on the same 32 cores. Not tried: no first probes while
+the worker's own timers are late and it has no leader.
