@@ -67,20 +67,26 @@ stops all schedulers. Nine such episodes gave two late reports before the fix (3
 
 Commit 503c432 passed 48,339 faults, 15 machines and `all-kills` with 6,000 workers. None of these
 takes away both holders of a range that 256 workers wait for, or the leader for more than a few seconds at that size.
-Four runs that did all had violations (`docs/guarantees.md`), and the product was not changed afterwards.
-They are `mixed` with `--slowdown 6`, and either a `kill` of `h0` and `h1` (`at_s` 2, `duration_s` 7.5) or
-SIGSTOP of all schedulers from 15 to 40 s.
+The runs that did are `mixed` with `--slowdown 6`, and either a `kill` of `h0` and `h1` (`at_s` 2,
+`duration_s` 7.5) or SIGSTOP of all schedulers from 15 to 40 s. Each ran once.
 
-| Run | Observation |
-|---|---|
-| Hot holders killed, 375 workers per 4 cores | A collapse. The machines were about 90% busy or stolen, and 4,420 leases of workers expired, from 21 s on. That looked like overload alone |
-| The same with 150 workers per 4 cores, 70% busy | The first reports were on time. But new hot bytes arrived only 40 s after the holders' return, so overload was not the whole cause |
-| The same with 250 workers per 8 cores, 6,000 in all | That gap was 93 s, about in proportion to the waiters (2,001 against 801). 37 s after the kill, 1,924 leases expired within one second, under an unchanged leader; not diagnosed |
-| Schedulers paused | The false reports named many holders besides the hot two. Whether their links or the machine's cores were saturated was not measured |
+| Commit | Run | Observation |
+|---|---|---|
+| 503c432 | Hot holders killed, 375 workers per 4 cores | A collapse: 11,182 false reports, and 3,188 of 6,000 complete after 330 s. The machines were about 90% busy or stolen. That looked like overload alone |
+| 503c432 | The same with 2,400 workers, 70% busy | 24 violations. New hot bytes arrived only 40 s after the holders' return, so overload was not the whole cause |
+| 503c432 | 6,000 workers, 250 per 8 cores | 1,920 violations, mostly stalls of up to 58 s; that gap was 93 s. 37 s after the kill, 1,924 leases expired within one second, under an unchanged leader |
+| 77f22ee | The same; waiters no longer repeat their probes of a crowded holder | A collapse: 10,891 false reports, and 2,852 complete. The leader's thread was 100% busy, mostly in evaluating relays, and 6,726 leases expired |
+| 7f92b4f | The same; a status evaluates only relays that add a cell | The thread was 46% busy, no lease expired, and there was no gap. One report came after 33.0 s, probably of bytes that relays had claimed |
+| 503c432 | Schedulers paused, on one machine of 32 cores | 67 workers made temporary false reports, about many holders besides the hot two; 6 stalled for 30 to 38 s |
+| 7f92b4f | The same on 27 machines | No report at all, at most 70% busy, so those false reports probably came from that machine's load. 4 workers stalled for 31 to 39 s; not diagnosed |
 
-The probable cause of the gap was read from the code, and not tested. A probe delay runs from the leader's last word that
-the holder is live, so it expires during the outage. The returning holder then gets a handshake from every waiter, which takes
-48 s of its link. The direct pull that ends other stalls after 22 s waits 16 times the probe delay.
+The first diagnosis blamed the waiters' handshakes with the returning holders, and was read from the code. Its fix
+alone did not help; the expired leases had been the better clue. The second fix was not measured without the first.
+
+The chaos checker was clean on 77f22ee (36,476 faults), and found one report after 30.6 s on 7f92b4f (36,271 faults, seed 324).
+The worker was cut off from the range's only holder, and relayed bytes kept arriving for 14 s. Deliveries make the leader's
+word about an unreachable holder count again, and all schedulers stopped 12 s after the cut. Neither commit changed
+that rule. The case is open.
 
 Earlier benchmarks on 100 to 1,000 machines had unjustified reports and stalls too; see `real-machines.md`.
 
