@@ -173,7 +173,7 @@ impl Planner {
         self.pace.max_missing_bytes = missing_bytes.fold(1.0, f64::max);
         let get_remaining_s = |request: &&Request| self.get_remaining_s(request);
         let download_times: Vec<_> = workers.iter().map(get_remaining_s).collect();
-        self.pace.mean_remaining_s = download_times.iter().sum::<f64>() / workers.len() as f64;
+        self.pace.mean_remaining_s = get_mean(download_times.iter().copied()).unwrap_or_default();
         self.pace.time_left_s = self
             .holders
             .values()

@@ -35,6 +35,13 @@ use versions::VersionEntry;
 
 use crate::state::ClusterState;
 
+/// Returns the most steps that the driver runs after a batch of `event_count` events. With one step
+/// per batch, a thread that is short of CPU time would read reports and assign almost nothing.
+pub fn count_steps(event_count: usize) -> usize {
+    const EVENTS_PER_STEP: usize = 2;
+    1 + event_count / EVENTS_PER_STEP
+}
+
 /// Identifies a connection of the driver. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

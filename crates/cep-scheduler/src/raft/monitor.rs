@@ -35,9 +35,8 @@ pub(super) async fn publish_changes(replica: &Replica, raft: &Raft) -> Error {
         replica
             .applied_index
             .send_if_modified(|current| std::mem::replace(current, applied_index) != applied_index);
-        let (contacts, contact) = (&replica.context.contacts, get_last_contact(&metrics));
-        contacts.lock().record_poll(Instant::now(), contact);
-        let leadership = derive_leadership(replica, &metrics);
+        let has_contact = poll_contact(&replica.context, &metrics);
+        let leadership = derive_leadership(replica, &metrics, has_contact);
         if *replica.leadership.borrow() != leadership {
             let Leadership {
                 term,
@@ -76,12 +75,22 @@ fn get_last_contact(metrics: &RaftMetrics<TypeConfig>) -> Option<Contact> {
     })
 }
 
-fn derive_leadership(replica: &Replica, metrics: &RaftMetrics<TypeConfig>) -> Leadership {
+/// Records the last contact, and returns whether it is recent enough.
+fn poll_contact(context: &ReplicaContext, metrics: &RaftMetrics<TypeConfig>) -> bool {
+    let (contact, mut contacts) = (get_last_contact(metrics), context.contacts.lock());
+    let now = Instant::now();
+    contacts.record_poll(now, contact);
+    let timeout = CONTACT_TIMEOUT.max(contacts.get_tolerance(now));
+    context.peers.is_empty() || contact.is_some_and(|contact| now < contact.time + timeout)
+}
+
+fn derive_leadership(
+    replica: &Replica,
+    metrics: &RaftMetrics<TypeConfig>,
+    has_contact: bool,
+) -> Leadership {
     let context = &replica.context;
     let is_leader = metrics.state.is_leader();
-    let timeout = CONTACT_TIMEOUT.max(context.contacts.lock().get_tolerance(Instant::now()));
-    let has_contact = context.peers.is_empty()
-        || get_last_contact(metrics).is_some_and(|contact| contact.time.elapsed() < timeout);
     let is_serving = is_leader
         && has_contact
         && has_applied_current_term(metrics)

@@ -6,7 +6,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::leader::{Attachment, ConnectionId, LEASE_TIMEOUT, Leader, Output, PlannerSettings};
+use cep_core::leader::{
+    Attachment, ConnectionId, LEASE_TIMEOUT, Leader, Output, PlannerSettings, count_steps,
+};
 use cep_messages::session::{
     CallError, CallId, CloseReason, FromScheduler, Leadership, Notice, Report,
 };
@@ -23,9 +25,6 @@ use crate::raft::RaftHandle;
 const MAX_QUEUED_EVENTS: usize = 16_384;
 /// The most events in one batch.
 const MAX_BATCH_EVENTS: usize = 512;
-/// A batch is followed by up to one step per this many events. With one step per batch, a thread
-/// that is short of CPU time would read reports and assign almost nothing.
-const EVENTS_PER_STEP: usize = 2;
 
 type Inspection = Box<dyn FnOnce(&Leader, Duration) + Send>;
 
@@ -173,7 +172,7 @@ impl LeaderThread {
         if let Some((_, leader)) = self.leader.as_mut().filter(|_| self.is_serving) {
             self.raft.read(|state| leader.synchronize(now, state));
         }
-        let step_count = 1 + batch.len() / EVENTS_PER_STEP;
+        let step_count = count_steps(batch.len());
         for event in batch.drain(..) {
             self.handle_event(now, event);
         }

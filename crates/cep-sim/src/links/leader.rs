@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use cep_core::leader::count_steps;
 use cep_layout::{NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Holdings, UploadLoad, WorkerCommand, WorkerReport};
 use cep_planner::{Output, Planner};
@@ -13,9 +14,8 @@ use super::events::{Event, PeerIndex};
 use super::peers::Role;
 use super::seal::VERSION;
 
-/// The limit of a batch of messages, and the number of them for which the planner gets a step.
+/// The limit of a batch of messages.
 const MAX_BATCH_LENGTH: usize = 64;
-const MESSAGES_PER_STEP: usize = 2;
 /// The virtual time of a step, so that the clock advances even if no CPU time is measured.
 const MIN_STEP_TIME: Duration = Duration::from_micros(1);
 
@@ -108,7 +108,7 @@ impl Simulation<'_> {
                 .expect("the loop is bounded by the length");
             self.apply_input(&mut leader, input);
         }
-        let has_work = (0..=batch_length / MESSAGES_PER_STEP)
+        let has_work = (0..count_steps(batch_length))
             .all(|_| self.call_planner(&mut leader, "run_step", Planner::run_step));
         while let Some((PeerId(peer), output)) = leader.planner.poll_output() {
             let peer = peer as PeerIndex;
