@@ -161,10 +161,18 @@ fn raise_priority() -> io::Result<()> {
     }
     rustix::process::setpriority_process(None, SCHEDULER_NICE_VALUE)?;
     // Linux may divide the CPU time among sessions first. Another process's session is left alone.
-    if rustix::process::getsid(None)? == rustix::process::getpid() {
+    if is_session_leader() {
         std::fs::write("/proc/self/autogroup", SCHEDULER_NICE_VALUE.to_string())?;
     }
     Ok(())
+}
+
+/// The session ID is 0 if its leader is outside this PID namespace, as in a container.
+#[expect(unsafe_code, reason = "rustix's getsid assumes an ID other than 0")]
+fn is_session_leader() -> bool {
+    // SAFETY: `getsid` takes no pointer.
+    let session_id = unsafe { libc::getsid(0) };
+    session_id == rustix::process::getpid().as_raw_pid()
 }
 
 fn raise_descriptor_limit() {

@@ -45,6 +45,20 @@ fn up_adds_nodes_but_refuses_other_changes_of_the_counts() {
 }
 
 #[test]
+fn up_succeeds_in_a_pid_namespace_without_the_session_leader() {
+    let probe = Command::new("unshare").args(["--pid", "true"]).output();
+    if !probe.is_ok_and(|output| output.status.success()) {
+        eprintln!("skipped: creating a PID namespace requires unshare and root");
+        return;
+    }
+    let cluster = Cluster::start(1);
+
+    // The namespace's processes end with its first one.
+    let script = "unshare --pid --fork cep cluster up nested --schedulers 1 --nodes 1";
+    cluster.build_script(script).expect_success();
+}
+
+#[test]
 fn down_does_not_signal_a_process_that_reuses_a_recorded_pid() {
     let cluster = Cluster::start(1);
     cluster.kill("node-0");
