@@ -50,6 +50,24 @@ An exact claim can still name relays that this worker cannot reach, so it is dat
 last delivery of such a cell. The exit used to wait for the leader's whole walk over partial relays. It
 now waits only while that walk delivers, with gaps of at most 5 s.
 
+## A claim that lapsed
+
+With 2,001 workers on a hot region and both holders killed, one worker reported its first 710 bytes
+after 33 s, and then received them. The workers' starts were spread over 19 kB, so 80 relays had all
+its bytes in that cell and hundreds had only later ones. All of them count as dense, so the dispatcher
+chose among them without comparing. The claim was computed anew for each status, and could end
+without any loss in two ways: after 8 exhausted relays the cell was abandoned, and relays that
+completed the cell could push the decisive one beyond the 34 comparisons. A planner test reproduces the
+first; the run's records do not show which one occurred.
+
+| Option | Result |
+|---|---|
+| Compare every relay | Saturated the leader's thread in an earlier version |
+| Store the relays that justify each claim | Chosen. A status only checks that they still work, and spends its comparisons on other cells |
+
+The dispatcher uses those relays before it guesses, whatever the number of exhausted ones. The comparisons
+now start at a random region and relay, so a rare relay is found by a later status.
+
 ## One deadline for a read
 
 A batch of fsspec reads raised after 40.7 s. Two of its ranges had only a paused holder, but the error

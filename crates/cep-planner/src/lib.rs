@@ -11,6 +11,7 @@
 
 mod assignments;
 mod cells;
+mod claims;
 mod dispatch;
 mod flow;
 mod index;

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::assignments::{ActiveAssignment, Piece};
 use crate::cells::{self, CellCounts, CellMask, RegionId};
+use crate::claims::Claims;
 use crate::index::{Coverages, Entry, EntryIndex, EntryIndexes, Shape};
 use crate::peer::{Backoff, PeerKey};
 use crate::rates::Downlink;
@@ -58,6 +59,7 @@ pub struct Request {
     pub failures: FxHashMap<PeerKey, Backoff>,
     pub exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
     pub coverages: RefCell<Coverages>,
+    pub claims: Claims,
 
     pub dispatch: DispatchState,
 }
@@ -126,6 +128,7 @@ impl Request {
             failures: FxHashMap::default(),
             exclusions: FxHashMap::default(),
             coverages: RefCell::default(),
+            claims: Claims::default(),
             dispatch: DispatchState::default(),
         }
     }
@@ -163,13 +166,27 @@ impl Request {
             .fold(0, |cells, exclusion| cells | exclusion.cells)
     }
 
+    /// Iterates over the exclusions of the relays that have sent all they have, oldest first.
+    pub fn iter_exhaustions(
+        &self,
+        region: RegionId,
+    ) -> impl DoubleEndedIterator<Item = &Exclusion> {
+        let exclusions = self.exclusions.get(&region).into_iter().flatten();
+        exclusions.filter(|exclusion| exclusion.until.is_infinite())
+    }
+
+    /// Returns the cells of `region` for which `relay` has been exhausted.
+    pub fn get_exhausted_cells(&self, relay: PeerKey, region: RegionId) -> CellMask {
+        self.iter_exhaustions(region)
+            .filter(|exclusion| exclusion.source == relay)
+            .fold(0, |cells, exclusion| cells | exclusion.cells)
+    }
+
     /// Returns the number of relays that have been exhausted for each cell of `region`.
     pub fn count_exhausted_relays(&self, region: RegionId) -> CellCounts {
         let mut counts = CellCounts::default();
-        for exclusion in self.exclusions.get(&region).into_iter().flatten() {
-            if exclusion.until.is_infinite() {
-                counts.add(exclusion.cells);
-            }
+        for exclusion in self.iter_exhaustions(region) {
+            counts.add(exclusion.cells);
         }
         counts
     }

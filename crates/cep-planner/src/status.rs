@@ -1,11 +1,11 @@
-//! Read-only views of the planner, for heartbeats, `cep status` and metrics.
+//! Views of the planner, for heartbeats, `cep status` and metrics.
 
 use cep_layout::{PeerId, RangeSet, VersionId};
 use cep_messages::admin::{Bottleneck, NodeLoad, RequestProgress};
 
 use crate::cells::{self, CellMask};
-use crate::dispatch::SPARE_COMPARISON_COUNT;
-use crate::index::{Entry, EntryIndex, EntryRef};
+use crate::claims::Claims;
+use crate::index::{Entry, EntryIndex};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
@@ -35,41 +35,27 @@ fn count_distinct(keys: impl Iterator<Item = PeerKey>) -> u32 {
 
 impl Planner {
     /// Returns the missing cells of a receiver that no holder serves, and those that relays replace.
-    pub fn get_source_cells(&self, peer: PeerId) -> SourceCells {
+    /// The planner records those relays, and uses them if it finds no other source.
+    pub fn update_source_cells(&mut self, peer: PeerId) -> SourceCells {
         let Some((key, request)) = self.find_request(peer) else {
             return SourceCells::default();
         };
-        let entries = || {
-            request
-                .entries
-                .iter()
-                .zip(0..)
-                .filter(|(entry, _)| entry.missing != 0)
-        };
-        let lost =
-            entries().map(|(entry, _)| (entry.region, self.select_lost_cells(request, entry)));
+        let entries = request.entries.iter().filter(|entry| entry.missing != 0);
+        let lost = entries.map(|entry| (entry.region, self.select_lost_cells(request, entry)));
+        let lost_cells = cells::collect_cells(lost);
         let is_failing = request
             .failures
             .keys()
             .any(|&source| self.holders.contains_key(source));
-        let mut spare_count = SPARE_COMPARISON_COUNT;
-        let get_relayed = |(entry, index): (&Entry, EntryIndex)| {
-            let cells = if is_failing {
-                entry.missing
-            } else {
-                self.select_lost_cells(request, entry)
-            };
-            let target = EntryRef::new(key, index);
-            (cells != 0).then(|| {
-                (
-                    entry.region,
-                    self.select_relayed_cells(target, cells, &mut spare_count),
-                )
-            })
+        let relayed_cells = if is_failing || !lost_cells.is_empty() {
+            self.update_claims(key, is_failing)
+        } else {
+            self.requests[key].claims = Claims::default();
+            RangeSet::new()
         };
         SourceCells {
-            lost_cells: cells::collect_cells(lost),
-            relayed_cells: cells::collect_cells(entries().filter_map(get_relayed)),
+            lost_cells,
+            relayed_cells,
         }
     }
 

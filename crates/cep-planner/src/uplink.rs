@@ -50,7 +50,12 @@ impl Uplink {
 
     /// Returns whether the peer should be a source only if there is no other.
     pub fn is_suspended(&self, now: f64) -> bool {
-        self.is_reserved || now < self.silent_until.max(self.failing_until)
+        self.is_reserved || self.is_faulty(now)
+    }
+
+    /// Returns whether the peer is silent, or its receivers fail to pull from it.
+    pub fn is_faulty(&self, now: f64) -> bool {
+        now < self.silent_until.max(self.failing_until)
     }
 
     /// Returns the estimated capacity. `prior` applies until the link has been saturated.

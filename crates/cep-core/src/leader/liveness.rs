@@ -91,7 +91,7 @@ impl Leader {
             .sessions
             .get_mut(&connection)
             .expect("every timer has a session");
-        let cells = self.planner.get_source_cells(session.peer);
+        let cells = self.planner.update_source_cells(session.peer);
         let had_lost_cells =
             std::mem::replace(&mut session.has_lost_cells, !cells.lost_cells.is_empty());
         // In one status, cells may be lost only because their holders have yet to attach.

@@ -24,7 +24,6 @@ use crate::index::EntryIndex;
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
-pub(crate) use lost_cells::SPARE_COMPARISON_COUNT;
 
 /// The number of holders and of receivers that one step serves at most.
 const STEP_HOLDER_COUNT: usize = 8;

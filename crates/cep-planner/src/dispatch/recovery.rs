@@ -198,9 +198,25 @@ impl Planner {
 
     /// Like [`Self::search_any_source`], but never returns a holder whose copy is damaged.
     pub(super) fn search_intact_source(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
-        select_cheapest(self.iter_holding_sources(target, cells)).or_else(|| {
-            let relays = self.iter_untried_relays(target, cells);
-            select_cheapest(relays.take(RELAY_SAMPLE_COUNT))
+        select_cheapest(self.iter_holding_sources(target, cells))
+            .or_else(|| self.find_claim_source(target, cells))
+            .or_else(|| {
+                let relays = self.iter_untried_relays(target, cells);
+                select_cheapest(relays.take(RELAY_SAMPLE_COUNT))
+            })
+    }
+
+    /// Returns a relay on which the claim of some of `cells` depends, however many others have been
+    /// exhausted for them.
+    fn find_claim_source(&self, target: EntryRef, cells: CellMask) -> Option<Pick> {
+        let (request, region) = (
+            &self.requests[target.request],
+            self.get_entry(target).region,
+        );
+        let sources = request.claims.get(&region)?;
+        sources.iter().rev().find_map(|source| {
+            let relay = self.find_relay(request, source.relay, region)?;
+            self.evaluate_holding_relay(target, cells & source.cells, relay, 0.0)
         })
     }
 
@@ -265,11 +281,7 @@ impl Planner {
     }
 
     /// Iterates over all relays that hold some of `cells` and have not been tried for them.
-    pub(super) fn iter_untried_relays(
-        &self,
-        target: EntryRef,
-        cells: CellMask,
-    ) -> impl Iterator<Item = Pick> {
+    fn iter_untried_relays(&self, target: EntryRef, cells: CellMask) -> impl Iterator<Item = Pick> {
         let (request, id) = (
             &self.requests[target.request],
             self.get_entry(target).region,

@@ -1,5 +1,6 @@
 //! Checks what the planner assigns, and that every request with a source completes.
 
+mod claims;
 mod cluster;
 mod rates;
 
@@ -209,7 +210,7 @@ fn a_damaged_holder_serves_its_other_bytes() {
     let worker = add_worker(&mut cluster, FIRST_SEGMENT);
     assert!(!cluster.run_until_complete(Duration::from_secs(10)));
     assert_eq!(cluster.receivers[&worker].missing, (20_000..21_000).into());
-    let cells = cluster.planner.get_source_cells(worker);
+    let cells = cluster.planner.update_source_cells(worker);
     assert_eq!(
         (cells.lost_cells, cells.relayed_cells),
         ((1..2).into(), RangeSet::new())
@@ -226,7 +227,7 @@ fn relays_of_any_coverage_replace_a_dead_holder() {
     cluster.remove_peer(PeerId(0));
     let worker = add_worker(&mut cluster, 0..40 * 14_400);
     cluster.run_planner();
-    let cells = cluster.planner.get_source_cells(worker);
+    let cells = cluster.planner.update_source_cells(worker);
     assert_eq!(
         cells.relayed_cells,
         cluster.get_cells(&(0..40 * 14_400).into())
@@ -243,7 +244,7 @@ fn a_cell_of_which_relays_lack_a_byte_is_not_claimed() {
     cluster.remove_peer(PeerId(0));
     let worker = add_worker(&mut cluster, FIRST_SEGMENT);
     cluster.run_planner();
-    let cells = cluster.planner.get_source_cells(worker);
+    let cells = cluster.planner.update_source_cells(worker);
     assert_eq!(
         cells.relayed_cells,
         cluster.get_cells(&(16_384..49_152).into())
@@ -284,7 +285,7 @@ fn only_a_few_relays_are_tried_for_bytes_that_none_has() {
     let cell_count = cluster.get_cells(&(0..10 * 14_400).into()).count() as usize;
     assert!(cluster.assignment_count - assignment_count <= 8 * cell_count);
     assert_eq!(
-        cluster.planner.get_source_cells(worker).relayed_cells,
+        cluster.planner.update_source_cells(worker).relayed_cells,
         RangeSet::new()
     );
 }
