@@ -84,6 +84,8 @@ pub struct Revocation {
 
 /// The time over which receivers spread their first probes after they have lost their leader.
 pub const PROBE_SPREAD: Duration = Duration::from_secs(8);
+/// The limit of a delay in [`SourceStatus::handshake_delays`].
+pub const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(300);
 
 /// The leader's current evidence about sources. Every holder that it does not list is live.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,8 +100,8 @@ pub struct SourceStatus {
     /// failing for this receiver.
     pub relayed_cells: RangeSet,
     /// The live holders whose links cannot carry a handshake with each of their waiting receivers
-    /// within [`PROBE_SPREAD`], and how much longer this status counts as evidence about each.
-    pub probe_delays: Vec<(NodeId, Duration)>,
+    /// within [`PROBE_SPREAD`], and this receiver's turn for a handshake with each.
+    pub handshake_delays: Vec<(NodeId, Duration)>,
 }
 
 /// From a receiver to the leader.

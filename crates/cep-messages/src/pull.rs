@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use cep_layout::{PeerId, RangeSet, SegmentId, VersionId};
+use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
@@ -117,11 +117,23 @@ pub enum FromSource {
         wait_us: u64,
     },
     /// The pull is waiting for the link, or for data that the relay has yet to receive.
-    Deferred { id: u64 },
+    Deferred {
+        id: u64,
+    },
     /// Ends an optional pull without data.
-    Busy { id: u64 },
-    /// `is_readable` is false once the source's reads have been blocked for [`BLOCKED_READ_THRESHOLD`].
-    ProbeReply { is_readable: bool },
+    Busy {
+        id: u64,
+    },
+    ProbeReply(ProbeReply),
+}
+
+/// A source's answer to a probe, or to a ping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeReply {
+    /// The source's ID if it is a holder.
+    pub node: Option<NodeId>,
+    /// False once the source's reads have been blocked for [`BLOCKED_READ_THRESHOLD`].
+    pub is_readable: bool,
 }
 
 /// What a response has of one block.

@@ -102,7 +102,7 @@ impl Leader {
             silent_holders,
             lost_cells: cells.lost_cells,
             relayed_cells: cells.relayed_cells,
-            probe_delays: self.planner.list_probe_delays(session.peer),
+            handshake_delays: self.planner.list_handshake_delays(session.peer),
         });
         self.outputs
             .push_back(Output::Notice(connection, Notice::Worker(command)));

@@ -8,7 +8,7 @@ use cep_layout::{LEAF_BYTES, NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
 use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
-use super::availability::DirectPull;
+use super::availability::{DirectPull, PullPurpose};
 use super::coverage::{ClaimedBlock, Coverage};
 use super::positions::{PositionSet, clip};
 
@@ -84,13 +84,13 @@ impl ActiveAssignment {
     }
 
     /// A direct pull precedes the leader's assignments, because it may be what shows that a range
-    /// is unavailable. The retry of a denied range precedes other direct pulls.
+    /// is unavailable. Tests and keep-alives precede other direct pulls.
     pub fn direct(pull: DirectPull) -> Self {
         let assigned = AssignedSource::new(pull.address, None, Some(pull.node));
         Self::new(
             vec![assigned],
             pull.positions,
-            u8::from(!pull.is_retry),
+            u8::from(pull.purpose == PullPurpose::Transfer),
             None,
         )
     }

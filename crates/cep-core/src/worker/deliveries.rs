@@ -185,7 +185,8 @@ impl Worker {
         if source.is_idle() {
             return;
         }
-        self.availability.handle_failure(source.heard_at, address);
+        self.availability
+            .handle_failure(source.heard_at, address, source.pull_count > 0);
         let pulls = self
             .pulls
             .iter()

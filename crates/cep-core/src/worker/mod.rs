@@ -49,6 +49,8 @@ pub enum Action {
     Pull(PlannedPull),
     /// Send a probe, after connecting if necessary.
     Probe(SocketAddr),
+    /// Send a probe if there is a connection, and otherwise a ping, which needs no TLS handshake.
+    Ping(SocketAddr),
     /// Close the connection. Its pulls have ended, so nothing more from it may be stored.
     Disconnect(SocketAddr),
     /// Send a report to the leader.

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{Extent, FileId, LEAF_BYTES, RangeSet};
+use cep_messages::pull::ProbeReply;
 
 use super::assignment::ActiveAssignment;
-use super::availability::PROBE_BATCH_INTERVAL;
+use super::availability::{PROBE_BATCH_INTERVAL, PullPurpose};
 use super::sources::Silence;
 use super::{Action, UnavailableReason, Worker};
 
@@ -37,15 +38,16 @@ impl Worker {
     }
 
     /// The source at `address` has answered a probe.
-    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr, is_readable: bool) {
-        if !is_readable {
+    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr, reply: ProbeReply) {
+        if !reply.is_readable {
             self.availability.handle_blockage(now, address);
             self.disconnect(address);
         } else if let Some(source) = self.sources.get_mut(address) {
             source.is_probe_pending = false;
             source.heard_at = now;
             let has_returned = self.availability.is_failing(address);
-            self.availability.handle_answer(now, address);
+            self.availability
+                .handle_probe_reply(now, address, reply.node);
             // The answer postpones a report, and the holder may be gone again by the next check.
             if has_returned && self.is_acknowledged {
                 self.recover_ranges(now);
@@ -139,6 +141,7 @@ impl Worker {
         let Some(source) = self.sources.open(now, address) else {
             return false;
         };
+        let is_ping = source.pull_count == 0 && self.availability.allows_ping(address);
         let is_new = !std::mem::replace(&mut source.is_probe_pending, true);
         self.actions.extend(
             self.sources
@@ -147,7 +150,11 @@ impl Worker {
                 .map(Action::Disconnect),
         );
         if is_new {
-            self.actions.push_back(Action::Probe(address));
+            self.actions.push_back(if is_ping {
+                Action::Ping(address)
+            } else {
+                Action::Probe(address)
+            });
         }
         true
     }
@@ -192,18 +199,17 @@ impl Worker {
         {
             assignment.revoke(&assignment.positions.subtract(&recovery.unplanned));
         }
-        for direct in recovery
-            .direct_pulls
-            .into_iter()
-            .map(ActiveAssignment::direct)
-        {
+        for pull in recovery.direct_pulls {
+            let is_keep_alive = pull.purpose == PullPurpose::KeepAlive;
+            let direct = ActiveAssignment::direct(pull);
             let identify =
                 |assignment: &ActiveAssignment| (assignment.sources[0].node, assignment.priority);
             let mut active = self
                 .assignments
                 .values()
                 .filter(|assignment| assignment.message.is_none());
-            if !active.any(|assignment| identify(assignment) == identify(&direct)) {
+            if is_keep_alive || !active.any(|assignment| identify(assignment) == identify(&direct))
+            {
                 self.add_assignment(direct);
             }
         }
@@ -216,9 +222,6 @@ impl Worker {
         self.is_exhausted = !unavailable.is_empty()
             && !self.coverage.is_verifying()
             && !self.availability.is_relay_delivering(now)
-            && !self
-                .availability
-                .is_awaiting_delayed_probe(now, &self.coverage)
             && !self.has_selected_leaf(&self.subtract_from_missing(&unavailable));
         if unavailable != self.unavailable {
             self.unavailable = unavailable;

@@ -49,7 +49,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     let (node, listener) = establish_identity(&directory, options.peer.listen)?;
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
     let server = RangeServer::start(endpoint.clone(), listener, &options.peer)?;
-    server.set_holder(store.clone());
+    server.set_holder(node, store.clone());
     let _monitor = start_monitor(store.clone())?;
 
     let client = SchedulerClient::with_endpoint(config, endpoint.clone());

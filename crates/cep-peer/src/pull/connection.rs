@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cep_core::worker::PlannedPull;
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
-use cep_transport::{Connection, FrameReader};
+use cep_transport::{Connection, FrameReader, FrameWriter, send_ping};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -44,12 +44,21 @@ pub(super) struct SentPull {
     pub is_from_holder: bool,
 }
 
-/// Runs until the connection fails. The state machine detects stalls and aborts this task.
+/// Connects at the first request that is no ping, and runs until the connection fails. The state machine detects stalls and aborts this task.
 pub(super) async fn exchange_messages(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
-    requests: mpsc::UnboundedReceiver<SourceRequest>,
+    mut requests: mpsc::UnboundedReceiver<SourceRequest>,
 ) -> Result<Infallible, SourceError> {
+    let first_request = loop {
+        match requests.recv().await.ok_or(SourceError::Stopped)? {
+            SourceRequest::Ping => {
+                let reply = send_ping(address).await?;
+                receiver.update(|worker, now| worker.handle_probe_reply(now, address, reply));
+            }
+            request => break request,
+        }
+    };
     let mut connection = connect_source(&receiver.endpoint, address).await?;
     receiver.update(|worker, now| worker.handle_activity(now, address));
     let mut store_tasks = StoreTasks::new();
@@ -57,6 +66,7 @@ pub(super) async fn exchange_messages(
         receiver,
         address,
         &mut connection,
+        first_request,
         requests,
         &mut store_tasks,
     )
@@ -73,23 +83,19 @@ async fn run_connection(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
     Connection { reader, writer, .. }: &mut Connection,
+    first_request: SourceRequest,
     mut requests: mpsc::UnboundedReceiver<SourceRequest>,
     store_tasks: &mut StoreTasks,
 ) -> Result<Infallible, SourceError> {
     let mut sent_pulls: FxHashMap<u64, SentPull> = FxHashMap::default();
-    let (mut reported_at, mut needs_flush) = (Instant::now(), false);
+    queue_request(receiver, writer, &mut sent_pulls, first_request)?;
+    let (mut reported_at, mut needs_flush) = (Instant::now(), true);
     loop {
         tokio::select! {
             biased;
             request = requests.recv() => {
-                match request.ok_or(SourceError::Stopped)? {
-                    SourceRequest::Probe => writer.queue(&ToSource::Probe)?,
-                    SourceRequest::Pull(planned) => {
-                        let sent = prepare_pull(receiver, planned);
-                        writer.queue(&ToSource::Pull(sent.pull.clone()))?;
-                        sent_pulls.insert(sent.pull.id, sent);
-                    }
-                }
+                let request = request.ok_or(SourceError::Stopped)?;
+                queue_request(receiver, writer, &mut sent_pulls, request)?;
                 needs_flush = true;
             }
             result = writer.flush(), if needs_flush => {
@@ -107,6 +113,23 @@ async fn run_connection(
                     response.store(receiver, store_tasks)?;
                 }
             }
+        }
+    }
+}
+
+fn queue_request(
+    receiver: &Receiver,
+    writer: &mut FrameWriter,
+    sent_pulls: &mut FxHashMap<u64, SentPull>,
+    request: SourceRequest,
+) -> Result<(), cep_transport::Error> {
+    match request {
+        SourceRequest::Probe | SourceRequest::Ping => writer.queue(&ToSource::Probe),
+        SourceRequest::Pull(planned) => {
+            let sent = prepare_pull(receiver, planned);
+            writer.queue(&ToSource::Pull(sent.pull.clone()))?;
+            sent_pulls.insert(sent.pull.id, sent);
+            Ok(())
         }
     }
 }
@@ -174,8 +197,8 @@ fn handle_message(
         FromSource::Deferred { id } if sent_pulls.contains_key(&id) => {
             receiver.update(|worker, now| worker.handle_deferred(now, id));
         }
-        FromSource::ProbeReply { is_readable } => {
-            receiver.update(|worker, now| worker.handle_probe_reply(now, address, is_readable));
+        FromSource::ProbeReply(reply) => {
+            receiver.update(|worker, now| worker.handle_probe_reply(now, address, reply));
         }
         FromSource::Deferred { .. } | FromSource::Busy { .. } => {
             return Err(MalformedResponse.into());

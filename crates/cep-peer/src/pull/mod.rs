@@ -50,6 +50,7 @@ pub(crate) enum ReceiverEvent {
 enum SourceRequest {
     Pull(PlannedPull),
     Probe,
+    Ping,
 }
 
 impl SourceRequest {
@@ -200,6 +201,9 @@ impl Receiver {
                 }
                 Action::Probe(address) => {
                     self.send_request(&mut state, address, SourceRequest::Probe);
+                }
+                Action::Ping(address) => {
+                    self.send_request(&mut state, address, SourceRequest::Ping);
                 }
                 Action::Disconnect(address) => drop(state.sources.remove(&address)),
                 Action::Report(report) => self.emit(ReceiverEvent::Report(report)),

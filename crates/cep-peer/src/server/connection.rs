@@ -12,7 +12,7 @@ use cep_messages::pull::{
     Pull, ToSource,
 };
 use cep_store::BlockSource;
-use cep_transport::{FrameWriter, SharedStream};
+use cep_transport::{FrameWriter, SharedStream, answer_ping};
 use futures_util::future::poll_immediate;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
@@ -110,6 +110,9 @@ async fn read_requests(
     state: Arc<ServerState>,
     last_use: LastUse,
 ) -> Result<(), ServeError> {
+    let Some(socket) = answer_ping(socket, || state.get_probe_reply()).await? else {
+        return Ok(());
+    };
     select_congestion_control(&socket);
     let mut connection = state
         .endpoint
@@ -147,12 +150,8 @@ async fn read_requests(
                 tasks.spawn(responder.answer_pull(pull));
             }
             ToSource::Probe => {
-                let is_readable = responder.state.is_readable();
-                tasks.spawn(async move {
-                    responder
-                        .send(&FromSource::ProbeReply { is_readable }, &[])
-                        .await
-                });
+                let reply = FromSource::ProbeReply(responder.state.get_probe_reply());
+                tasks.spawn(async move { responder.send(&reply, &[]).await });
             }
             ToSource::CheckBlock {
                 version,

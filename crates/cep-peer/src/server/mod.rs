@@ -14,9 +14,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cep_layout::PeerId;
+use cep_layout::{NodeId, PeerId};
 use cep_messages::dispatch::UploadLoad;
-use cep_messages::pull::Pull;
+use cep_messages::pull::{ProbeReply, Pull};
 use cep_store::BlockSource;
 use cep_transport::Endpoint;
 use parking_lot::Mutex;
@@ -41,6 +41,7 @@ pub struct RangeServer {
 struct ServerState {
     endpoint: Endpoint,
     holder: OnceLock<DiskSource>,
+    node: OnceLock<NodeId>,
     /// The stages of a holder by peer ID, or the only receiver of a worker under no ID.
     relays: Mutex<HashMap<Option<PeerId>, Arc<Receiver>>>,
     send_queue: SendQueue,
@@ -67,6 +68,13 @@ impl ServerState {
     fn is_readable(&self) -> bool {
         self.holder.get().is_none_or(DiskSource::is_readable)
     }
+
+    fn get_probe_reply(&self) -> ProbeReply {
+        ProbeReply {
+            node: self.node.get().copied(),
+            is_readable: self.is_readable(),
+        }
+    }
 }
 
 /// Listens on `address`, with an error that names it.
@@ -88,6 +96,7 @@ impl RangeServer {
         let state = Arc::new(ServerState {
             endpoint,
             holder: OnceLock::new(),
+            node: OnceLock::new(),
             relays: Mutex::default(),
             contention: Contention::default(),
             send_queue: SendQueue::new(options.upload_limit),
@@ -101,8 +110,9 @@ impl RangeServer {
         })
     }
 
-    /// Serves the published files of `source`. Only the first call has an effect.
-    pub fn set_holder(&self, source: Arc<dyn BlockSource>) {
+    /// Serves the published files of `source` as `node`. Only the first call has an effect.
+    pub fn set_holder(&self, node: NodeId, source: Arc<dyn BlockSource>) {
+        self.state.node.get_or_init(|| node);
         self.state.holder.get_or_init(|| DiskSource::new(source));
     }
 

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_core::worker::{Delivery, PlannedPull};
+use cep_messages::pull::ProbeReply;
 use cep_messages::session::{FromScheduler, ToScheduler};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -50,9 +51,7 @@ pub enum FromSource {
     /// A part of a long response.
     Fragment,
     Deferred(u64),
-    ProbeReply {
-        is_readable: bool,
-    },
+    ProbeReply(ProbeReply),
 }
 
 /// A process has at most one pending timer of each kind.

@@ -9,6 +9,7 @@ use cep_core::worker::{Action, ClaimedBlock, Delivery, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RecordCursor, RequestLayout, Selection};
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::pull::BlockOutcome;
+use cep_messages::pull::ProbeReply;
 use cep_messages::session::{Registration, Report};
 
 use super::dataset::{Dataset, Leaves, Query, join_leaves, select_segment_leaves};
@@ -190,13 +191,21 @@ impl World {
                     .insert(pull.id, pull.clone());
                 self.send_to_source(process, pull.address, ToSource::Pull(pull));
             }
-            Action::Probe(address) if self.has_bug(InjectedBug::FakeProbeReply) => {
+            Action::Probe(address) | Action::Ping(address)
+                if self.has_bug(InjectedBug::FakeProbeReply) =>
+            {
                 let now = self.network.now;
+                let reply = ProbeReply {
+                    node: Some(NodeId(find_host(address) as u64)),
+                    is_readable: true,
+                };
                 self.get_receiver(process)
                     .worker
-                    .handle_probe_reply(now, address, true);
+                    .handle_probe_reply(now, address, reply);
             }
-            Action::Probe(address) => self.send_to_source(process, address, ToSource::Probe),
+            Action::Probe(address) | Action::Ping(address) => {
+                self.send_to_source(process, address, ToSource::Probe)
+            }
             Action::Disconnect(address) => self.disconnect_source(process, address),
             Action::Report(report) => self.send_report(process, Report::Worker(report)),
             Action::RefreshHolders if self.sessions[&process].is_attached => {
@@ -270,8 +279,8 @@ impl World {
         match response {
             FromSource::Fragment => worker.handle_activity(now, address),
             FromSource::Deferred(id) => worker.handle_deferred(now, id),
-            FromSource::ProbeReply { is_readable } => {
-                worker.handle_probe_reply(now, address, is_readable);
+            FromSource::ProbeReply(reply) => {
+                worker.handle_probe_reply(now, address, reply);
             }
             FromSource::Blocks { corrupt, .. } if is_verifying && !corrupt.is_empty() => {
                 self.increment(Counter::FailedProofs);

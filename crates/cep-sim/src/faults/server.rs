@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use cep_core::worker::{Delivery, MAX_DEFERRAL, PlannedPull, RelayState, UNASSIGNED_GRACE};
 use cep_layout::LEAF_BYTES;
-use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
+use cep_layout::NodeId;
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, ProbeReply};
 use cep_proof::Anchors;
 
 use super::Counter;
@@ -44,9 +45,10 @@ impl World {
         match request {
             ToSource::Pull(pull) => self.enqueue_pull(process, connection, pull),
             ToSource::Probe => {
-                let reply = FromSource::ProbeReply {
+                let reply = FromSource::ProbeReply(ProbeReply {
+                    node: (host < self.holder_count).then_some(NodeId(host as u64)),
                     is_readable: self.hosts[host].is_readable(now),
-                };
+                });
                 self.network
                     .send(connection, process, Message::FromSource(reply));
             }

@@ -7,9 +7,13 @@ use std::time::Duration;
 use cep_layout::RangeSet;
 use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 
-use super::UnavailableReason;
 use super::denials::Denials;
+use super::recovery::STATUS_TIMEOUT;
+use super::{UNAVAILABLE_THRESHOLD, UnavailableReason};
 
+/// How long after the leader's last word a holder whose bytes came through other peers may be
+/// reported. It covers an election, and a failed probe.
+const ROUTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A denial is confirmed when the holder repeats it after this long. Time that the range has
 /// already been without a source shortens it, down to the minimum.
 const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
@@ -24,21 +28,21 @@ pub(super) struct Holder {
     pub address: Option<SocketAddr>,
     pub positions: RangeSet,
     pub denials: Denials,
-    /// Both times are in the future while a `probe_delay` lasts.
     pub evidence_at: Duration,
     pub reported_live_at: Duration,
     /// Set if the holder is *crowded*: its link is too slow for a handshake with each waiting
-    /// worker. The leader's last word that it is live then counts this much longer.
-    pub probe_delay: Option<Duration>,
-    /// The times of the statuses that have listed the holder as silent since it was last live or
-    /// answered, if the last status has.
-    pub reported_silence: Option<Range<Duration>>,
+    /// worker. The value is this worker's turn.
+    pub handshake_delay: Option<Duration>,
+    /// Whether the last status has listed the holder as silent.
+    pub is_reported_silent: bool,
     /// Whether the holder has answered this worker, and has not failed since.
     pub has_answered: bool,
     /// Whether the holder has answered after a failure, and the leader has not called it live since.
     pub has_returned: bool,
     /// Whether this worker's last attempt to reach the holder failed.
     pub is_failing: bool,
+    /// Whether a pull is among the attempts that have failed since its last answer.
+    pub has_failed_pull: bool,
     /// Whether the holder's last answer was that its reads are blocked.
     pub is_blocked: bool,
     /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
@@ -49,6 +53,7 @@ pub(super) struct Holder {
     pub probed_at: Option<Duration>,
     pub next_probe_at: Duration,
     pub next_retry_at: Duration,
+    pub next_keep_alive_at: Duration,
     /// Until this time its missing positions are pulled directly, whatever the leader plans.
     pub starved_until: Duration,
 }
@@ -70,36 +75,29 @@ impl Holder {
         }
     }
 
-    pub fn handle_silent_status(&mut self, status_at: Duration) {
-        self.reported_silence
-            .get_or_insert(status_at..status_at)
-            .end = status_at;
-    }
-
-    pub fn handle_live_status(
-        &mut self,
-        now: Duration,
-        status_at: Duration,
-        delay: Option<Duration>,
-    ) {
+    pub fn handle_live_status(&mut self, status_at: Duration, delay: Option<Duration>) {
         let has_crowded_return = self.is_crowded_and_silent();
         // The outage explains the failure. Every waiter's own test would overload the holder.
         self.is_failing &= !has_crowded_return;
+        self.has_failed_pull &= !has_crowded_return;
         // The planner may not know its holdings yet.
-        let delay = delay.or(self.probe_delay.filter(|_| has_crowded_return));
-        self.reported_silence = None;
+        let delay = delay.or(self.handshake_delay.filter(|_| has_crowded_return));
+        self.is_reported_silent = false;
         self.has_returned = false;
-        self.probe_delay = delay;
-        self.reported_live_at = status_at + delay.unwrap_or_default();
-        self.evidence_at = self.evidence_at.min(now + delay.unwrap_or_default());
+        self.handshake_delay = delay;
+        self.reported_live_at = status_at;
         if !self.is_failing {
             self.accept_status();
             self.failing_since = self.probed_at;
         }
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.handshake_delay.is_some()
+    }
+
     pub fn is_crowded_and_silent(&self) -> bool {
-        self.probe_delay.is_some() && self.reported_silence.is_some()
+        self.is_crowded() && self.is_reported_silent
     }
 
     /// Counts the leader's last word that the holder is live as evidence.
@@ -109,25 +107,37 @@ impl Holder {
         }
     }
 
+    /// Shortens the evidence that a failing holder has from the leader's word, once that word is
+    /// overdue. Nothing routes the holder's bytes through other peers any longer.
+    pub fn expire_status(&mut self, now: Duration) {
+        let is_overdue = self.is_failing && now >= self.reported_live_at + STATUS_TIMEOUT;
+        if let Some(failing_since) = self.failing_since.filter(|_| is_overdue) {
+            let expired_at =
+                (self.reported_live_at + ROUTE_TIMEOUT).saturating_sub(UNAVAILABLE_THRESHOLD);
+            self.evidence_at = self.evidence_at.min(failing_since.max(expired_at));
+        }
+    }
+
     pub fn handle_answer(&mut self, now: Duration) {
         if self.is_failing {
             self.outage = Some(self.evidence_at..now);
         }
         self.evidence_at = now;
-        self.restart_reported_silence(now);
         self.has_answered = true;
         self.has_returned |= self.is_failing;
         self.is_failing = false;
+        self.has_failed_pull = false;
         self.is_blocked = false;
         self.probed_at = None;
         self.failing_since = None;
     }
 
-    pub fn handle_failure(&mut self, attempt_at: Duration) {
+    pub fn handle_failure(&mut self, attempt_at: Duration, is_pull: bool) {
         self.evidence_at = self.evidence_at.min(attempt_at);
         self.has_answered = false;
         self.has_returned = false;
         self.is_failing = true;
+        self.has_failed_pull |= is_pull;
         self.probed_at = None;
         self.failing_since.get_or_insert(attempt_at);
     }
@@ -170,17 +180,10 @@ impl Holder {
         self.denials.add(now, &denied, reason, threshold);
     }
 
-    fn restart_reported_silence(&mut self, now: Duration) {
-        if let Some(silence) = &mut self.reported_silence {
-            silence.start = now;
-        }
-    }
-
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
-        let shift = |time: Duration| now.min(time + pause).max(time);
+        let shift = |time: Duration| now.min(time + pause);
         self.evidence_at = shift(self.evidence_at);
         self.reported_live_at = shift(self.reported_live_at);
-        self.restart_reported_silence(now);
         self.failing_since = self.probed_at.map(|_| now);
         self.denials = Denials::default();
     }

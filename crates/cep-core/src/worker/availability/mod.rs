@@ -25,7 +25,7 @@ use super::coverage::Coverage;
 use super::positions::Positions;
 use holder::Holder;
 pub(super) use probes::PROBE_BATCH_INTERVAL;
-pub(super) use recovery::DirectPull;
+pub(super) use recovery::{DirectPull, PullPurpose};
 use relays::RelayEvidence;
 pub use verdict::{UNAVAILABLE_THRESHOLD, UnavailableReason};
 
@@ -80,10 +80,13 @@ impl Availability {
         self.status_at = now.min(self.status_at + MAX_STATUS_INTERVAL);
         for (node, holder) in &mut self.holders {
             if status.silent_holders.contains(node) {
-                holder.handle_silent_status(self.status_at);
+                holder.is_reported_silent = true;
             } else {
-                let delay = status.probe_delays.iter().find(|(other, _)| other == node);
-                holder.handle_live_status(now, self.status_at, delay.map(|&(_, delay)| delay));
+                let delay = status
+                    .handshake_delays
+                    .iter()
+                    .find(|(other, _)| other == node);
+                holder.handle_live_status(self.status_at, delay.map(|&(_, delay)| delay));
             }
         }
         let lost = positions.expand_cells(&status.lost_cells);
@@ -99,15 +102,37 @@ impl Availability {
             .for_each(|holder| holder.handle_answer(now));
     }
 
+    /// Records the reply of `node`, the source at `address`, to a probe or a ping.
+    ///
+    /// A direct pull soon shows whether a node that has taken over an address has its data. That
+    /// of a crowded holder would come too late.
+    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr, node: Option<NodeId>) {
+        let holders = self.holders.iter_mut();
+        for (&id, holder) in holders.filter(|(_, holder)| holder.address == Some(address)) {
+            if holder.is_crowded() && node != Some(id) {
+                holder.handle_failure(now, false);
+            } else {
+                holder.handle_answer(now);
+            }
+        }
+    }
+
+    /// Returns whether a ping replaces the probe of the holder at `address`. It does not after a
+    /// failed pull: with an expired certificate, or without large packets, only pings succeed.
+    pub fn allows_ping(&mut self, address: SocketAddr) -> bool {
+        self.find_holders(address)
+            .any(|holder| holder.is_crowded() && !holder.has_failed_pull)
+    }
+
     /// Returns whether this worker's last attempt to reach the holder at `address` has failed.
     pub fn is_failing(&mut self, address: SocketAddr) -> bool {
         self.find_holders(address).any(|holder| holder.is_failing)
     }
 
     /// Records that the source at `address` has not answered since `attempt_at`.
-    pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr) {
+    pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr, is_pull: bool) {
         self.find_holders(address)
-            .for_each(|holder| holder.handle_failure(attempt_at));
+            .for_each(|holder| holder.handle_failure(attempt_at, is_pull));
     }
 
     /// Records the answer of the source at `address` that its reads are blocked.
@@ -119,13 +144,13 @@ impl Availability {
     /// Records that the caller failed to reach the holder at `address` before this worker existed.
     pub fn handle_earlier_failure(&mut self, address: SocketAddr) {
         self.find_holders(address)
-            .for_each(|holder| holder.is_failing = true);
+            .for_each(|holder| (holder.is_failing, holder.has_failed_pull) = (true, true));
     }
 
     /// Records that verified bytes of `positions` have arrived from any source.
     ///
     /// The leader's word counts again for a holder that this worker cannot reach while that
-    /// holder's bytes arrive through other peers.
+    /// holder's bytes arrive through other peers. See [`Holder::expire_status`].
     pub fn handle_delivery(&mut self, positions: &RangeSet) {
         self.idle_since = None;
         let Some(bounds) = positions.bounds() else {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
-use cep_messages::dispatch::PROBE_SPREAD;
+use cep_messages::dispatch::{MAX_HANDSHAKE_DELAY, PROBE_SPREAD};
 
 use super::Availability;
 use super::holder::Holder;
@@ -17,7 +17,7 @@ pub(super) const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
 /// A holder that answers is pulled from directly after this long without the leader's word.
 const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
 /// The leader's last status, and its last word about a holder, are overdue after this long.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A holder that has returned without the leader's notice is pulled from after this long without
 /// any byte. Its answer postpones the report, so it must also lead to progress.
 const RETURN_THRESHOLD: Duration = Duration::from_secs(3);
@@ -31,9 +31,12 @@ const FIRST_STATUS_TIMEOUT: Duration = FIRST_STATUS_DELAY.saturating_add(Duratio
 /// thousands of workers may be waiting for the same holder.
 const STARVATION_THRESHOLD: Duration = Duration::from_secs(22);
 const STARVATION_PULL_DURATION: Duration = Duration::from_secs(2);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
 /// The bytes of a worker's first pulls over those of a handshake. At a crowded holder, such pulls
 /// would queue ahead of the first copies that all of its workers are waiting for.
 const PULL_DELAY_FACTOR: u32 = 16;
+/// The delay of a crowded holder's pings for the last turn. It leaves time for a report.
+const MAX_PING_DELAY: Duration = Duration::from_secs(12);
 /// The interval at which a holder is asked again for the ranges that it has denied, and sampled.
 const DENIAL_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -42,8 +45,16 @@ pub struct DirectPull {
     pub node: NodeId,
     pub address: SocketAddr,
     pub positions: RangeSet,
-    /// Whether `positions` test the holder: it has denied them before, or they are samples.
-    pub is_retry: bool,
+    pub purpose: PullPurpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PullPurpose {
+    Transfer,
+    /// The holder has denied the positions before, or they are samples.
+    Test,
+    /// One leaf for a starved worker, whose other pulls may be in a long queue at the holder.
+    KeepAlive,
 }
 
 /// What the worker should do about ranges that lack evidence.
@@ -58,6 +69,9 @@ pub struct Recovery {
 impl Availability {
     /// Returns the probes and direct pulls that are due.
     pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
+        for holder in self.holders.values_mut() {
+            holder.expire_status(now);
+        }
         self.unsupported = self.find_stale(now, coverage);
         let subtract_relayed = |set| self.relays.subtract_recent(now, RELAY_THRESHOLD, set);
         let returned = self.find_returned(now, coverage);
@@ -83,14 +97,13 @@ impl Availability {
                 continue;
             }
             // A live holder of lost positions must say why. Those of a silent one are simply late.
-            let needed = holder
-                .positions
-                .intersect(if holder.reported_silence.is_some() {
-                    &unsupported
-                } else {
-                    &recovery.unplanned
-                });
-            let is_stale = now >= holder.evidence_at + PROBE_THRESHOLD && !needed.is_empty();
+            let needed = holder.positions.intersect(if holder.is_reported_silent {
+                &unsupported
+            } else {
+                &recovery.unplanned
+            });
+            let is_stale = now >= holder.evidence_at + PROBE_THRESHOLD + holder.get_ping_delay()
+                && !needed.is_empty();
             if is_stale || (is_retried && coverage.has_missing(&holder.positions)) {
                 probed_nodes.push(node);
             }
@@ -104,15 +117,25 @@ impl Availability {
             }
             let denied = needed.intersect(&holder.denials.select_all());
             let retried = holder.take_retry(now, &needed, coverage);
-            let pulls = [(needed.subtract(&denied), false), (retried, true)].into_iter();
-            let pulls = pulls.filter(|(positions, _)| !positions.is_empty());
+            let servable = needed.subtract(&denied);
+            let pulls = [
+                (retried, PullPurpose::Test),
+                (
+                    holder.take_keep_alive(now, &servable, coverage),
+                    PullPurpose::KeepAlive,
+                ),
+                (servable, PullPurpose::Transfer),
+            ];
+            let pulls = pulls
+                .into_iter()
+                .filter(|(positions, _)| !positions.is_empty());
             recovery
                 .direct_pulls
-                .extend(pulls.map(|(positions, is_retry)| DirectPull {
+                .extend(pulls.map(|(positions, purpose)| DirectPull {
                     node,
                     address,
                     positions,
-                    is_retry,
+                    purpose,
                 }));
         }
         recovery.probes = self.plan_probes(now, &probed_nodes);
@@ -160,26 +183,57 @@ impl Availability {
 }
 
 impl Holder {
+    /// Returns how much later than usual a crowded holder is probed.
+    fn get_ping_delay(&self) -> Duration {
+        let delay = self.handshake_delay.unwrap_or_default();
+        MAX_PING_DELAY.mul_f64(delay.div_duration_f64(MAX_HANDSHAKE_DELAY))
+    }
+
     /// Returns how much later than usual a crowded holder is pulled from without an assignment.
     fn get_pull_delay(&self) -> Duration {
-        let scale = |delay| (delay + PROBE_SPREAD) * PULL_DELAY_FACTOR;
-        self.probe_delay.map_or(Duration::ZERO, scale)
+        let scale = |delay: Duration| delay.max(PROBE_SPREAD) * PULL_DELAY_FACTOR;
+        self.handshake_delay.map_or(Duration::ZERO, scale)
     }
 
     fn is_pull_delayed(&self, now: Duration) -> bool {
-        self.probe_delay.is_some()
+        self.is_crowded()
             && now < self.reported_live_at + self.get_pull_delay()
             && now >= self.starved_until
     }
 
+    /// Returns whether the leader's last word is `age` old, and this worker's turn has come since.
+    fn is_status_older(&self, now: Duration, age: Duration) -> bool {
+        now >= self.reported_live_at + age + self.handshake_delay.unwrap_or_default()
+    }
+
     fn is_return_unnoticed(&self, now: Duration) -> bool {
-        self.has_returned && now >= self.reported_live_at + STATUS_TIMEOUT
+        self.has_returned && self.is_status_older(now, STATUS_TIMEOUT)
     }
 
     fn allows_direct_pulls(&self, now: Duration) -> bool {
-        let is_unleased = now >= self.reported_live_at + DIRECT_THRESHOLD && self.has_answered;
+        let is_unleased = self.is_status_older(now, DIRECT_THRESHOLD) && self.has_answered;
         let is_leased = now < self.reported_live_at.min(self.evidence_at) + PROBE_THRESHOLD;
         !self.is_failing && (is_unleased || is_leased || self.is_return_unnoticed(now))
+    }
+
+    /// Returns the first leaf of `needed` that is not in flight, if a starved worker is due for one.
+    fn take_keep_alive(
+        &mut self,
+        now: Duration,
+        needed: &RangeSet,
+        coverage: &Coverage,
+    ) -> RangeSet {
+        if now >= self.starved_until || now < self.next_keep_alive_at {
+            return RangeSet::new();
+        }
+        self.next_keep_alive_at = now + KEEP_ALIVE_INTERVAL;
+        let unrequested = needed.subtract(&coverage.intersect_in_flight(needed));
+        let samples = self.select_samples(&unrequested, &coverage.positions);
+        samples
+            .bounds()
+            .map(|bounds| bounds.start..bounds.start + 1)
+            .into_iter()
+            .collect()
     }
 
     /// Returns those of `needed` that are to be asked for ahead of all others now: the denied ones,

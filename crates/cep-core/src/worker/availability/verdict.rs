@@ -1,6 +1,5 @@
 //! Finds the ranges to report as unavailable, and their reasons.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
@@ -19,8 +18,6 @@ pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
 const BLOCKAGE_THRESHOLD: Duration = Duration::from_secs(13);
 /// The same for the evidence of relays, about which the last word can be a whole lease late.
 const RELAY_THRESHOLD: Duration = Duration::from_secs(16);
-/// The same for a holder whose probes are delayed, from the first status that lists it as silent.
-const SILENCE_THRESHOLD: Duration = Duration::from_secs(17);
 /// A holder counts as unreachable only after failing for the 4 s that remain after the last first
 /// probe. Evidence can be old merely because the holder was not needed, and one reset or failed
 /// proof must then not end the request.
@@ -49,7 +46,7 @@ impl Availability {
         let unsupported = self.find_unsupported(
             coverage,
             |holder| holder.denials.select_confirmed(),
-            |holder| holder.is_unreachable(now) || holder.is_unreachable_by_status(),
+            |holder| holder.is_unreachable(now),
         );
         let mut unavailable = self
             .relays
@@ -70,15 +67,6 @@ impl Availability {
         groups.retain(|(_, positions)| !positions.is_empty());
         groups
     }
-
-    /// Returns whether a report rests on the leader's word alone, until a delayed probe has failed.
-    pub fn is_awaiting_delayed_probe(&self, now: Duration, coverage: &Coverage) -> bool {
-        self.holders.values().any(|holder| {
-            holder.is_unreachable_by_status()
-                && !holder.is_unreachable(now)
-                && coverage.has_missing(&holder.positions)
-        })
-    }
 }
 
 impl Holder {
@@ -91,11 +79,5 @@ impl Holder {
         };
         now >= self.evidence_at + threshold
             && (self.failing_since.is_some_and(has_failed) || self.address.is_none())
-    }
-
-    /// Returns whether the leader's word replaces the probes that this worker had to delay.
-    fn is_unreachable_by_status(&self) -> bool {
-        let is_long = |silence: &Range<Duration>| silence.end >= silence.start + SILENCE_THRESHOLD;
-        self.probe_delay.is_some() && self.reported_silence.as_ref().is_some_and(is_long)
     }
 }

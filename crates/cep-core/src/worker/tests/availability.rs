@@ -296,9 +296,13 @@ fn holder_that_returns_briefly_without_a_leader_is_pulled_from() {
     scenario.status = None;
     scenario.assign(1, 25..65, &[1]);
     scenario.run(Duration::from_secs(4), &|_, _| None);
+    let reply = ProbeReply {
+        node: Some(NodeId(1)),
+        is_readable: true,
+    };
     scenario
         .worker
-        .handle_probe_reply(scenario.now, get_source(1).address, true);
+        .handle_probe_reply(scenario.now, get_source(1).address, reply);
     scenario.run(TICK, &serve_all);
     let expected = scenario.layout.get_selected_leaves(1, 0..FILE_BYTES);
     assert_eq!(scenario.served[1], expected);
@@ -378,4 +382,53 @@ fn assert_report_behind_backlog(absence: Absence) {
     let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
     assert_eq!(scenario.list_unavailable().0, expected);
     assert_eq!(scenario.worker.get_completion(), None);
+}
+
+#[test]
+fn starved_worker_gets_a_leaf_ahead_of_the_queue_of_a_busy_holder() {
+    for status in [Some(SourceStatus::default()), None] {
+        let mut scenario = Scenario::new();
+        scenario.status = status;
+        scenario.is_bulk_deferred = true;
+        scenario.assign(1, ALL_CELLS, &[0]);
+        scenario.run(Duration::from_secs(15), &serve_all);
+        for _ in 0..3 {
+            let previous = scenario.served.clone();
+            scenario.run(Duration::from_secs(25), &serve_all);
+            assert_ne!(scenario.served, previous);
+        }
+        assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    }
+}
+
+/// Returns a scenario in which the leader has routed the bytes of holder 1 through another peer
+/// for `duration_s`, since this worker's first failure to reach it.
+fn start_with_rerouted_holder(duration_s: u64) -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.status = Some(SourceStatus::default());
+    scenario.assign(1, 0..25, &[0]);
+    scenario.assign(2, 25..26, &[1]);
+    relay_slowly(
+        &mut scenario,
+        26..26 + duration_s,
+        &serve_except_second_holder,
+    );
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    scenario
+}
+
+#[test]
+fn rerouted_holder_is_reported_from_the_first_failure_once_the_leader_is_lost() {
+    let mut scenario = start_with_rerouted_holder(12);
+    scenario.status = None;
+    scenario.run(Duration::from_secs(11), &serve_except_second_holder);
+    assert!(!scenario.list_unavailable().0.is_empty());
+}
+
+#[test]
+fn rerouted_holder_is_not_reported_during_an_election() {
+    let mut scenario = start_with_rerouted_holder(35);
+    scenario.status = None;
+    scenario.run(Duration::from_secs(8), &serve_except_second_holder);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
 }

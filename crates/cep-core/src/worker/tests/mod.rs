@@ -1,7 +1,7 @@
 //! Scripted scenarios for one worker. The simulator covers random faults across many.
 
 mod availability;
-mod probe_delays;
+mod crowded_holders;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use cep_messages::dispatch::{
     Assignment, AssignmentId, Rank, ShortfallCause, Source, SourceStatus, WorkerCommand,
     WorkerReport,
 };
-use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, ProbeReply};
 
 use super::*;
 
@@ -57,6 +57,14 @@ struct Scenario {
     are_sources_readable: bool,
     /// How long a source takes to answer a probe, and the replies that are on their way.
     probe_delay: Duration,
+    /// Added to the node IDs in probe replies, as if other nodes had taken over the addresses.
+    node_id_offset: u64,
+    /// Whether pings are answered regardless of the sources' behavior.
+    are_pings_answered: bool,
+    /// The probes that needed a connection.
+    handshake_count: usize,
+    /// Whether the sources defer every pull without the highest priority forever.
+    is_bulk_deferred: bool,
     probe_replies: BTreeMap<SocketAddr, Duration>,
     probe_count: usize,
 }
@@ -111,6 +119,10 @@ impl Scenario {
             status: Some(SourceStatus::default()),
             are_sources_readable: true,
             probe_delay: Duration::ZERO,
+            node_id_offset: 0,
+            are_pings_answered: false,
+            handshake_count: 0,
+            is_bulk_deferred: false,
             probe_replies: BTreeMap::new(),
             probe_count: 0,
         }
@@ -148,8 +160,12 @@ impl Scenario {
                 .probe_replies
                 .extract_if(.., |_, time| *time <= self.now)
             {
-                self.worker
-                    .handle_probe_reply(self.now, address, self.are_sources_readable);
+                let node = NodeId(u64::from(address.port() - 1000) + self.node_id_offset);
+                let reply = ProbeReply {
+                    node: Some(node),
+                    is_readable: self.are_sources_readable,
+                };
+                self.worker.handle_probe_reply(self.now, address, reply);
             }
             self.now += TICK;
         }
@@ -157,6 +173,9 @@ impl Scenario {
 
     fn execute(&mut self, action: Action, behavior: Behavior) {
         match action {
+            Action::Pull(pull) if self.is_bulk_deferred && pull.priority > 0 => {
+                self.worker.handle_deferred(self.now, pull.id);
+            }
             Action::Pull(pull) => {
                 let outcomes = pull
                     .blocks
@@ -190,14 +209,18 @@ impl Scenario {
                 };
                 self.worker.handle_delivery(self.now, &delivery);
             }
-            Action::Probe(address) => {
+            Action::Probe(address) | Action::Ping(address) => {
+                let is_ping = action == Action::Ping(address);
                 self.probe_count += 1;
+                self.handshake_count += usize::from(!is_ping);
                 let block = ClaimedBlock {
                     segment: 0,
                     leaves: RangeSet::new(),
                     positions: RangeSet::new(),
                 };
-                if behavior(address.port() - 1000, &block).is_some() {
+                if (is_ping && self.are_pings_answered)
+                    || behavior(address.port() - 1000, &block).is_some()
+                {
                     self.probe_replies
                         .insert(address, self.now + self.probe_delay);
                 }

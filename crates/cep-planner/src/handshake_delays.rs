@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_layout::{NodeId, PeerId};
-use cep_messages::dispatch::PROBE_SPREAD;
+use cep_messages::dispatch::{MAX_HANDSHAKE_DELAY, PROBE_SPREAD};
 
 use crate::planner::Planner;
 
@@ -15,11 +15,10 @@ const HANDSHAKE_BYTES: f64 = 2000.0;
 const LINK_SHARE: f64 = 0.25;
 /// Fewer receivers are never delayed, whatever the estimate of the link's rate.
 const MIN_WAITER_COUNT: usize = 256;
-const MAX_DELAY_S: f64 = 300.0;
 
 impl Planner {
-    /// Returns the holders that `peer` must probe later than usual, each with its delay.
-    pub fn list_probe_delays(&self, peer: PeerId) -> Vec<(NodeId, Duration)> {
+    /// Returns the holders that `peer` must contact later than usual, each with its delay.
+    pub fn list_handshake_delays(&self, peer: PeerId) -> Vec<(NodeId, Duration)> {
         let Some((_, request)) = self.find_request(peer) else {
             return Vec::new();
         };
@@ -48,8 +47,8 @@ fn compute_delay(peer: PeerId, waiter_count: usize, bytes_per_s: f64) -> Option<
     // The multiples of 2^64 divided by the golden ratio spread consecutive IDs evenly.
     let share = peer.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) as f64 / u64::MAX as f64;
     let total_s = waiter_count as f64 * HANDSHAKE_BYTES / (LINK_SHARE * bytes_per_s);
-    let turn = Duration::from_secs((share * total_s.min(MAX_DELAY_S)) as u64);
-    (total_s > PROBE_SPREAD.as_secs_f64()).then(|| turn.saturating_sub(PROBE_SPREAD))
+    let turn = Duration::from_secs((share * total_s.min(MAX_HANDSHAKE_DELAY.as_secs_f64())) as u64);
+    (total_s > PROBE_SPREAD.as_secs_f64()).then_some(turn)
 }
 
 #[cfg(test)]
@@ -64,7 +63,7 @@ mod tests {
     }
 
     #[test]
-    fn holder_with_a_fast_link_is_probed_without_delay() {
+    fn holder_with_a_fast_link_is_contacted_without_delay() {
         assert_eq!(list_delays(10e6), []);
     }
 
@@ -72,7 +71,7 @@ mod tests {
     fn handshakes_of_each_second_fit_a_slow_link() {
         let (delays, bytes_per_s) = (list_delays(200e3), 200e3);
         assert_eq!(delays.len(), 6000);
-        for second in 1..240 {
+        for second in 0..240 {
             let is_due = |delay: &&Duration| delay.as_secs() == second;
             let byte_count = delays.iter().filter(is_due).count() as f64 * HANDSHAKE_BYTES;
             assert!(byte_count < bytes_per_s / 3.0, "{byte_count} at {second} s");
