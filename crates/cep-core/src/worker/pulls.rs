@@ -139,9 +139,10 @@ impl Worker {
         address: SocketAddr,
         limits: PullLimits,
     ) -> bool {
-        let Some(source) = self.sources.open(now, address) else {
+        if !self.sources.allows_pull(address) {
             return false;
-        };
+        }
+        let source = self.sources.open(now, address);
         let recent_bytes = source.window.get_bytes(now, self.request_delay);
         let window_bytes = limits.get_source_window_bytes(recent_bytes);
         // Deferred pulls of one assignment must not block another, whose rank may be lower.

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use super::window::DeliveryWindow;
 
-/// The limit of open source connections, which keeps a worker below 256 descriptors.
-pub const MAX_SOURCE_COUNT: usize = 64;
+/// The limit of the connections with pulls, and of all connections while any is idle. Unanswered
+/// probes have a limit of their own, so that waiting pulls cannot keep them from being sent.
+const MAX_SOURCE_COUNT: usize = 64;
 /// A source that owes a response has failed after this many mean round trips of silence, within
 /// these bounds, and is probed after a third of that. On a slow link, one retransmission can take
 /// seconds.
@@ -57,12 +58,21 @@ impl Sources {
         self.states.get_mut(&address)
     }
 
-    /// Returns the state of `address` for a new request. Returns none if the source is new and
-    /// all [`MAX_SOURCE_COUNT`] connections are in use.
-    pub fn open(&mut self, now: Duration, address: SocketAddr) -> Option<&mut SourceState> {
-        if self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address) {
+    /// Returns whether `address` has pulls, or fewer than [`MAX_SOURCE_COUNT`] sources have.
+    pub fn allows_pull(&self, address: SocketAddr) -> bool {
+        let has_pulls = |state: &&SourceState| state.pull_count > 0;
+        self.states.len() < MAX_SOURCE_COUNT
+            || self.states.get(&address).filter(has_pulls).is_some()
+            || self.states.values().filter(has_pulls).count() < MAX_SOURCE_COUNT
+    }
+
+    /// Returns the state of `address` for a new request. A new source replaces idle ones.
+    pub fn open(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
+        while self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address) {
             let idle = self.states.iter().filter(|(_, state)| state.is_idle());
-            let (&oldest, _) = idle.min_by_key(|(_, state)| state.heard_at)?;
+            let Some((&oldest, _)) = idle.min_by_key(|(_, state)| state.heard_at) else {
+                break;
+            };
             self.states.remove(&oldest);
             self.evicted.push(oldest);
         }
@@ -73,7 +83,7 @@ impl Sources {
         if state.pull_count == 0 {
             state.delivered_at = now;
         }
-        Some(state)
+        state
     }
 
     pub fn remove(&mut self, address: SocketAddr) -> Option<SourceState> {

@@ -117,7 +117,7 @@ impl Worker {
             .find_silent(now, self.window.get_mean_round_trip())
         {
             match silence {
-                Silence::NeedsProbe => _ = self.probe(now, address),
+                Silence::NeedsProbe => self.probe(now, address),
                 Silence::Stalled if self.is_awaiting_probe(now, address) => {}
                 Silence::Stalled => self.disconnect(address),
             }
@@ -136,11 +136,9 @@ impl Worker {
             && self.availability.is_probe_running(now, address)
     }
 
-    /// Sends a probe unless one is pending. Returns false if no connection is free for it.
-    fn probe(&mut self, now: Duration, address: SocketAddr) -> bool {
-        let Some(source) = self.sources.open(now, address) else {
-            return false;
-        };
+    /// Sends a probe unless one is pending.
+    fn probe(&mut self, now: Duration, address: SocketAddr) {
+        let source = self.sources.open(now, address);
         let is_ping = source.pull_count == 0 && self.availability.allows_ping(address);
         let is_new = !std::mem::replace(&mut source.is_probe_pending, true);
         self.actions.extend(
@@ -156,7 +154,6 @@ impl Worker {
                 Action::Probe(address)
             });
         }
-        true
     }
 
     /// Closes the connection of an unanswered probe, unless it has pulls. That is no failure.
@@ -183,9 +180,8 @@ impl Worker {
             self.cancel_probe(address);
         }
         for address in recovery.probes.added {
-            if self.probe(now, address) {
-                self.availability.handle_probe_sent(now, address);
-            }
+            self.probe(now, address);
+            self.availability.handle_probe_sent(now, address);
         }
         if !recovery.unplanned.is_empty() && now >= self.next_refresh_at {
             self.next_refresh_at = now + REFRESH_INTERVAL;

@@ -15,12 +15,12 @@ use super::Availability;
 use super::holder::Holder;
 use super::recovery::PROBE_THRESHOLD;
 use super::verdict::UNAVAILABLE_THRESHOLD;
-use crate::worker::sources::MAX_SOURCE_COUNT;
 
 /// The interval of the checks while probes are queued.
 pub const PROBE_BATCH_INTERVAL: Duration = Duration::from_millis(200);
-/// The limit of the unanswered probes. The other connections remain for pulls.
-const MAX_PENDING_COUNT: usize = MAX_SOURCE_COUNT * 3 / 4;
+/// The limit of the unanswered probes. With its other connections, a worker stays below 256
+/// descriptors.
+const MAX_PENDING_COUNT: usize = 40;
 /// The probes that one check may send regardless of any deadline.
 const MIN_BATCH_COUNT: usize = 4;
 /// The interval between the probes of one holder.

@@ -228,16 +228,33 @@ fn small_range_that_many_replicas_have_lost_is_reported_in_time() {
     }
 }
 
-#[test]
-fn each_of_a_thousand_silent_holders_is_probed_in_time() {
+/// Returns a scenario without a leader, in which holders 1 to `count` have the second segment.
+fn start_with_replicas(count: u16) -> Scenario {
     let mut scenario = Scenario::new();
     let mut segments = scenario.layout.segments().to_vec();
-    segments[1].holders = (1..=1000).map(NodeId).collect();
-    let addresses = (1..=1000).map(|index| (NodeId(index.into()), get_source(index).address));
+    segments[1].holders = (1..=count.into()).map(NodeId).collect();
+    let addresses = (1..=count).map(|index| (NodeId(index.into()), get_source(index).address));
     scenario
         .worker
         .set_holders(scenario.now, &segments, addresses);
     scenario.status = None;
+    scenario
+}
+
+#[test]
+fn holder_is_probed_while_deferred_pulls_occupy_every_connection() {
+    let mut scenario = start_with_replicas(1);
+    scenario.is_bulk_deferred = true;
+    for cell in 1..65 {
+        scenario.assign(cell, cell..cell + 1, &[cell as u16 + 1]);
+    }
+    scenario.run(Duration::from_secs(14), &serve_except_second_holder);
+    assert!(scenario.probed_addresses.contains(&get_source(1).address));
+}
+
+#[test]
+fn each_of_a_thousand_silent_holders_is_probed_in_time() {
+    let mut scenario = start_with_replicas(1000);
     scenario.run(Duration::from_secs(21), &|source, _| {
         (source == 0).then_some(BlockOutcome::Complete)
     });
@@ -283,11 +300,11 @@ fn failed_holder_is_probed_under_a_leader_only_when_its_evidence_is_stale() {
     let mut scenario = Scenario::new();
     scenario.assign(1, 25..65, &[1]);
     scenario.run(Duration::from_secs(2), &|_, _| None);
-    let stall_probe_count = scenario.probe_count;
+    let stall_probe_count = scenario.probed_addresses.len();
     scenario.run(Duration::from_secs(5), &|_, _| None);
-    assert_eq!(scenario.probe_count, stall_probe_count);
+    assert_eq!(scenario.probed_addresses.len(), stall_probe_count);
     scenario.run(Duration::from_secs(3), &|_, _| None);
-    assert!(scenario.probe_count > stall_probe_count);
+    assert!(scenario.probed_addresses.len() > stall_probe_count);
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn run_with_pings_only(scenario: &mut Scenario, duration: Duration) {
         scenario.run(Duration::from_secs(1), &forbid_contact);
         assert_eq!(scenario.list_unavailable().0, RangeSet::new());
     }
-    assert!(scenario.probe_count > 0);
+    assert!(!scenario.probed_addresses.is_empty());
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn silent_holders_are_probed_once_and_not_at_their_return() {
     let live_status = scenario.status.clone();
     list_holders_as_silent(&mut scenario);
     scenario.run(Duration::from_secs(60), &|_, _| None);
-    assert_eq!(scenario.probe_count, 2);
+    assert_eq!(scenario.probed_addresses.len(), 2);
     assert!(!scenario.list_unavailable().0.is_empty());
     scenario.status = live_status;
     scenario.run(Duration::from_secs(20), &forbid_contact);

@@ -66,7 +66,7 @@ struct Scenario {
     /// Whether the sources defer every pull without the highest priority forever.
     is_bulk_deferred: bool,
     probe_replies: BTreeMap<SocketAddr, Duration>,
-    probe_count: usize,
+    probed_addresses: Vec<SocketAddr>,
 }
 
 impl Scenario {
@@ -124,7 +124,7 @@ impl Scenario {
             handshake_count: 0,
             is_bulk_deferred: false,
             probe_replies: BTreeMap::new(),
-            probe_count: 0,
+            probed_addresses: Vec::new(),
         }
     }
 
@@ -211,7 +211,7 @@ impl Scenario {
             }
             Action::Probe(address) | Action::Ping(address) => {
                 let is_ping = action == Action::Ping(address);
-                self.probe_count += 1;
+                self.probed_addresses.push(address);
                 self.handshake_count += usize::from(!is_ping);
                 let block = ClaimedBlock {
                     segment: 0,
