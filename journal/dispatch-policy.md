@@ -236,6 +236,12 @@ source's backlog. A stalled receiver now gets one cell at the lowest rank. In th
 wait on `disjoint` fell from 30 to 21 s and the p90 from 24 to 13 s, for 0.02 of the ratio. At 120 TB it
 costs 0.01 (1.114 to 1.124, three seeds). Lower limits on its source gained nothing.
 
+A new leader restarted that wait, so after a pause of all schedulers for 25 s a worker got its next byte
+only 10 s after their return (*real*). The snapshot now carries the idle time. The keep-alive waits 1 s
+for the relays to attach, and a hot holder's limit applies to it for 8 s. In the model, with the leader
+absent for 1 and for 12 s, five workloads at `small` and two at `wide` changed by at most 0.01, except
+`weak-uplink` after 12 s: 1.92 to 1.95 (one seed).
+
 **A leader without CPU time.** With 1,500 workers on 8 cores, 7 of 12 runs collapsed, while all 9
 completed with the schedulers at a higher priority. The leader's thread ran one planner step per
 batch of up to 512 events, so a starved thread read reports and assigned almost nothing. With one step

@@ -126,6 +126,10 @@ pub struct Snapshot {
     pub assignments: Vec<Assignment>,
     /// The highest assignment ID that the receiver has seen. Later ones are still in transit.
     pub last_assignment: Option<AssignmentId>,
+    /// As in [`Progress`], so that a new leader can tell whether a later report has new bytes.
+    pub held_bytes: u64,
+    /// The time for which the receiver has waited without a new byte.
+    pub idle_time: Duration,
 }
 
 /// The changes since the previous report of this session.

@@ -60,7 +60,9 @@ impl Planner {
     fn apply_snapshot(&mut self, key: PeerKey, snapshot: &Snapshot) {
         if self.requests[key].shape.is_none() {
             let dispatch = &mut self.requests[key].dispatch;
-            (dispatch.last_active_at, dispatch.progressed_at) = (self.now, self.now);
+            (dispatch.attached_at, dispatch.last_active_at) = (self.now, self.now);
+            dispatch.progressed_at = self.now - snapshot.idle_time.as_secs_f64();
+            dispatch.progressed_bytes = snapshot.held_bytes;
         }
         let cells_hash = FxBuildHasher.hash_one((&snapshot.missing_cells, &snapshot.held_cells));
         let is_unchanged = self.requests[key].snapshot_hash.replace(cells_hash) == Some(cells_hash);
@@ -134,8 +136,12 @@ impl Planner {
     fn apply_progress(&mut self, key: PeerKey, progress: &Progress) {
         self.record_download(key, progress);
         let request = &mut self.requests[key];
-        if std::mem::replace(&mut request.held_bytes, progress.held_bytes) < progress.held_bytes {
-            request.dispatch.progressed_at = self.now;
+        request.held_bytes = progress.held_bytes;
+        let dispatch = &mut request.dispatch;
+        if std::mem::replace(&mut dispatch.progressed_bytes, progress.held_bytes)
+            < progress.held_bytes
+        {
+            dispatch.progressed_at = self.now;
         }
         let completed_masks = self.collect_masks(key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {

@@ -90,8 +90,13 @@ pub struct DispatchState {
     pub retry_at: f64,
     /// The last time at which the receiver had an assignment, or its first report.
     pub last_active_at: f64,
-    /// The time of its first report, its last report of new bytes or its last keep-alive assignment.
+    /// The time of its first report.
+    pub attached_at: f64,
+    /// The time of its last new byte, which can precede this session, or of its last keep-alive
+    /// assignment.
     pub progressed_at: f64,
+    /// The held bytes that a report must exceed to show a new byte.
+    pub progressed_bytes: u64,
     /// Whether its last assignment came only after the idle timeout. The next does not wait again.
     pub is_starved: bool,
     /// A relay with free capacity, and a region in which it has needed cells.

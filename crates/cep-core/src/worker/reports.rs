@@ -59,7 +59,7 @@ impl Worker {
     pub(super) fn report(&mut self, now: Duration) {
         let report = match self.get_next_report() {
             Some((ReportKind::Snapshot, time)) if time <= now => {
-                WorkerReport::Snapshot(self.take_snapshot())
+                WorkerReport::Snapshot(self.take_snapshot(now))
             }
             Some((ReportKind::Progress, time)) if time <= now => {
                 WorkerReport::Progress(self.take_progress())
@@ -70,7 +70,7 @@ impl Worker {
         self.actions.push_back(Action::Report(report));
     }
 
-    fn take_snapshot(&mut self) -> Snapshot {
+    fn take_snapshot(&mut self, now: Duration) -> Snapshot {
         self.reporter.ended_assignments.clear();
         self.coverage.take_completed_cells();
         let coverage = &self.coverage;
@@ -91,16 +91,21 @@ impl Worker {
             held_cells: coverage.filter_held_cells(&coverage.cells),
             assignments: assignments.collect(),
             last_assignment: self.last_assignment,
+            held_bytes: self.get_reported_bytes(),
+            idle_time: self.availability.get_idle_time(now),
         }
+    }
+
+    fn get_reported_bytes(&self) -> u64 {
+        self.held_bytes
+            .min(self.coverage.positions.layout().requested_bytes())
     }
 
     fn take_progress(&mut self) -> Progress {
         Progress {
             completed_cells: self.coverage.take_completed_cells(),
             ended_assignments: std::mem::take(&mut self.reporter.ended_assignments),
-            held_bytes: self
-                .held_bytes
-                .min(self.coverage.positions.layout().requested_bytes()),
+            held_bytes: self.get_reported_bytes(),
             // The limit paces pulls, whose responses can still arrive in a burst.
             download_bytes_per_s: self
                 .rate_meter

@@ -12,6 +12,9 @@ use crate::planner::Planner;
 
 /// The time without a new byte after which a receiver gets a keep-alive assignment.
 const STALL_TIMEOUT_S: f64 = 8.0;
+/// The least time from a receiver's first report to its keep-alive assignment. A new leader learns
+/// of the relays meanwhile.
+const ATTACHMENT_DELAY_S: f64 = 1.0;
 const ENTRY_SAMPLE_COUNT: usize = 4;
 
 impl Planner {
@@ -25,16 +28,27 @@ impl Planner {
             self.pace.round_s
         };
         let stall_s = self.now - request.dispatch.progressed_at - report_delay_s;
-        if stall_s < STALL_TIMEOUT_S || request.assignments.len() >= MAX_ASSIGNMENT_COUNT {
+        let session_s = self.now - request.dispatch.attached_at;
+        if stall_s < STALL_TIMEOUT_S
+            || session_s < ATTACHMENT_DELAY_S
+            || request.assignments.len() >= MAX_ASSIGNMENT_COUNT
+        {
             return;
         }
+        // After an outage all receivers are stalled at once, and the rates are not yet measured.
+        let would_overload_holder = |pick: &Pick| {
+            let id = request.entries[pick.entry as usize].region;
+            let region = self.versions[&request.version].get_region(id);
+            session_s < STALL_TIMEOUT_S && self.is_hot_and_full(pick.source, region, 1.0)
+        };
         let picks = self
             .sample(&request.open_entries, ENTRY_SAMPLE_COUNT)
             .flat_map(|&index| {
                 let needed = request.entries[index as usize].get_needed();
                 self.iter_holding_sources(EntryRef::new(key, index), needed)
             })
-            .filter(|pick| self.can_take_more(key, pick, MAX_BUSY_SOURCE_ROUNDS, 1.0));
+            .filter(|pick| self.can_take_more(key, pick, MAX_BUSY_SOURCE_ROUNDS, 1.0))
+            .filter(|pick| !would_overload_holder(pick));
         let Some(pick) = select_cheapest(picks) else {
             return;
         };

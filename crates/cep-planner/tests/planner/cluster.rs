@@ -38,6 +38,7 @@ pub struct Receiver {
     assignments: Vec<Assignment>,
     last_assignment: Option<AssignmentId>,
     snapshot_at: Duration,
+    progressed_at: Duration,
 }
 
 pub struct Cluster {
@@ -242,6 +243,7 @@ impl Cluster {
             assignments: Vec::new(),
             last_assignment: None,
             snapshot_at: self.now,
+            progressed_at: self.now,
         };
         self.receivers.insert(peer, receiver);
         self.register_receiver(peer);
@@ -275,6 +277,8 @@ impl Cluster {
             held_cells: self.get_complete_cells(receiver),
             assignments: receiver.assignments.clone(),
             last_assignment: receiver.last_assignment,
+            held_bytes: receiver.held.count(),
+            idle_time: self.now - receiver.progressed_at,
         };
         self.receivers.get_mut(&peer).unwrap().snapshot_at = self.now;
         self.send_report(peer, &WorkerReport::Snapshot(snapshot));
@@ -450,6 +454,7 @@ impl Cluster {
             *self.sent_bytes.entry(source).or_default() += length;
             receiver.missing.remove(moved.clone());
             receiver.held.insert(moved.clone());
+            receiver.progressed_at = self.now;
             if moved != range {
                 return None;
             }

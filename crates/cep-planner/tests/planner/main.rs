@@ -2,6 +2,7 @@
 
 mod claims;
 mod cluster;
+mod keep_alive;
 mod rates;
 
 use std::ops::Range;

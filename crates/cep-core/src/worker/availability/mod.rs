@@ -163,6 +163,11 @@ impl Availability {
         }
     }
 
+    /// Returns the time without verified bytes from any source.
+    pub fn get_idle_time(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.idle_since.unwrap_or(now))
+    }
+
     /// Records that a relay has delivered verified bytes of `positions`.
     pub fn handle_relay_delivery(&mut self, now: Duration, positions: &RangeSet) {
         let has_no_holder =

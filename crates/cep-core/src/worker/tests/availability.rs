@@ -13,6 +13,24 @@ fn worker_without_a_leader_pulls_from_the_holders() {
 }
 
 #[test]
+fn snapshot_tells_a_new_leader_the_time_without_a_byte() {
+    let mut scenario = Scenario::new();
+    scenario.run(Duration::from_secs(4), &serve_all);
+    scenario.assign(1, 0..5, &[0]);
+    scenario.run(Duration::from_secs(6), &serve_all);
+    scenario.reports.clear();
+    scenario.worker.handle_attached();
+    scenario.run(TICK, &serve_all);
+    let Some(WorkerReport::Snapshot(snapshot)) = scenario.reports.first() else {
+        panic!("expected a snapshot, got {:?}", scenario.reports);
+    };
+    assert!(snapshot.held_bytes > 0);
+    // The time starts with the first periodic check after the last byte.
+    let expected = Duration::from_secs(5)..=Duration::from_secs(6);
+    assert!(expected.contains(&snapshot.idle_time), "{snapshot:?}");
+}
+
+#[test]
 fn ranges_of_a_silent_holder_become_unavailable_and_are_taken_back() {
     let mut scenario = Scenario::new();
     scenario.status = Some(SourceStatus {

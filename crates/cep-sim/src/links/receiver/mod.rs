@@ -52,6 +52,8 @@ pub(super) struct Receiver {
     connections: FxHashMap<PeerIndex, Connection>,
     window: DeliveryWindow,
     rate_meter: RateMeter,
+    /// The time of the last new byte, or of the start.
+    progressed_at: Duration,
     /// The cells that have been completed since the last report.
     completed_cells: RangeSet,
     reporter: Reporter,
@@ -69,6 +71,7 @@ impl Receiver {
             connections: FxHashMap::default(),
             window: DeliveryWindow::default(),
             rate_meter: RateMeter::default(),
+            progressed_at: now,
             completed_cells: RangeSet::new(),
             reporter: Reporter::new(now),
             wake_timer: None,

@@ -197,6 +197,9 @@ impl Receiver {
             }
         };
         assigned.received_bytes += byte_count;
+        if byte_count > 0 {
+            self.progressed_at = context.now;
+        }
         let incomplete =
             self.coverage
                 .complete(context.dataset, &response.cells, byte_count, remainder);

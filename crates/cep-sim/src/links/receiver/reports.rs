@@ -76,6 +76,8 @@ impl Receiver {
             assignments: self.assignments.iter().map(restrict).collect(),
             missing_cells,
             last_assignment: self.last_assignment,
+            held_bytes: self.coverage.held_bytes,
+            idle_time: now - self.progressed_at,
         });
         self.reporter.record_report(now, &report);
         report
