@@ -5,6 +5,7 @@ use std::time::Duration;
 use cep_layout::PeerId;
 
 use super::MAX_ASSIGNMENT_COUNT;
+use super::recovery::MAX_BUSY_SOURCE_ROUNDS;
 use crate::index::EntryRef;
 use crate::planner::Planner;
 
@@ -24,7 +25,10 @@ impl Planner {
             let pick = request.open_entries.iter().find_map(|&index| {
                 let entry = &request.entries[index as usize];
                 let cells = self.select_lost_cells(request, entry) & entry.get_needed();
-                (cells != 0).then(|| self.search_intact_source(EntryRef::new(key, index), cells))?
+                let target = EntryRef::new(key, index);
+                let pick = (cells != 0).then(|| self.search_intact_source(target, cells))?;
+                // The only relay of a cell would otherwise get every receiver, and serve none.
+                pick.filter(|pick| self.can_take_more(key, pick, MAX_BUSY_SOURCE_ROUNDS, 1.0))
             });
             match pick.filter(|_| request.assignments.len() < MAX_ASSIGNMENT_COUNT) {
                 Some(pick) => self.assign_pick(key, pick),
