@@ -273,6 +273,30 @@ fn a_busy_receiver_is_assigned_the_lost_cells_of_a_partial_relay() {
 }
 
 #[test]
+fn the_only_relay_of_lost_cells_is_not_assigned_every_receiver() {
+    const RECEIVER_COUNT: usize = 600;
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    let relay = add_worker(&mut cluster, FIRST_SEGMENT);
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.remove_peer(PeerId(0));
+    let workers: Vec<_> = (0..RECEIVER_COUNT)
+        .map(|_| add_worker(&mut cluster, FIRST_SEGMENT))
+        .collect();
+    cluster.run_planner();
+    for &worker in &workers {
+        cluster.planner.assign_lost_cells(cluster.now, worker);
+    }
+    cluster.run_planner();
+    let is_child = |&&worker: &&PeerId| {
+        let mut assignments = cluster.get_assignments(worker).iter();
+        assignments.any(|assignment| assignment.source.peer == relay)
+    };
+    let child_count = workers.iter().filter(is_child).count();
+    assert!(child_count < RECEIVER_COUNT / 4, "{child_count}");
+    assert!(cluster.run_until_complete(TIMEOUT));
+}
+
+#[test]
 fn only_a_few_relays_are_tried_for_bytes_that_none_has() {
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
     for index in 0..60 {
