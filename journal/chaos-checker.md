@@ -94,6 +94,9 @@ Earlier benchmarks on 100 to 1,000 machines had unjustified reports and stalls t
 
 - The first load had only requests of about 5 s. That left "the holder is lost while its ranges are
   still queued" untested, although the list of faults looked complete.
+- Partitions cut a worker off from one holder or from every host, so a stage could always replace the
+  holder, or the leader was lost too. Reading the code showed that a worker which reaches the leader but no
+  holder relies on other rules. That fault was added last, and changed the faults that each seed draws.
 - Twelve workers never made a holder stage for demand, which takes 16 waiting requests. Bursts of 24
   do, and the stage is recognized by the payload that its interface receives, not by `cep status`.
 - The check that a rerun keeps its request ID was at first applied across `cep rm` and a new seal.

@@ -57,7 +57,7 @@ pub struct FaultyWorker<'a> {
 }
 
 impl<'a> FaultyWorker<'a> {
-    const SCENARIOS: [(u32, Scenario<'a>); 13] = [
+    const SCENARIOS: [(u32, Scenario<'a>); 14] = [
         (45, Self::run_without_fault),
         (18, Self::kill_at_random_time),
         (5, Self::kill_before_rename),
@@ -66,6 +66,7 @@ impl<'a> FaultyWorker<'a> {
         (2, Self::cancel_request),
         (8, Self::pause_process),
         (8, Self::partition_worker),
+        (2, Self::partition_from_sources),
         (9, Self::damage_state),
         (6, Self::damage_relayed_output),
         (6, Self::fill_disk),
@@ -267,16 +268,46 @@ impl<'a> FaultyWorker<'a> {
             let _fault = self.cluster.begin_fault(kind, &self.download.host, effect);
             let _rules =
                 network.partition_host(&self.download.host, holder.map(|holder| &holder.host))?;
-            let duration_s = if self.rng.random_bool(0.25) {
-                40.0
-            } else {
-                self.rng.random_range(0.5..6.0)
-            };
-            wait_until(Duration::from_secs_f64(duration_s), || {
-                attempt.has_answered() || self.cluster.has_ended()
-            });
+            self.wait_during_partition(&attempt, 0.25);
         }
         self.finish_attempt(attempt)
+    }
+
+    /// Cuts the worker off from all holders, and half of the time from all relays too. The leader
+    /// still reaches both sides, so it considers those sources live.
+    fn partition_from_sources(&mut self) -> anyhow::Result<bool> {
+        let (attempt, cluster, host) = (self.start_and_wait()?, self.cluster, &self.download.host);
+        if let Some(network) = &cluster.network {
+            let mut peers: Vec<_> = cluster.holders.iter().map(|holder| &holder.host).collect();
+            let mut faults = Vec::new();
+            if self.rng.random_bool(0.5) {
+                peers.extend(cluster.workers.iter().chain(&cluster.burst_workers));
+                faults.push(cluster.begin_fault("worker_cut_from_peers", host, Effect::Down));
+            } else {
+                faults.extend(peers.iter().map(|holder| {
+                    let effect = Effect::CutFrom(holder.name.clone());
+                    cluster.begin_fault("holder_cut_from_one_worker", host, effect)
+                }));
+            }
+            let _rules: Vec<_> = peers
+                .iter()
+                .map(|peer| network.partition_host(host, Some(peer)))
+                .collect::<anyhow::Result<_>>()?;
+            self.wait_during_partition(&attempt, 0.75);
+        }
+        self.finish_attempt(attempt)
+    }
+
+    /// Waits for seconds, or with `long_probability` until a report is overdue.
+    fn wait_during_partition(&mut self, attempt: &Attempt, long_probability: f64) {
+        let duration_s = if self.rng.random_bool(long_probability) {
+            40.0
+        } else {
+            self.rng.random_range(0.5..6.0)
+        };
+        wait_until(Duration::from_secs_f64(duration_s), || {
+            attempt.has_answered() || self.cluster.has_ended()
+        });
     }
 
     /// Zeroes, truncates, changes or deletes files of the saved state between two attempts.
