@@ -94,7 +94,7 @@ impl Worker {
             .get_segment(block.segment)
             .map(|segment| segment.get_range());
         if !served.is_empty() {
-            self.availability.handle_delivery(&block.positions);
+            self.availability.handle_delivery();
             if assigned.node.is_none() {
                 self.availability
                     .handle_relay_delivery(now, &block.positions);

@@ -7,13 +7,9 @@ use std::time::Duration;
 use cep_layout::RangeSet;
 use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 
+use super::UnavailableReason;
 use super::denials::Denials;
-use super::recovery::STATUS_TIMEOUT;
-use super::{UNAVAILABLE_THRESHOLD, UnavailableReason};
 
-/// How long after the leader's last word a holder whose bytes came through other peers may be
-/// reported. It covers an election, and a failed probe.
-const ROUTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A denial is confirmed when the holder repeats it after this long. Time that the range has
 /// already been without a source shortens it, down to the minimum.
 const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
@@ -41,8 +37,11 @@ pub(super) struct Holder {
     pub has_returned: bool,
     /// Whether this worker's last attempt to reach the holder failed.
     pub is_failing: bool,
-    /// Whether a pull is among the attempts that have failed since its last answer.
+    /// Whether a pull from it has failed since its last answer and the last bytes from any source.
     pub has_failed_pull: bool,
+    /// Whether the holder is crowded, and another source has failed since the last bytes arrived.
+    /// This worker may be cut off, and would not learn that from an assignment of the holder.
+    pub is_status_doubted: bool,
     /// Whether the holder's last answer was that its reads are blocked.
     pub is_blocked: bool,
     /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
@@ -76,7 +75,7 @@ impl Holder {
     }
 
     pub fn handle_live_status(&mut self, status_at: Duration, delay: Option<Duration>) {
-        let has_crowded_return = self.is_crowded_and_silent();
+        let has_crowded_return = self.is_crowded() && self.is_reported_silent;
         // The outage explains the failure. Every waiter's own test would overload the holder.
         self.is_failing &= !has_crowded_return;
         self.has_failed_pull &= !has_crowded_return;
@@ -87,35 +86,15 @@ impl Holder {
         self.handshake_delay = delay;
         self.reported_live_at = status_at;
         if !self.is_failing {
-            self.accept_status();
             self.failing_since = self.probed_at;
+        }
+        if !(self.is_failing || self.is_blocked || self.is_status_doubted) {
+            self.evidence_at = self.evidence_at.max(status_at);
         }
     }
 
     pub fn is_crowded(&self) -> bool {
         self.handshake_delay.is_some()
-    }
-
-    pub fn is_crowded_and_silent(&self) -> bool {
-        self.is_crowded() && self.is_reported_silent
-    }
-
-    /// Counts the leader's last word that the holder is live as evidence.
-    pub fn accept_status(&mut self) {
-        if !self.is_blocked {
-            self.evidence_at = self.evidence_at.max(self.reported_live_at);
-        }
-    }
-
-    /// Shortens the evidence that a failing holder has from the leader's word, once that word is
-    /// overdue. Nothing routes the holder's bytes through other peers any longer.
-    pub fn expire_status(&mut self, now: Duration) {
-        let is_overdue = self.is_failing && now >= self.reported_live_at + STATUS_TIMEOUT;
-        if let Some(failing_since) = self.failing_since.filter(|_| is_overdue) {
-            let expired_at =
-                (self.reported_live_at + ROUTE_TIMEOUT).saturating_sub(UNAVAILABLE_THRESHOLD);
-            self.evidence_at = self.evidence_at.min(failing_since.max(expired_at));
-        }
     }
 
     pub fn handle_answer(&mut self, now: Duration) {
@@ -180,10 +159,17 @@ impl Holder {
         self.denials.add(now, &denied, reason, threshold);
     }
 
-    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
-        let shift = |time: Duration| now.min(time + pause);
+    /// Makes the evidence and the failures younger by `duration`.
+    pub fn skip_time(&mut self, now: Duration, duration: Duration) {
+        let shift = |time: Duration| now.min(time + duration);
         self.evidence_at = shift(self.evidence_at);
         self.reported_live_at = shift(self.reported_live_at);
+        self.failing_since = self.failing_since.map(shift);
+        self.probed_at = self.probed_at.map(shift);
+    }
+
+    /// Forgets the failures and denials from before a pause of this process.
+    pub fn handle_pause(&mut self, now: Duration) {
         self.failing_since = self.probed_at.map(|_| now);
         self.denials = Denials::default();
     }

@@ -49,6 +49,8 @@ pub(super) struct Availability {
     acknowledged_at: Option<Duration>,
     /// The time of the first check since the acknowledgement or the last verified bytes.
     idle_since: Option<Duration>,
+    /// Whether any source has failed since the last verified bytes.
+    has_recent_failure: bool,
     has_queued_probes: bool,
 }
 
@@ -131,8 +133,13 @@ impl Availability {
 
     /// Records that the source at `address` has not answered since `attempt_at`.
     pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr, is_pull: bool) {
-        self.find_holders(address)
-            .for_each(|holder| holder.handle_failure(attempt_at, is_pull));
+        self.has_recent_failure = true;
+        for holder in self.holders.values_mut() {
+            holder.is_status_doubted |= holder.is_crowded();
+            if holder.address == Some(address) {
+                holder.handle_failure(attempt_at, is_pull);
+            }
+        }
     }
 
     /// Records the answer of the source at `address` that its reads are blocked.
@@ -144,21 +151,15 @@ impl Availability {
     /// Records that the caller failed to reach the holder at `address` before this worker existed.
     pub fn handle_earlier_failure(&mut self, address: SocketAddr) {
         self.find_holders(address)
-            .for_each(|holder| (holder.is_failing, holder.has_failed_pull) = (true, true));
+            .for_each(|holder| holder.is_failing = true);
     }
 
-    /// Records that verified bytes of `positions` have arrived from any source.
-    ///
-    /// The leader's word counts again for a holder that this worker cannot reach while that
-    /// holder's bytes arrive through other peers. See [`Holder::expire_status`].
-    pub fn handle_delivery(&mut self, positions: &RangeSet) {
+    /// Records that verified bytes have arrived from any source.
+    pub fn handle_delivery(&mut self) {
         self.idle_since = None;
-        let Some(bounds) = positions.bounds() else {
-            return;
-        };
-        for holder in self.holders.values_mut() {
-            if holder.is_failing && holder.positions.overlaps(&bounds) {
-                holder.accept_status();
+        if std::mem::take(&mut self.has_recent_failure) {
+            for holder in self.holders.values_mut() {
+                (holder.has_failed_pull, holder.is_status_doubted) = (false, false);
             }
         }
     }
@@ -205,13 +206,25 @@ impl Availability {
         }
     }
 
-    /// Excludes a pause of this process from the time without evidence.
-    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
+    /// Excludes `duration` from the time without evidence.
+    pub fn skip_time(&mut self, now: Duration, duration: Duration) {
         for holder in self.holders.values_mut() {
-            holder.skip_pause(now, pause);
+            holder.skip_time(now, duration);
         }
-        self.relays.skip_pause(now, pause);
-        self.idle_since = self.idle_since.map(|time| now.min(time + pause));
+        self.relays.skip_time(now, duration);
+        self.idle_since = self.idle_since.map(|time| now.min(time + duration));
+    }
+
+    /// Records that the statuses have been late by `duration` because the host is overloaded.
+    pub fn skip_status_time(&mut self, now: Duration, duration: Duration) {
+        self.status_at = now.min(self.status_at + duration);
+    }
+
+    /// Records that this process has been paused. A report then needs new failures.
+    pub fn handle_pause(&mut self, now: Duration) {
+        for holder in self.holders.values_mut() {
+            holder.handle_pause(now);
+        }
     }
 
     fn find_holders(&mut self, address: SocketAddr) -> impl Iterator<Item = &mut Holder> {

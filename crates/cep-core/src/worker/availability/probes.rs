@@ -23,7 +23,7 @@ pub const PROBE_BATCH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PENDING_COUNT: usize = 40;
 /// The probes that one check may send regardless of any deadline.
 const MIN_BATCH_COUNT: usize = 4;
-/// The interval between the probes of one holder.
+/// The interval between the probes of one holder, unless it is crowded.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a probe may take while no data waits for it. An overloaded holder would never complete
 /// a handshake that is abandoned and repeated sooner.
@@ -61,7 +61,7 @@ impl Availability {
     pub fn handle_probe_sent(&mut self, now: Duration, address: SocketAddr) {
         for holder in self.find_holders(address) {
             holder.probed_at = Some(now);
-            holder.next_probe_at = now + PROBE_INTERVAL;
+            holder.next_probe_at = now + PROBE_INTERVAL + holder.get_ping_delay() / 2;
             holder.failing_since.get_or_insert(now);
         }
     }

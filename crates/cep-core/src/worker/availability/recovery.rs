@@ -17,7 +17,7 @@ pub(super) const PROBE_THRESHOLD: Duration = Duration::from_secs(8);
 /// A holder that answers is pulled from directly after this long without the leader's word.
 const DIRECT_THRESHOLD: Duration = Duration::from_secs(10);
 /// The leader's last status, and its last word about a holder, are overdue after this long.
-pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A holder that has returned without the leader's notice is pulled from after this long without
 /// any byte. Its answer postpones the report, so it must also lead to progress.
 const RETURN_THRESHOLD: Duration = Duration::from_secs(3);
@@ -69,9 +69,6 @@ pub struct Recovery {
 impl Availability {
     /// Returns the probes and direct pulls that are due.
     pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
-        for holder in self.holders.values_mut() {
-            holder.expire_status(now);
-        }
         self.unsupported = self.find_stale(now, coverage);
         let subtract_relayed = |set| self.relays.subtract_recent(now, RELAY_THRESHOLD, set);
         let returned = self.find_returned(now, coverage);
@@ -91,9 +88,7 @@ impl Availability {
             // A leader paces the retries of a failed holder. The probes of thousands of workers
             // would prolong an overload that has made them fail.
             let is_retried = holder.is_failing && now >= self.status_at + STATUS_TIMEOUT;
-            // Only the leader watches for the return of a crowded holder.
-            let is_left_to_leader = holder.is_failing && holder.is_crowded_and_silent();
-            if (recovery.unplanned.is_empty() || is_left_to_leader) && !is_retried {
+            if recovery.unplanned.is_empty() && !is_retried {
                 continue;
             }
             // A live holder of lost positions must say why. Those of a silent one are simply late.
@@ -184,7 +179,7 @@ impl Availability {
 
 impl Holder {
     /// Returns how much later than usual a crowded holder is probed.
-    fn get_ping_delay(&self) -> Duration {
+    pub(super) fn get_ping_delay(&self) -> Duration {
         let delay = self.handshake_delay.unwrap_or_default();
         MAX_PING_DELAY.mul_f64(delay.div_duration_f64(MAX_HANDSHAKE_DELAY))
     }

@@ -436,34 +436,32 @@ fn starved_worker_gets_a_leaf_ahead_of_the_queue_of_a_busy_holder() {
     }
 }
 
-/// Returns a scenario in which the leader has routed the bytes of holder 1 through another peer
-/// for `duration_s`, since this worker's first failure to reach it.
-fn start_with_rerouted_holder(duration_s: u64) -> Scenario {
+#[test]
+fn bytes_from_other_peers_postpone_the_exit_but_not_the_report_of_an_unreachable_holder() {
     let mut scenario = Scenario::new();
-    scenario.status = Some(SourceStatus::default());
     scenario.assign(1, 0..25, &[0]);
     scenario.assign(2, 25..26, &[1]);
-    relay_slowly(
-        &mut scenario,
-        26..26 + duration_s,
-        &serve_except_second_holder,
-    );
-    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
-    scenario
-}
-
-#[test]
-fn rerouted_holder_is_reported_from_the_first_failure_once_the_leader_is_lost() {
-    let mut scenario = start_with_rerouted_holder(12);
-    scenario.status = None;
-    scenario.run(Duration::from_secs(11), &serve_except_second_holder);
+    relay_slowly(&mut scenario, 26..47, &serve_except_second_holder);
     assert!(!scenario.list_unavailable().0.is_empty());
+    relay_slowly(&mut scenario, 47..65, &serve_except_second_holder);
+    assert_eq!(scenario.worker.get_completion(), None);
+    relay_slowly(&mut scenario, 25..26, &serve_except_second_holder);
+    scenario.assert_complete();
 }
 
 #[test]
-fn rerouted_holder_is_not_reported_during_an_election() {
-    let mut scenario = start_with_rerouted_holder(35);
+fn worker_on_an_overloaded_host_probes_and_reports_later() {
+    let mut scenario = Scenario::new();
     scenario.status = None;
-    scenario.run(Duration::from_secs(8), &serve_except_second_holder);
-    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    let run_late_checks = |scenario: &mut Scenario, count| {
+        for _ in 0..count {
+            scenario.now += Duration::from_secs(1) - TICK;
+            scenario.run(TICK, &|_, _| None);
+        }
+    };
+    run_late_checks(&mut scenario, 40);
+    assert_eq!(scenario.probed_addresses, []);
+    run_late_checks(&mut scenario, 120);
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
 }

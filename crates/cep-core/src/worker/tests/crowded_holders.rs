@@ -88,12 +88,11 @@ fn holders_whose_addresses_other_nodes_have_taken_are_reported_in_time() {
 }
 
 #[test]
-fn silent_holders_are_probed_once_and_not_at_their_return() {
+fn silent_holders_are_not_probed_after_the_leader_has_seen_their_return() {
     let mut scenario = start_with_delay(Duration::from_secs(20));
     let live_status = scenario.status.clone();
     list_holders_as_silent(&mut scenario);
     scenario.run(Duration::from_secs(60), &|_, _| None);
-    assert_eq!(scenario.probed_addresses.len(), 2);
     assert!(!scenario.list_unavailable().0.is_empty());
     scenario.status = live_status;
     scenario.run(Duration::from_secs(20), &forbid_contact);
@@ -117,6 +116,26 @@ fn holders_that_answer_pings_but_no_pulls_are_reported() {
     scenario.assign(1, 0..25, &[0]);
     scenario.assign(2, 25..65, &[1]);
     scenario.run(Duration::from_secs(25), &|_, _| None);
+    let completion = scenario.worker.get_completion();
+    assert_eq!(completion, Some(Completion::Unavailable));
+}
+
+#[test]
+fn return_of_silent_holders_is_noticed_without_the_leader() {
+    let mut scenario = start_with_delay(MAX_HANDSHAKE_DELAY);
+    list_holders_as_silent(&mut scenario);
+    scenario.run(Duration::from_secs(30), &|_, _| None);
+    assert!(!scenario.list_unavailable().0.is_empty());
+    scenario.are_pings_answered = true;
+    scenario.run(Duration::from_secs(9), &forbid_contact);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
+fn worker_that_reaches_only_the_leader_reports_in_time() {
+    let mut scenario = start_with_delay(MAX_HANDSHAKE_DELAY);
+    scenario.assign(1, ALL_CELLS, &[2]);
+    scenario.run(Duration::from_secs(29), &|_, _| None);
     let completion = scenario.worker.get_completion();
     assert_eq!(completion, Some(Completion::Unavailable));
 }
