@@ -76,9 +76,12 @@ impl Holder {
 
     pub fn handle_live_status(&mut self, status_at: Duration, delay: Option<Duration>) {
         let has_crowded_return = self.is_crowded() && self.is_reported_silent;
-        // The outage explains the failure. Every waiter's own test would overload the holder.
-        self.is_failing &= !has_crowded_return;
-        self.has_failed_pull &= !has_crowded_return;
+        // The outage explains the failures. Every waiter's own test would overload the holder.
+        if has_crowded_return {
+            self.is_failing = false;
+            self.has_failed_pull = false;
+            self.is_status_doubted = false;
+        }
         // The planner may not know its holdings yet.
         let delay = delay.or(self.handshake_delay.filter(|_| has_crowded_return));
         self.is_reported_silent = false;
