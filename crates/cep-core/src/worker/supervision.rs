@@ -17,8 +17,9 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 /// The limit of one sample of the timer's delay.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
 /// The mean delay of the checks from which the host counts as overloaded. It takes dozens of
-/// runnable threads per core. Timeouts are then longer by the factor.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(60);
+/// runnable threads per core: a container's CPU quota delays by less than its period of 100 ms.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+/// How many times longer the timeouts are on an overloaded host.
 const OVERLOAD_FACTOR: u32 = 8;
 /// A check that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
