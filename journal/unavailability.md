@@ -170,6 +170,54 @@ that would have fed all of them. A direct pull costs about 16 handshakes, so it 
 Pulls that a busy holder refuses would do too, but a refused worker makes no progress without a leader
 at any size, and the handshake is paid anyway.
 
+## Pings for crowded holders
+
+The delayed probes broke the 30 s by up to 5 minutes, and the leader's word alone could report a running
+holder. The estimate of 560 bytes above had assumed a ClientHello. Without one, and with a reset from the
+client, the holder sends a SYN-ACK, an ACK and the reply: about 200 bytes (computed). 2,001 such pings take
+5 s of an 83 kB/s link, so they fit between 8 and 20 s, and both special rules were removed.
+
+| Option | Result |
+|---|---|
+| A bare TCP connect | Not built. The kernel of a paused holder, or a proxy, accepts it |
+| A ping whose reply has no node ID | Not built. An empty node at the same address would postpone the report until the worker's turn |
+| Pings for all holders | A unit test showed a report after more than 29 s for a holder that answers only pings. It would also save little: without a leader, samples need a handshake 2 s later |
+| Pings for crowded holders only | Chosen |
+
+A review found two more gaps. A worker that reached only the leader was never assigned the crowded holder, and so never
+failed at it; a failure of any source now makes it ping. And a failed probe of a silent holder was never
+repeated, so a holder cut off from the schedulers alone stayed reported.
+
+## Bytes that arrive through another peer
+
+A delivery of a failing holder's bytes used to make the leader's word count as evidence again. One chaos
+run reported after 30.6 s: the route ended with the leader, 12 s after the cut.
+
+| Option | Result |
+|---|---|
+| That evidence expires 10 s after the leader's last status | Fixed that case. A review showed that it recurs if the leader stops later, and that any relay's deliveries postpone the report of bytes that no route carries |
+| Only deliveries of a stage count | Not built. It needs a flag in each assignment, and is still late when the route ends |
+| No delivery counts | Chosen. A routed range is reported after 20 s and then withdrawn; the worker does not exit while bytes arrive |
+
+## A pause of all schedulers with thousands of workers
+
+These runs had 3,600 of the 6,000 workers of `mixed` on one machine, at a tenth of the rates, with all
+schedulers paused for 25 s. Each was made once. A dump of every idle worker's pulls showed the causes.
+
+| Observation | Cause | Fix |
+|---|---|---|
+| Stalls of 30 to 33 s, after the leader's return | Direct pulls of hundreds of workers waited 28 s in a holder's queue. The starvation pull joined the same queue | A starved worker also requests one leaf with the highest priority |
+| 26 false reports, by workers with hundreds of holders | Found by reading: deferred pulls took all 64 connections, so a cancelled probe was never repeated | Probes have their own 40 connections |
+| A hot worker got its next byte 10 s after the leader's return | The planner's keep-alive restarted its 8 s at the attachment | The snapshot has the time without a byte |
+
+With the first fix, stalls over 30 s went from 5 to 1, the third row. That run had no false report either, although it
+lacked the second fix, so only a unit test shows that fix's effect.
+
+With both hot holders killed instead, 1,051 reports came after up to 40 s. One relay had the only copy of a cell, and
+1,177 receivers were assigned it: a backlog of 87 MB. It dropped their connections, counted as failing, and its claims
+lapsed. Lost cells now respect the limit of a busy source. The latest report then came after 20.3 s, and the throughput during
+the outage rose from about 46 to 52 MB/s.
+
 ## Replicas that took turns
 
 One Python read raised after 31.6 s, amid six scheduler faults. We suspected the client's sum of waits, and

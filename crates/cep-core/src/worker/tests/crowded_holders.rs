@@ -88,15 +88,16 @@ fn holders_whose_addresses_other_nodes_have_taken_are_reported_in_time() {
 }
 
 #[test]
-fn silent_holders_are_not_probed_after_the_leader_has_seen_their_return() {
+fn word_of_the_leader_withdraws_the_report_of_silent_holders() {
     let mut scenario = start_with_delay(Duration::from_secs(20));
     let live_status = scenario.status.clone();
     list_holders_as_silent(&mut scenario);
     scenario.run(Duration::from_secs(60), &|_, _| None);
     assert!(!scenario.list_unavailable().0.is_empty());
     scenario.status = live_status;
-    scenario.run(Duration::from_secs(20), &forbid_contact);
+    scenario.run(Duration::from_secs(1), &|_, _| None);
     assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    assert_eq!(scenario.handshake_count, 0);
 }
 
 #[test]
