@@ -146,6 +146,11 @@ impl Planner {
         !self.index_queue.is_empty()
     }
 
+    /// Returns whether assignments of a removed source are waiting to be replaced.
+    pub fn has_orphans(&self) -> bool {
+        !self.orphan_queue.is_empty()
+    }
+
     pub(crate) fn set_time(&mut self, now: Duration) {
         self.now = now.as_secs_f64();
     }

@@ -2,12 +2,14 @@
 //!
 //! Nothing here is replicated. A new leader starts empty and learns about a peer when the peer
 //! attaches and reports. For each batch of events the driver calls [`Leader::synchronize`], the
-//! `handle_*` methods and [`Leader::run_step`], and then drains [`Leader::poll_output`].
+//! `handle_*` methods, and [`Leader::run_step`] as often as a [`StepBudget`] allows. It drains
+//! [`Leader::poll_output`] after each step.
 
 mod abandonment;
 mod attach;
 mod liveness;
 mod observation;
+mod step_budget;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -31,16 +33,10 @@ pub use cep_planner::Settings as PlannerSettings;
 pub(crate) use liveness::FIRST_STATUS_DELAY;
 pub use liveness::LEASE_TIMEOUT;
 pub use observation::{HolderObservation, Observation};
+pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
 use versions::VersionEntry;
 
 use crate::state::ClusterState;
-
-/// Returns the most steps that the driver runs after a batch of `event_count` events. With one step
-/// per batch, a thread that is short of CPU time would read reports and assign almost nothing.
-pub fn count_steps(event_count: usize) -> usize {
-    const EVENTS_PER_STEP: usize = 2;
-    1 + event_count / EVENTS_PER_STEP
-}
 
 /// Identifies a connection of the driver. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -186,6 +182,14 @@ impl Leader {
         }
     }
 
+    /// Replaces the peer of a closed connection as a source, ahead of that connection's queued
+    /// reports. The session lasts until [`Self::handle_disconnect`], so those are still counted.
+    pub fn handle_early_disconnect(&mut self, now: Duration, connection: ConnectionId) {
+        if let Some(session) = self.sessions.get(&connection) {
+            self.planner.remove_peer(now, session.peer);
+        }
+    }
+
     /// Removes the session of a connection that has closed.
     pub fn handle_disconnect(&mut self, now: Duration, connection: ConnectionId) {
         let Some(session) = self.sessions.remove(&connection) else {
@@ -214,6 +218,11 @@ impl Leader {
         let has_planner_work = self.planner.run_step(now);
         self.collect_planner_outputs();
         has_due_timers || has_planner_work
+    }
+
+    /// Returns whether assignments of a lost source are waiting to be replaced.
+    pub fn has_orphans(&self) -> bool {
+        self.planner.has_orphans()
     }
 
     /// Returns the next effect.

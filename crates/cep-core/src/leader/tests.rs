@@ -178,6 +178,52 @@ fn closed_or_blocked_holder_is_removed_at_once() {
 }
 
 #[test]
+fn early_disconnect_revokes_assignments_and_keeps_the_queued_reports() {
+    let mut scenario = Scenario::new();
+    scenario.run_for(STEP);
+    scenario.notices.clear();
+    for node in [1, 2] {
+        let leader = &mut scenario.leader;
+        leader.handle_early_disconnect(scenario.now, ConnectionId(node));
+        scenario.report_holder(node, HolderReport::Holdings(create_holdings(node)));
+    }
+    assert!(scenario.leader.has_orphans());
+    scenario.run_for(STEP);
+    let commands = scenario
+        .notices
+        .iter()
+        .filter_map(|(_, notice)| match notice {
+            Notice::Worker(WorkerCommand::Assign {
+                assignments,
+                revocations,
+                ..
+            }) => Some((assignments.is_empty(), revocations.is_empty())),
+            _ => None,
+        });
+    assert_eq!(commands.collect::<Vec<_>>(), [(true, false)]);
+
+    let (leader, now) = (&mut scenario.leader, scenario.now);
+    leader.handle_early_disconnect(now, WORKER);
+    leader.handle_report(now, WORKER, Report::ChecksumFailure);
+    leader.handle_disconnect(now, WORKER);
+    let observation = leader.observe(now, &[], &[]);
+    assert_eq!(observation.checksum_failure_count, 1);
+    assert_eq!(observation.worker_session_count, 0);
+}
+
+#[test]
+fn early_disconnect_of_a_superseded_connection_keeps_the_new_session() {
+    let mut scenario = Scenario::new();
+    scenario.attach_worker(ConnectionId(8)).unwrap();
+    scenario
+        .leader
+        .handle_early_disconnect(scenario.now, WORKER);
+    scenario.run_for(STEP);
+    let progress = scenario.leader.get_progress(scenario.now, RequestId(7));
+    assert!(progress.assigned_bytes > 0, "{progress:?}");
+}
+
+#[test]
 fn stall_of_the_leader_expires_no_lease() {
     let mut scenario = Scenario::new();
     scenario.now += 2 * LEASE_TIMEOUT;

@@ -112,7 +112,7 @@ pub(super) async fn serve_connection(
     // The leader thread ignores a later attachment of a closed client.
     drop((outgoing, reader, writer));
     if has_session {
-        sessions.0.leader.send(Event::Disconnect(id)).await;
+        sessions.0.leader.disconnect(id).await;
     }
     result
 }

@@ -1,13 +1,15 @@
 //! The thread that owns the [`Leader`]. It handles events in batches, and plans after each.
 //!
-//! It never waits in order to fill a batch: batches grow only while it is busy.
+//! It never waits in order to fill a batch: batches grow only while it is busy. A closed connection
+//! bypasses the queued events, so that a backlog of reports does not delay a reassignment.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::leader::{
-    Attachment, ConnectionId, LEASE_TIMEOUT, Leader, Output, PlannerSettings, count_steps,
+    Attachment, ConnectionId, LEASE_TIMEOUT, Leader, MAX_BATCH_EVENTS, Output, PlannerSettings,
+    StepBudget,
 };
 use cep_messages::session::{
     CallError, CallId, CloseReason, FromScheduler, Leadership, Notice, Report,
@@ -23,8 +25,6 @@ use crate::raft::RaftHandle;
 
 /// Connections stop reading while this many events wait.
 const MAX_QUEUED_EVENTS: usize = 16_384;
-/// The most events in one batch.
-const MAX_BATCH_EVENTS: usize = 512;
 
 type Inspection = Box<dyn FnOnce(&Leader, Duration) + Send>;
 
@@ -41,13 +41,18 @@ pub(super) enum Event {
     Inspect(Inspection),
 }
 
-/// The sending side of the thread's event queue.
-pub(super) struct LeaderHandle(mpsc::Sender<Event>);
+/// The sending side of the thread's queues.
+pub(super) struct LeaderHandle {
+    events: mpsc::Sender<Event>,
+    /// Has at most one item for each queued or waiting [`Event::Disconnect`].
+    closed_connections: mpsc::UnboundedSender<ConnectionId>,
+}
 
 impl LeaderHandle {
     /// Starts the thread. It ends when the handle is dropped or Raft stops.
     pub(super) fn start(raft: RaftHandle, settings: PlannerSettings) -> io::Result<Self> {
         let (sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let (closed_sender, closed_connections) = mpsc::unbounded_channel();
         let replica_runtime = runtime::Handle::current();
         let thread_runtime = runtime::Builder::new_current_thread()
             .enable_time()
@@ -63,16 +68,26 @@ impl LeaderHandle {
                     leader: None,
                     is_serving: false,
                     clients: FxHashMap::default(),
+                    closed_connections,
                 };
                 thread_runtime.block_on(thread.run(events));
             })?;
-        Ok(Self(sender))
+        Ok(Self {
+            events: sender,
+            closed_connections: closed_sender,
+        })
     }
 
     /// Queues `event`, waiting while the queue is full.
     pub(super) async fn send(&self, event: Event) {
         // If the thread has ended, the replica is stopping.
-        let _ = self.0.send(event).await;
+        let _ = self.events.send(event).await;
+    }
+
+    /// Ends the session of `connection`: as a source at once, and entirely after its queued events.
+    pub(super) async fn disconnect(&self, connection: ConnectionId) {
+        let _ = self.closed_connections.send(connection);
+        self.send(Event::Disconnect(connection)).await;
     }
 
     /// Calls `function` with the leader and its clock. Returns `None` unless this replica is serving.
@@ -87,7 +102,7 @@ impl LeaderHandle {
     }
 
     pub(super) async fn wait_for_exit(&self) {
-        self.0.closed().await;
+        self.events.closed().await;
     }
 }
 
@@ -105,6 +120,8 @@ struct LeaderThread {
     is_serving: bool,
     /// The open connections that have asked for a session.
     clients: FxHashMap<ConnectionId, Arc<Client>>,
+    /// Read before each step. The [`Event::Disconnect`] of the same connection wakes the thread.
+    closed_connections: mpsc::UnboundedReceiver<ConnectionId>,
 }
 
 impl LeaderThread {
@@ -172,16 +189,34 @@ impl LeaderThread {
         if let Some((_, leader)) = self.leader.as_mut().filter(|_| self.is_serving) {
             self.raft.read(|state| leader.synchronize(now, state));
         }
-        let step_count = count_steps(batch.len());
+        let budget = StepBudget::new(batch.len());
         for event in batch.drain(..) {
             self.handle_event(now, event);
         }
+        self.run_steps(budget)
+    }
+
+    /// Runs the steps of `budget`, and sends each one's outputs. Returns whether more work is pending.
+    fn run_steps(&mut self, mut budget: StepBudget) -> bool {
         let now = self.origin.elapsed();
-        let has_pending_work = self
-            .get_serving_leader()
-            .is_some_and(|leader| (0..step_count).all(|_| leader.run_step(now)));
-        self.flush_outputs();
-        has_pending_work
+        loop {
+            while let Ok(connection) = self.closed_connections.try_recv() {
+                if let Some(leader) = self.get_serving_leader() {
+                    leader.handle_early_disconnect(now, connection);
+                }
+            }
+            let Some(leader) = self.get_serving_leader() else {
+                return false;
+            };
+            if !budget.take_step(leader.has_orphans()) {
+                return true;
+            }
+            let has_pending_work = leader.run_step(now);
+            self.flush_outputs();
+            if !has_pending_work {
+                return false;
+            }
+        }
     }
 
     fn handle_event(&mut self, now: Duration, event: Event) {

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cep_core::leader::count_steps;
+use cep_core::leader::{MAX_BATCH_EVENTS, StepBudget};
 use cep_layout::{NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Holdings, UploadLoad, WorkerCommand, WorkerReport};
 use cep_planner::{Output, Planner};
@@ -14,8 +14,6 @@ use super::events::{Event, PeerIndex};
 use super::peers::Role;
 use super::seal::VERSION;
 
-/// The limit of a batch of messages.
-const MAX_BATCH_LENGTH: usize = 64;
 /// The virtual time of a step, so that the clock advances even if no CPU time is measured.
 const MIN_STEP_TIME: Duration = Duration::from_micros(1);
 
@@ -27,7 +25,7 @@ pub(super) enum LeaderInput {
     Snapshot(PeerIndex),
     Report(PeerIndex, WorkerReport),
     UploadLoad(PeerIndex, UploadLoad),
-    /// The session has closed, or the lease has expired.
+    /// The session has closed, or the lease has expired. It bypasses the inbox.
     Remove(PeerIndex),
 }
 
@@ -36,6 +34,10 @@ pub(super) struct Leader {
     pub term: u64,
     planner: Planner,
     inbox: VecDeque<LeaderInput>,
+    /// The removals, which are applied before the next step.
+    urgent_inputs: Vec<LeaderInput>,
+    /// The rest of the last batch's steps, while the planner has work.
+    budget: Option<StepBudget>,
     /// The end of the planner's last call.
     busy_until: Duration,
     wake_timer: Option<Duration>,
@@ -55,6 +57,8 @@ impl Simulation<'_> {
             term: self.term,
             planner: Planner::with_settings(self.term, self.options.settings.clone()),
             inbox: VecDeque::new(),
+            urgent_inputs: Vec::new(),
+            budget: None,
             busy_until: self.queue.now(),
             wake_timer: None,
             rebuild: (!peers.is_empty()).then_some((self.queue.now(), peers.len())),
@@ -84,14 +88,20 @@ impl Simulation<'_> {
     }
 
     pub(super) fn handle_leader_message(&mut self, term: u64, input: LeaderInput) {
-        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+        let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) else {
+            return;
+        };
+        self.queue
+            .set_timer(&mut leader.wake_timer, leader.busy_until, Event::LeaderWake);
+        if let LeaderInput::Remove(peer) = input {
+            leader.urgent_inputs.push(input);
+            self.record_orphans(self.queue.now(), peer);
+        } else {
             leader.inbox.push_back(input);
-            self.queue
-                .set_timer(&mut leader.wake_timer, leader.busy_until, Event::LeaderWake);
         }
     }
 
-    /// Handles a batch of messages, runs its steps, and sends the commands.
+    /// Runs one step, or handles the next batch of messages if the last one has no step left.
     pub(super) fn run_leader(&mut self) {
         let Some(mut leader) = self
             .leader
@@ -100,16 +110,56 @@ impl Simulation<'_> {
             return;
         };
         leader.busy_until = leader.busy_until.max(self.queue.now()) + MIN_STEP_TIME;
-        let batch_length = leader.inbox.len().min(MAX_BATCH_LENGTH);
-        for _ in 0..batch_length {
-            let input = leader
-                .inbox
-                .pop_front()
-                .expect("the loop is bounded by the length");
-            self.apply_input(&mut leader, input);
+        let is_busy = match leader.budget.take() {
+            Some(budget) => self.run_step(&mut leader, budget) || !leader.inbox.is_empty(),
+            None => {
+                self.apply_batch(&mut leader);
+                true
+            }
+        };
+        if let Some((start, _)) = leader
+            .rebuild
+            .take_if(|(_, unread_count)| *unread_count == 0 && !leader.planner.is_indexing())
+        {
+            self.statistics.record_rebuild(leader.busy_until - start);
         }
-        let has_work = (0..count_steps(batch_length))
-            .all(|_| self.call_planner(&mut leader, "run_step", Planner::run_step));
+        if let Some(time) = is_busy
+            .then_some(Duration::ZERO)
+            .or_else(|| leader.planner.poll_timeout())
+        {
+            self.queue.set_timer(
+                &mut leader.wake_timer,
+                time.max(leader.busy_until),
+                Event::LeaderWake,
+            );
+        }
+        self.leader = Some(leader);
+    }
+
+    fn apply_batch(&mut self, leader: &mut Leader) {
+        let batch_length = leader.inbox.len().min(MAX_BATCH_EVENTS);
+        let batch: Vec<_> = leader.inbox.drain(..batch_length).collect();
+        for input in batch {
+            self.apply_input(leader, input);
+        }
+        leader.budget = Some(StepBudget::new(batch_length));
+    }
+
+    /// Applies the removals, and runs a step if `budget` allows. Returns whether work is pending.
+    fn run_step(&mut self, leader: &mut Leader, mut budget: StepBudget) -> bool {
+        for input in std::mem::take(&mut leader.urgent_inputs) {
+            self.apply_input(leader, input);
+        }
+        if !budget.take_step(leader.planner.has_orphans()) {
+            return true;
+        }
+        let has_work = self.call_planner(leader, "run_step", Planner::run_step);
+        leader.budget = has_work.then_some(budget);
+        self.send_commands(leader);
+        has_work
+    }
+
+    fn send_commands(&mut self, leader: &mut Leader) {
         while let Some((PeerId(peer), output)) = leader.planner.poll_output() {
             let peer = peer as PeerIndex;
             if let Output::Worker(WorkerCommand::Assign { assignments, .. }) = &output {
@@ -124,24 +174,6 @@ impl Simulation<'_> {
             self.queue
                 .schedule_at(leader.busy_until + self.options.latency, event);
         }
-        if let Some((start, _)) = leader
-            .rebuild
-            .take_if(|(_, unread_count)| *unread_count == 0 && !leader.planner.is_indexing())
-        {
-            self.statistics.record_rebuild(leader.busy_until - start);
-        }
-        let is_busy = has_work || !leader.inbox.is_empty();
-        if let Some(time) = is_busy
-            .then_some(Duration::ZERO)
-            .or_else(|| leader.planner.poll_timeout())
-        {
-            self.queue.set_timer(
-                &mut leader.wake_timer,
-                time.max(leader.busy_until),
-                Event::LeaderWake,
-            );
-        }
-        self.leader = Some(leader);
     }
 
     fn apply_input(&mut self, leader: &mut Leader, input: LeaderInput) {
@@ -162,7 +194,6 @@ impl Simulation<'_> {
                 });
             }
             LeaderInput::Remove(peer) => {
-                self.record_orphans(leader.busy_until, peer);
                 self.call_planner(leader, "remove_peer", |planner, now| {
                     planner.remove_peer(now, PeerId(peer as u64));
                 });

@@ -41,8 +41,8 @@ pub struct Summary {
     pub planner_cpu_s: f64,
     /// The longest call of the planner.
     pub max_stall_ms: f64,
-    /// The longest time from the leader's knowledge of a death until an orphaned assignment has a
-    /// new source for some of its cells. Assignments without a live holder are left out.
+    /// The longest time from the arrival of a death at the leader until an orphaned assignment has
+    /// a new source for some of its cells. Assignments without a live holder are left out.
     pub reassign_ms: Option<f64>,
     /// The longest time from an election until the planner has read and indexed every peer's state.
     pub rebuild_ms: Option<f64>,
