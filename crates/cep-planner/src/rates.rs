@@ -210,3 +210,60 @@ impl Planner {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cep_layout::PeerId;
+
+    use super::*;
+    use crate::peer::Peer;
+
+    /// Returns a planner whose only worker has reported each of `rates` for one round.
+    fn report_rates(rates: impl IntoIterator<Item = u64>) -> (Planner, PeerKey) {
+        let mut planner = Planner::new(1);
+        let key = planner.peers.insert(Peer::new(PeerId(1), None));
+        planner.requests.insert(key, Request::create_unreported());
+        for download_bytes_per_s in rates {
+            planner.now += planner.pace.round_s;
+            let progress = Progress {
+                download_bytes_per_s,
+                ..Progress::default()
+            };
+            planner.record_download(key, &progress);
+        }
+        (planner, key)
+    }
+
+    fn estimate_download_rate(rates: impl IntoIterator<Item = u64>) -> f64 {
+        let (planner, key) = report_rates(rates);
+        planner.get_download_rate(&planner.requests[key])
+    }
+
+    #[test]
+    fn a_burst_decays_to_the_reported_rate() {
+        let after_burst = |round_count| {
+            let steady = std::iter::repeat_n(1_000_000, round_count);
+            estimate_download_rate([2_000_000].into_iter().chain(steady))
+        };
+        assert_eq!(after_burst(0), 2e6);
+        assert_eq!(after_burst(1), 2e6 * PEAK_DECAY);
+        assert_eq!(after_burst(20), 1e6);
+    }
+
+    #[test]
+    fn a_receiver_without_enough_work_keeps_the_typical_rate() {
+        assert_eq!(estimate_download_rate([1000; 20]), MIN_ASSUMED_BYTES_PER_S);
+    }
+
+    #[test]
+    fn the_typical_rate_rises_at_once_and_declines_gradually() {
+        let estimate_typical_rate = |rate| {
+            let (planner, key) = report_rates([rate]);
+            let typical = planner.estimate_typical_rates(&[&planner.requests[key]]);
+            (typical.worker_bytes_per_s, typical.is_measured)
+        };
+        assert_eq!(estimate_typical_rate(1_000_000), (1e6, true));
+        let floor = MIN_ASSUMED_BYTES_PER_S * MAX_TYPICAL_DECLINE;
+        assert_eq!(estimate_typical_rate(1000), (floor, false));
+    }
+}

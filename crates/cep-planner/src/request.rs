@@ -227,3 +227,12 @@ impl Request {
         self.connections.push(source);
     }
 }
+
+#[cfg(test)]
+impl Request {
+    /// Returns a worker's request that has not reported.
+    pub fn create_unreported() -> Self {
+        let selection = Selection::new([cep_layout::SelectionItem::new(0, None)]).unwrap();
+        Self::new(VersionId(1), Arc::new(selection), true)
+    }
+}

@@ -52,3 +52,29 @@ impl Planner {
         self.settings.parallel_cost * parallel.count() as f64
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the wait of an idle receiver with `connection_count` connections for another one.
+    fn get_pause_s(connection_count: usize, round_s: f64, overload_factor: f64) -> f64 {
+        let mut planner = Planner::new(1);
+        (planner.pace.round_s, planner.pace.overload_factor) = (round_s, overload_factor);
+        let mut request = Request::create_unreported();
+        request.connections = vec![PeerKey::default(); connection_count];
+        planner.get_next_connection_at(&request)
+    }
+
+    #[test]
+    fn the_first_connections_have_no_pause() {
+        assert_eq!(get_pause_s(3, 2.0, 1.0), 0.0);
+        assert_eq!(get_pause_s(4, 2.0, 1.0), 2.0 * IDLE_PAUSE_ROUNDS);
+    }
+
+    #[test]
+    fn long_rounds_lift_the_limit_unless_overload_causes_them() {
+        assert_eq!(get_pause_s(4, 6.0, 1.0), 0.0);
+        assert_eq!(get_pause_s(4, 6.0, 3.0), 6.0 * IDLE_PAUSE_ROUNDS);
+    }
+}
