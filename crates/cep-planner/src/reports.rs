@@ -66,13 +66,19 @@ impl Planner {
         }
         let cells_hash = FxBuildHasher.hash_one((&snapshot.missing_cells, &snapshot.held_cells));
         let is_unchanged = self.requests[key].snapshot_hash.replace(cells_hash) == Some(cells_hash);
+        // These leave only now, however long ago they were issued.
+        let unsent = &self.requests[key].unsent_assignments;
+        let unsent_ids: Vec<_> = unsent.iter().map(|assignment| assignment.id).collect();
         self.flush_commands(key);
         let previous = self.remove_assignments(key, |_| true);
         let request = &self.requests[key];
         let in_transit: Vec<_> = previous
             .iter()
             .filter(|assignment| Some(assignment.id) > snapshot.last_assignment)
-            .filter(|assignment| self.now - assignment.issued_at < MAX_TRANSIT_S)
+            .filter(|assignment| {
+                self.now - assignment.issued_at < MAX_TRANSIT_S
+                    || unsent_ids.contains(&assignment.id)
+            })
             .filter(|assignment| self.peers.contains_key(assignment.source))
             .map(|assignment| (assignment, request.collect_cells(&assignment.pieces)))
             .collect();

@@ -163,6 +163,10 @@ impl Cluster {
 
     pub fn run_planner(&mut self) {
         while self.planner.run_step(self.now) {}
+        self.deliver_outputs();
+    }
+
+    pub fn deliver_outputs(&mut self) {
         while let Some((peer, output)) = self.planner.poll_output() {
             for _ in 0..self.draw_delivery_count() {
                 self.deliver_output(peer, output.clone());
@@ -270,7 +274,7 @@ impl Cluster {
             .subtract(&self.get_cells(&receiver.missing))
     }
 
-    fn send_snapshot(&mut self, peer: PeerId) {
+    pub fn send_snapshot(&mut self, peer: PeerId) {
         let receiver = &self.receivers[&peer];
         let snapshot = Snapshot {
             missing_cells: self.get_cells(&receiver.missing),

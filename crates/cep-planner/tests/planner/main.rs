@@ -338,6 +338,27 @@ fn another_version_is_no_source() {
 }
 
 #[test]
+fn an_assignment_that_was_unsent_at_a_snapshot_is_replaced_when_its_source_dies() {
+    for step_count in 1..20 {
+        let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 8]);
+        let relay = add_worker(&mut cluster, 0..8 * SEGMENT_BYTES);
+        assert!(cluster.run_until_complete(TIMEOUT));
+        cluster.remove_peer(PeerId(0));
+        let worker = add_worker(&mut cluster, 0..8 * SEGMENT_BYTES);
+        for _ in 0..step_count {
+            cluster.planner.run_step(cluster.now);
+        }
+        cluster.deliver_outputs();
+        cluster.now += Duration::from_secs(3);
+        cluster.send_snapshot(worker);
+        cluster.deliver_outputs();
+        cluster.remove_peer(relay);
+        cluster.run_planner();
+        assert_eq!(cluster.get_assignments(worker), [], "{step_count} steps");
+    }
+}
+
+#[test]
 fn reports_of_cells_that_do_not_exist_are_clipped() {
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
     let worker = add_worker(&mut cluster, FIRST_SEGMENT);
