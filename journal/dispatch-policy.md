@@ -257,6 +257,28 @@ compromise prevented the collapse, so the product keeps one step per two events.
 | One per 8 events | 4 of 12 | 1.62 | 0.6 s |
 | One per 2 events, but one after a full batch | 8 of 12 | | 0.5 s |
 
+**Deaths in that queue.** We blamed the 31.5 s of reassignment at 4 times the size on deaths that wait
+behind reports. A trace showed two separate faults, and the figure measured only the second.
+
+- The queue reached 60,000 events, and deaths waited there for 7 to 11 s (a build without LTO, whose planner
+  is half as fast). The model started its timer only when it dequeued the death. A closed connection now
+  bypasses the queue, orphans are replaced before the next batch, and each step's commands leave at once.
+  The model times from the death's arrival, and uses the real batch of 512 events in place of 64.
+- The long times were single assignments that the planner had forgotten. An overloaded dispatcher left
+  them unsent for seconds; a snapshot then sent them, and also dropped them as older than 1 s.
+
+| Change (model, first 45 s, one concurrent run each) | basins | irregular | 4 times the size |
+|---|---|---|---|
+| None, timed from the dequeue | 207 ms | 732 ms | 184 ms; 8 to 31.5 s in other runs |
+| The bypass, timed from the arrival | 126 ms; 283 ms under load | 281 ms; 337 ms | 32 s twice |
+| Also keeping unsent assignments | | | 242 and 260 ms (two seeds) |
+
+With the planner's CPU time, the bypass changed the ratios of five workloads at `small` by -0.03 to 0, and
+of three at `wide` by +0.01 to +0.02 (one run each). Counting no steps for the holders' upload reports
+moved 7 to 13% more bytes in the first 45 s of the two saturated cases. It was not kept, because it plans less
+per event and the starved runs were not repeated. The queue grows because filling all holders takes 14 s
+of planning in that slow build, in steps of 2 ms, while an event takes 2 to 40 µs.
+
 **Overload at scale `fleet`** (model, a slow machine). An overloaded leader's rounds exceeded 4 s, which
 lifted the connection limit and made searches larger still. Keeping the limit took `hotspot` from 1.40 to
 1.33, from 78 to 26 connections and from 53 to 32 s of CPU (six pairs of runs, each on one machine).
