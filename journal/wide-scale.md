@@ -80,6 +80,22 @@ A slowdown used to extend faults too. The outages in the later runs are therefor
 Sampling progress between the testbed's kills, to measure stalls during 600 restarts, delayed the kills by up to 82 s
 and spoiled two runs. It was removed.
 
-`basins` still collapsed at slowdown 6. Each worker probably has dozens of holders to probe that are not crowded,
-and all handshakes run on the same 32 cores. Not tried: no first probes while
-the worker's own timers are late and it has no leader.
+## The collapse on saturated cores, which remains
+
+`basins` still collapsed at slowdown 6, and once at slowdown 4. The runnable threads jump from about 500 to 5,000, the
+leader gets half a core, statuses stop, and each worker probes and pulls from its dozens of holders. All those handshakes
+run on the same 32 cores.
+
+We tried to slow a worker's clock to an eighth while its own timers are late (60 ms, then 100 ms on average), for
+evidence and stall timeouts alike. All runs are `basins`, built without LTO, and each was made once.
+
+| Run | Without the rule | With it |
+|---|---|---|
+| Slowdown 4, seed 71 | Collapsed after 20 s | No report in two runs; one had completed at 2.29 and the other was stopped at 200 s |
+| Slowdown 5, seed 72, 64 busy loops at nice -20 for 10 s | No report | 2 temporary reports |
+| Slowdown 4, seed 73 | No report in 70 s | Not run |
+| The same with all schedulers paused for 14 s | Not run | Collapsed: 5,999 workers reported, 552 exited |
+
+The first row looked like a fix, and was probably chance. The rule only delays a worker's entry into recovery, and all
+have entered before the host is overloaded. It also made real reports up to 8 times late, so it was removed. Not tried:
+cancelling probes and direct pulls while the timers are late.

@@ -99,8 +99,6 @@ pub struct Worker {
     checked_at: Duration,
     /// The moving average of the time by which the periodic check is late.
     timer_delay: Duration,
-    /// The same with larger samples, which shows an overloaded host.
-    host_delay: Duration,
     next_refresh_at: Duration,
     relay_revision: u64,
     actions: VecDeque<Action>,
@@ -133,7 +131,6 @@ impl Worker {
             is_acknowledged: false,
             checked_at: now,
             timer_delay: Duration::ZERO,
-            host_delay: Duration::ZERO,
             next_refresh_at: now,
             relay_revision: 0,
             actions: VecDeque::new(),

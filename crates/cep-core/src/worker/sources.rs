@@ -94,11 +94,11 @@ impl Sources {
         std::mem::take(&mut self.evicted)
     }
 
-    /// Excludes `duration` from every source's silence.
-    pub fn skip_time(&mut self, now: Duration, duration: Duration) {
+    /// Excludes a pause of this process from every source's silence.
+    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         for state in self.states.values_mut() {
-            state.heard_at = now.min(state.heard_at + duration);
-            state.delivered_at = now.min(state.delivered_at + duration);
+            state.heard_at = now.min(state.heard_at + pause);
+            state.delivered_at = now.min(state.delivered_at + pause);
         }
     }
 

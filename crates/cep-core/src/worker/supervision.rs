@@ -16,11 +16,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 /// The limit of one sample of the timer's delay.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
-/// The mean delay of the checks from which the host counts as overloaded. It takes dozens of
-/// runnable threads per core: a container's CPU quota delays by less than its period of 100 ms.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
-/// How many times longer the timeouts are on an overloaded host.
-const OVERLOAD_FACTOR: u32 = 8;
 /// A check that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 /// The interval at which the holder list is fetched again while ranges lack evidence.
@@ -111,8 +106,12 @@ impl Worker {
         let Some(delay) = now.checked_sub(self.get_next_check()) else {
             return;
         };
-        self.handle_check_delay(now, delay);
         self.checked_at = now;
+        self.timer_delay = (self.timer_delay * 3 + delay.min(MAX_TIMER_DELAY)) / 4;
+        if delay >= PAUSE_THRESHOLD {
+            self.sources.skip_pause(now, delay);
+            self.availability.skip_pause(now, delay);
+        }
         for (address, silence) in self
             .sources
             .find_silent(now, self.window.get_mean_round_trip())
@@ -128,28 +127,6 @@ impl Worker {
         if self.is_acknowledged && !self.coverage.is_complete() {
             self.recover_ranges(now);
             self.update_unavailable(now);
-        }
-    }
-
-    /// Excludes a pause of this process from all timeouts, and most of the time on an overloaded host.
-    /// Reconnections and probes would keep that host overloaded. See `journal/wide-scale.md`.
-    fn handle_check_delay(&mut self, now: Duration, delay: Duration) {
-        let add_sample = |mean: Duration, limit| (mean * 3 + delay.min(limit)) / 4;
-        self.timer_delay = add_sample(self.timer_delay, MAX_TIMER_DELAY);
-        self.host_delay = add_sample(self.host_delay, 2 * OVERLOAD_DELAY);
-        let mut skipped = Duration::ZERO;
-        if self.host_delay >= OVERLOAD_DELAY {
-            let elapsed = now - self.checked_at;
-            skipped = elapsed - elapsed / OVERLOAD_FACTOR;
-            self.availability.skip_status_time(now, skipped);
-        }
-        if delay >= PAUSE_THRESHOLD {
-            skipped = skipped.max(delay);
-            self.availability.handle_pause(now);
-        }
-        if !skipped.is_zero() {
-            self.sources.skip_time(now, skipped);
-            self.availability.skip_time(now, skipped);
         }
     }
 

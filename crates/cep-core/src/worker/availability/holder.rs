@@ -162,17 +162,10 @@ impl Holder {
         self.denials.add(now, &denied, reason, threshold);
     }
 
-    /// Makes the evidence and the failures younger by `duration`.
-    pub fn skip_time(&mut self, now: Duration, duration: Duration) {
-        let shift = |time: Duration| now.min(time + duration);
+    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
+        let shift = |time: Duration| now.min(time + pause);
         self.evidence_at = shift(self.evidence_at);
         self.reported_live_at = shift(self.reported_live_at);
-        self.failing_since = self.failing_since.map(shift);
-        self.probed_at = self.probed_at.map(shift);
-    }
-
-    /// Forgets the failures and denials from before a pause of this process.
-    pub fn handle_pause(&mut self, now: Duration) {
         self.failing_since = self.probed_at.map(|_| now);
         self.denials = Denials::default();
     }

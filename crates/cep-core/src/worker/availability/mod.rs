@@ -206,25 +206,13 @@ impl Availability {
         }
     }
 
-    /// Excludes `duration` from the time without evidence.
-    pub fn skip_time(&mut self, now: Duration, duration: Duration) {
+    /// Excludes a pause of this process from the time without evidence.
+    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         for holder in self.holders.values_mut() {
-            holder.skip_time(now, duration);
+            holder.skip_pause(now, pause);
         }
-        self.relays.skip_time(now, duration);
-        self.idle_since = self.idle_since.map(|time| now.min(time + duration));
-    }
-
-    /// Records that the statuses have been late by `duration` because the host is overloaded.
-    pub fn skip_status_time(&mut self, now: Duration, duration: Duration) {
-        self.status_at = now.min(self.status_at + duration);
-    }
-
-    /// Records that this process has been paused. A report then needs new failures.
-    pub fn handle_pause(&mut self, now: Duration) {
-        for holder in self.holders.values_mut() {
-            holder.handle_pause(now);
-        }
+        self.relays.skip_pause(now, pause);
+        self.idle_since = self.idle_since.map(|time| now.min(time + pause));
     }
 
     fn find_holders(&mut self, address: SocketAddr) -> impl Iterator<Item = &mut Holder> {

@@ -49,8 +49,8 @@ impl RelayEvidence {
         positions.subtract(&recent.map(|(range, _)| range.clone()).collect())
     }
 
-    pub fn skip_time(&mut self, now: Duration, duration: Duration) {
-        let shift = |time: Duration| now.min(time + duration);
+    pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
+        let shift = |time: Duration| now.min(time + pause);
         let times = std::mem::take(&mut self.times).into_iter();
         self.times = times.map(|(range, time)| (range, shift(time))).collect();
         self.delivered_at = self.delivered_at.map(shift);

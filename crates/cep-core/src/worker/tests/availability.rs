@@ -448,20 +448,3 @@ fn bytes_from_other_peers_postpone_the_exit_but_not_the_report_of_an_unreachable
     relay_slowly(&mut scenario, 25..26, &serve_except_second_holder);
     scenario.assert_complete();
 }
-
-#[test]
-fn worker_on_an_overloaded_host_probes_and_reports_later() {
-    let mut scenario = Scenario::new();
-    scenario.status = None;
-    let run_late_checks = |scenario: &mut Scenario, count| {
-        for _ in 0..count {
-            scenario.now += Duration::from_secs(1) - TICK;
-            scenario.run(TICK, &|_, _| None);
-        }
-    };
-    run_late_checks(&mut scenario, 40);
-    assert_eq!(scenario.probed_addresses, []);
-    run_late_checks(&mut scenario, 120);
-    let completion = scenario.worker.get_completion();
-    assert_eq!(completion, Some(Completion::Unavailable));
-}
