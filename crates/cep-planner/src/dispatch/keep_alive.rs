@@ -35,11 +35,13 @@ impl Planner {
         {
             return;
         }
+        let get_region = |pick: &Pick| {
+            let id = request.entries[pick.entry as usize].region;
+            self.versions[&request.version].get_region(id)
+        };
         // After an outage all receivers are stalled at once, and the rates are not yet measured.
         let would_overload_holder = |pick: &Pick| {
-            let id = request.entries[pick.entry as usize].region;
-            let region = self.versions[&request.version].get_region(id);
-            session_s < STALL_TIMEOUT_S && self.is_hot_and_full(pick.source, region, 1.0)
+            session_s < STALL_TIMEOUT_S && self.is_hot_and_full(pick.source, get_region(pick), 1.0)
         };
         let picks = self
             .sample(&request.open_entries, ENTRY_SAMPLE_COUNT)
@@ -52,7 +54,9 @@ impl Planner {
         let Some(pick) = select_cheapest(picks) else {
             return;
         };
-        let cells = cells::take_cells(pick.cells, 0, 1);
+        // Many stalled receivers would otherwise fill a holder's link with copies of one cell.
+        let (rarest, _) = get_region(&pick).copies.select_smallest(pick.cells);
+        let cells = cells::take_cells(rarest, 0, 1);
         self.assign_pieces(key, Pick { cells, ..pick }, &[]);
         let request = &mut self.requests[key];
         request.dispatch.progressed_at = self.now;

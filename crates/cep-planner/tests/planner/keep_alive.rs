@@ -1,9 +1,9 @@
-//! Checks what a new leader assigns to receivers that were stalled during its absence.
+//! Checks what the planner assigns to stalled receivers.
 
 use std::time::Duration;
 
-use cep_layout::PeerId;
-use cep_messages::dispatch::{Progress, WorkerReport};
+use cep_layout::{PeerId, RangeSet};
+use cep_messages::dispatch::{Assignment, Progress, WorkerReport};
 
 use crate::add_worker;
 use crate::cluster::{Cluster, SEGMENT_BYTES};
@@ -39,22 +39,22 @@ fn report_stalls(cluster: &mut Cluster) {
     }
 }
 
-/// Returns the number of assignments that pass the holder's queue.
-fn count_holder_keep_alives(cluster: &Cluster) -> usize {
+/// Returns the assignments that pass the holder's queue.
+fn list_holder_keep_alives(cluster: &Cluster) -> Vec<&Assignment> {
     let workers = cluster.receivers.keys();
     workers
         .flat_map(|&worker| cluster.get_assignments(worker))
         .filter(|assignment| assignment.rank.order == 0 && assignment.source.peer == PeerId(0))
-        .count()
+        .collect()
 }
 
 #[test]
 fn a_stall_before_the_election_counts_toward_the_keep_alive() {
     for (outage, expected_count) in [(Duration::from_secs(1), 0), (LONG_OUTAGE, 1)] {
         let mut cluster = start_after_outage(1, outage);
-        assert_eq!(count_holder_keep_alives(&cluster), 0);
+        assert_eq!(list_holder_keep_alives(&cluster).len(), 0);
         report_stalls(&mut cluster);
-        assert_eq!(count_holder_keep_alives(&cluster), expected_count);
+        assert_eq!(list_holder_keep_alives(&cluster).len(), expected_count);
     }
 }
 
@@ -62,6 +62,29 @@ fn a_stall_before_the_election_counts_toward_the_keep_alive() {
 fn keep_alives_after_an_outage_do_not_overload_a_hot_holder() {
     let mut cluster = start_after_outage(400, LONG_OUTAGE);
     report_stalls(&mut cluster);
-    let keep_alive_count = count_holder_keep_alives(&cluster);
+    let keep_alive_count = list_holder_keep_alives(&cluster).len();
     assert!(keep_alive_count <= 32, "{keep_alive_count} assignments");
+}
+
+#[test]
+fn keep_alives_at_a_hot_holder_are_not_copies_of_one_cell() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    for _ in 0..400 {
+        add_worker(&mut cluster, 0..SEGMENT_BYTES);
+    }
+    // No receiver runs, so all of them stall.
+    for _ in 0..8 {
+        report_stalls(&mut cluster);
+    }
+    let keep_alives = list_holder_keep_alives(&cluster);
+    let cells: RangeSet = keep_alives
+        .iter()
+        .flat_map(|assignment| assignment.cells.iter())
+        .collect();
+    assert!(keep_alives.len() >= 4, "{keep_alives:?}");
+    assert!(
+        cells.count() as usize * 2 > keep_alives.len(),
+        "{cells:?} in {} assignments",
+        keep_alives.len()
+    );
 }

@@ -47,7 +47,7 @@ pub(super) struct Holder {
     /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
     pub failing_since: Option<Duration>,
     /// The last period without evidence in which the holder failed, and after which it answered.
-    outage: Option<Range<Duration>>,
+    pub outage: Option<Range<Duration>>,
     /// When the probe was sent that has neither been answered nor ended.
     pub probed_at: Option<Duration>,
     pub next_probe_at: Duration,

@@ -197,8 +197,14 @@ impl Holder {
     }
 
     /// Returns whether the leader's last word is `age` old, and this worker's turn has come since.
+    /// The turns start again when the holder returns, or those of its outage would all be due.
     fn is_status_older(&self, now: Duration, age: Duration) -> bool {
-        now >= self.reported_live_at + age + self.handshake_delay.unwrap_or_default()
+        let returned_at = self
+            .outage
+            .as_ref()
+            .map_or(Duration::ZERO, |outage| outage.end);
+        let first_turn_at = returned_at.max(self.reported_live_at + age);
+        now >= first_turn_at + self.handshake_delay.unwrap_or_default()
     }
 
     fn is_return_unnoticed(&self, now: Duration) -> bool {

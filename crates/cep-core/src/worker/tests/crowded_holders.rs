@@ -140,3 +140,16 @@ fn worker_that_reaches_only_the_leader_reports_in_time() {
     let completion = scenario.worker.get_completion();
     assert_eq!(completion, Some(Completion::Unavailable));
 }
+
+#[test]
+fn turn_to_pull_counts_from_the_return_of_the_holders() {
+    let delay = Duration::from_secs(20);
+    let mut scenario = start_with_delay(delay);
+    list_holders_as_silent(&mut scenario);
+    scenario.status.as_mut().unwrap().lost_cells = ALL_CELLS.into();
+    scenario.run(Duration::from_secs(45), &|_, _| None);
+    scenario.are_pings_answered = true;
+    scenario.run(delay - Duration::from_secs(1), &forbid_contact);
+    scenario.run(Duration::from_secs(10), &serve_all);
+    scenario.assert_complete();
+}
