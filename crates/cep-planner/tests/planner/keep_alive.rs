@@ -67,24 +67,20 @@ fn keep_alives_after_an_outage_do_not_overload_a_hot_holder() {
 }
 
 #[test]
-fn keep_alives_at_a_hot_holder_are_not_copies_of_one_cell() {
-    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
-    for _ in 0..400 {
-        add_worker(&mut cluster, 0..SEGMENT_BYTES);
+fn keep_alives_at_a_holder_are_not_copies_of_one_cell() {
+    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 8]);
+    for _ in 0..8 {
+        add_worker(&mut cluster, 0..8 * SEGMENT_BYTES);
     }
     // No receiver runs, so all of them stall.
-    for _ in 0..8 {
-        report_stalls(&mut cluster);
+    while cluster.now < Duration::from_secs(12) {
+        cluster.run_planner();
+        cluster.now += Duration::from_millis(250);
     }
     let keep_alives = list_holder_keep_alives(&cluster);
     let cells: RangeSet = keep_alives
         .iter()
         .flat_map(|assignment| assignment.cells.iter())
         .collect();
-    assert!(keep_alives.len() >= 4, "{keep_alives:?}");
-    assert!(
-        cells.count() as usize * 2 > keep_alives.len(),
-        "{cells:?} in {} assignments",
-        keep_alives.len()
-    );
+    assert_eq!((keep_alives.len(), cells.count()), (8, 8));
 }
