@@ -119,7 +119,7 @@ impl Worker {
             match silence {
                 Silence::NeedsProbe => self.probe(now, address),
                 Silence::Stalled if self.is_awaiting_probe(now, address) => {}
-                Silence::Stalled => self.disconnect(address),
+                Silence::Stalled => self.handle_stall(address),
             }
         }
         // Pulls may have become overdue, which frees window.
@@ -128,6 +128,14 @@ impl Worker {
             self.recover_ranges(now);
             self.update_unavailable(now);
         }
+    }
+
+    fn handle_stall(&mut self, address: SocketAddr) {
+        let source = self.sources.get_mut(address);
+        if let Some(source) = source.filter(|source| source.pull_count > 0) {
+            self.availability.handle_stall(source.heard_at);
+        }
+        self.disconnect(address);
     }
 
     fn is_awaiting_probe(&mut self, now: Duration, address: SocketAddr) -> bool {

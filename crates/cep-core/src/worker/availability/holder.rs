@@ -39,8 +39,7 @@ pub(super) struct Holder {
     pub is_failing: bool,
     /// Whether a pull from it has failed since its last answer and the last bytes from any source.
     pub has_failed_pull: bool,
-    /// Whether the holder is crowded, and another source has failed since the last bytes arrived.
-    /// This worker may be cut off, and would not learn that from an assignment of the holder.
+    /// Whether any source has stalled since the holder's last answer.
     pub is_status_doubted: bool,
     /// Whether the holder's last answer was that its reads are blocked.
     pub is_blocked: bool,
@@ -96,6 +95,19 @@ impl Holder {
         }
     }
 
+    /// Ignores the leader's word from `time` until the holder answers.
+    pub fn doubt_status(&mut self, time: Duration) {
+        self.is_status_doubted = true;
+        self.evidence_at = self.evidence_at.min(time);
+    }
+
+    /// Returns whether a ping can replace a probe. It cannot after a failed pull: with an expired
+    /// certificate, or without large packets, only pings succeed.
+    pub fn allows_ping(&self) -> bool {
+        let is_only_doubted = self.is_status_doubted && self.reported_live_at > self.evidence_at;
+        !self.has_failed_pull && (self.is_crowded() || (is_only_doubted && !self.is_failing))
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.handshake_delay.is_some()
     }
@@ -109,6 +121,7 @@ impl Holder {
         self.has_returned |= self.is_failing;
         self.is_failing = false;
         self.has_failed_pull = false;
+        self.is_status_doubted = false;
         self.is_blocked = false;
         self.probed_at = None;
         self.failing_since = None;

@@ -31,6 +31,9 @@ pub use verdict::{UNAVAILABLE_THRESHOLD, UnavailableReason};
 
 /// The longest interval at which a live leader sends its status, including timer slack.
 const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
+/// A partition may have begun while a worker waited for an assignment. Up to this much of that wait
+/// counts as time without evidence.
+const MAX_IDLE_ALLOWANCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Availability {
@@ -49,8 +52,8 @@ pub(super) struct Availability {
     acknowledged_at: Option<Duration>,
     /// The time of the first check since the acknowledgement or the last verified bytes.
     idle_since: Option<Duration>,
-    /// Whether any source has failed since the last verified bytes.
-    has_recent_failure: bool,
+    /// Whether a pull from any source has failed since the last verified bytes.
+    has_failed_pull: bool,
     has_queued_probes: bool,
 }
 
@@ -119,11 +122,10 @@ impl Availability {
         }
     }
 
-    /// Returns whether a ping replaces the probe of the holder at `address`. It does not after a
-    /// failed pull: with an expired certificate, or without large packets, only pings succeed.
+    /// Returns whether a ping replaces the probe of the holder at `address`.
     pub fn allows_ping(&mut self, address: SocketAddr) -> bool {
         self.find_holders(address)
-            .any(|holder| holder.is_crowded() && !holder.has_failed_pull)
+            .any(|holder| holder.allows_ping())
     }
 
     /// Returns whether this worker's last attempt to reach the holder at `address` has failed.
@@ -133,12 +135,21 @@ impl Availability {
 
     /// Records that the source at `address` has not answered since `attempt_at`.
     pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr, is_pull: bool) {
-        self.has_recent_failure = true;
+        self.has_failed_pull |= is_pull;
+        self.find_holders(address)
+            .for_each(|holder| holder.handle_failure(attempt_at, is_pull));
+    }
+
+    /// Records that a pull has had no response since `attempt_at`. A partition may separate this
+    /// worker from more holders, which the leader still hears and would assign only one by one.
+    pub fn handle_stall(&mut self, attempt_at: Duration) {
+        let earliest_at = attempt_at.saturating_sub(MAX_IDLE_ALLOWANCE);
+        let time = self
+            .idle_since
+            .unwrap_or(attempt_at)
+            .clamp(earliest_at, attempt_at);
         for holder in self.holders.values_mut() {
-            holder.is_status_doubted |= holder.is_crowded();
-            if holder.address == Some(address) {
-                holder.handle_failure(attempt_at, is_pull);
-            }
+            holder.doubt_status(time);
         }
     }
 
@@ -157,9 +168,9 @@ impl Availability {
     /// Records that verified bytes have arrived from any source.
     pub fn handle_delivery(&mut self) {
         self.idle_since = None;
-        if std::mem::take(&mut self.has_recent_failure) {
+        if std::mem::take(&mut self.has_failed_pull) {
             for holder in self.holders.values_mut() {
-                (holder.has_failed_pull, holder.is_status_doubted) = (false, false);
+                holder.has_failed_pull = false;
             }
         }
     }

@@ -448,3 +448,25 @@ fn bytes_from_other_peers_postpone_the_exit_but_not_the_report_of_an_unreachable
     relay_slowly(&mut scenario, 25..26, &serve_except_second_holder);
     scenario.assert_complete();
 }
+
+#[test]
+fn stall_of_a_relay_reveals_a_holder_that_only_the_leader_reaches() {
+    let behavior = |source, _: &ClaimedBlock| (source % 2 == 0).then_some(BlockOutcome::Complete);
+    let mut scenario = Scenario::new();
+    scenario.assign(100, 25..26, &[3]);
+    relay_slowly(&mut scenario, 0..21, &behavior);
+    let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
+    assert_eq!(scenario.list_unavailable().0, expected);
+}
+
+#[test]
+fn stall_of_a_relay_costs_each_reachable_holder_one_ping() {
+    let behavior = |source, _: &ClaimedBlock| (source != 3).then_some(BlockOutcome::Complete);
+    let mut scenario = Scenario::new();
+    scenario.assign(100, 25..26, &[3]);
+    relay_slowly(&mut scenario, 0..4, &behavior);
+    (scenario.probed_addresses, scenario.handshake_count) = (Vec::new(), 0);
+    relay_slowly(&mut scenario, 26..64, &behavior);
+    assert_eq!(scenario.probed_addresses.len(), 2);
+    assert_eq!(scenario.handshake_count, 0);
+}
