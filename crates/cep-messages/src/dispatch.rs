@@ -95,9 +95,8 @@ pub struct SourceStatus {
     /// The receiver's missing cells that no live holder can serve, although one may have a lease:
     /// its data is damaged or missing.
     pub lost_cells: RangeSet,
-    /// The receiver's missing cells in which live relays together have all of its bytes, and for
-    /// which one has not yet been tried. Needed only for cells whose holders are all silent, or
-    /// failing for this receiver.
+    /// Those of `lost_cells` in which live relays together have all of the receiver's bytes, and for
+    /// which one has not yet been tried.
     pub relayed_cells: RangeSet,
     /// The live holders whose links cannot carry a handshake with each of their waiting receivers
     /// within [`PROBE_SPREAD`], and this receiver's turn for a handshake with each.

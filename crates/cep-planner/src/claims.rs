@@ -47,18 +47,15 @@ struct Remainders<'a> {
 
 impl Planner {
     /// Drops the claims of `key` that have lost a source, looks for new ones, and returns the
-    /// claimed cells. Cells with a live holder are considered only if the receiver `is_failing` to
-    /// reach a holder.
-    pub(crate) fn update_claims(&mut self, key: PeerKey, is_failing: bool) -> RangeSet {
+    /// claimed cells. Cells with a live holder are never claimed: a receiver that cannot reach that
+    /// holder may be cut off from the relays too.
+    pub(crate) fn update_claims(&mut self, key: PeerKey) -> RangeSet {
         let mut previous = std::mem::take(&mut self.requests[key].claims);
         let request = &self.requests[key];
         let (mut claims, mut spare_count) = (Claims::default(), SPARE_COMPARISON_COUNT);
         // The first entry varies, or one that cannot be claimed would always use up `spare_count`.
         for entry in self.scan(&request.entries, usize::MAX) {
-            let cells = match entry.missing {
-                missing if missing == 0 || is_failing => missing,
-                _ => self.select_lost_cells(request, entry),
-            };
+            let cells = self.select_lost_cells(request, entry);
             if cells == 0 {
                 continue;
             }

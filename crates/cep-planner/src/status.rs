@@ -43,15 +43,11 @@ impl Planner {
         let entries = request.entries.iter().filter(|entry| entry.missing != 0);
         let lost = entries.map(|entry| (entry.region, self.select_lost_cells(request, entry)));
         let lost_cells = cells::collect_cells(lost);
-        let is_failing = request
-            .failures
-            .keys()
-            .any(|&source| self.holders.contains_key(source));
-        let relayed_cells = if is_failing || !lost_cells.is_empty() {
-            self.update_claims(key, is_failing)
-        } else {
+        let relayed_cells = if lost_cells.is_empty() {
             self.requests[key].claims = Claims::default();
             RangeSet::new()
+        } else {
+            self.update_claims(key)
         };
         SourceCells {
             lost_cells,

@@ -237,6 +237,21 @@ fn relays_of_any_coverage_replace_a_dead_holder() {
 }
 
 #[test]
+fn cells_of_a_holder_that_only_the_receiver_cannot_reach_are_not_claimed() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    cluster.blocked_pairs.insert((worker, PeerId(0)));
+    assert!(!cluster.run_until_complete(Duration::from_secs(1)));
+    add_worker(&mut cluster, FIRST_SEGMENT);
+    while !cluster.receivers[&worker].missing.is_empty() {
+        let cells = cluster.planner.update_source_cells(worker);
+        assert_eq!(cells.relayed_cells, RangeSet::new());
+        assert!(cluster.now < TIMEOUT);
+        cluster.run_tick();
+    }
+}
+
+#[test]
 fn a_cell_of_which_relays_lack_a_byte_is_not_claimed() {
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
     add_worker(&mut cluster, 10_000..65_535);
