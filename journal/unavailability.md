@@ -182,11 +182,28 @@ client, the holder sends a SYN-ACK, an ACK and the reply: about 200 bytes (compu
 | A bare TCP connect | Not built. The kernel of a paused holder, or a proxy, accepts it |
 | A ping whose reply has no node ID | Not built. An empty node at the same address would postpone the report until the worker's turn |
 | Pings for all holders | A unit test showed a report after more than 29 s for a holder that answers only pings. It would also save little: without a leader, samples need a handshake 2 s later |
-| Pings for crowded holders only | Chosen |
+| Pings for crowded holders, and to check the leader's word | Chosen |
 
 A review found two more gaps. A worker that reached only the leader was never assigned the crowded holder, and so never
-failed at it; a failure of any source now makes it ping. And a failed probe of a silent holder was never
+failed at it; see the next section. And a failed probe of a silent holder was never
 repeated, so a holder cut off from the schedulers alone stayed reported.
+
+On 27 machines, the hot workers then gained only a few cells in the 35 s after their killed holders had returned, and one
+had no byte for 31.5 s. Reading found two sources of duplicates, which were fixed together. Every keep-alive assignment
+took the lowest cell, and now takes the rarest. And the turns counted from the leader's last word, so a fifth of the
+workers were due to pull directly when their pings were answered; they now count from the return.
+
+## A partition between peers
+
+A new chaos fault cuts a worker off from holders or peers while the leader reaches both sides. The leader's word counted for each holder
+until the worker's own attempt, and the leader offered them one by one: reports came after 21, 25 and 31 s.
+
+| Option | Result |
+|---|---|
+| Every worker pings its holders regularly | Not built. It would cover a cut that no pull crosses, but costs every job thousands of connections per second |
+| Any failure of a source makes the worker test every holder | Not built. Each killed relay would cause a round of probes |
+| A pull that times out does that, with pings | Chosen. First reports came after 19 to 21 s, but 23 in about 600 cuts still took up to 35 s |
+| Also no claim of a cell with a live holder | Chosen. Those claims had rested on stages behind the same cut, and any reachable relay had renewed them |
 
 ## Bytes that arrive through another peer
 
