@@ -203,7 +203,8 @@ until the worker's own attempt, and the leader offered them one by one: reports 
 | Every worker pings its holders regularly | Not built. It would cover a cut that no pull crosses, but costs every job thousands of connections per second |
 | Any failure of a source makes the worker test every holder | Not built. Each killed relay would cause a round of probes |
 | A pull that times out does that, with pings | Chosen. First reports came after 19 to 21 s, but 23 in about 600 cuts still took up to 35 s |
-| Also no claim of a cell with a live holder | Chosen. Those claims had rested on stages behind the same cut, and any reachable relay had renewed them |
+| Also no claim of a cell with a live holder | Chosen. Those claims had rested on stages behind the same cut, and any reachable relay had renewed them. 2 late reports in about 680 cuts remained |
+| Also no claim once a holder behind the cut dies | Chosen. One of those two, after 36.0 s, was such a case |
 
 ## Bytes that arrive through another peer
 

@@ -9,6 +9,7 @@ use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 
 use super::UnavailableReason;
 use super::denials::Denials;
+use crate::leader::LEASE_TIMEOUT;
 
 /// A denial is confirmed when the holder repeats it after this long. Time that the range has
 /// already been without a source shortens it, down to the minimum.
@@ -41,6 +42,8 @@ pub(super) struct Holder {
     pub has_failed_pull: bool,
     /// Whether any source has stalled since the holder's last answer.
     pub is_status_doubted: bool,
+    /// Whether the leader has heard the holder since this worker began to fail at it.
+    pub is_partitioned: bool,
     /// Whether the holder's last answer was that its reads are blocked.
     pub is_blocked: bool,
     /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
@@ -90,6 +93,8 @@ impl Holder {
         if !self.is_failing {
             self.failing_since = self.probed_at;
         }
+        let has_outlived = |time| status_at >= time + LEASE_TIMEOUT;
+        self.is_partitioned = self.is_failing && self.failing_since.is_some_and(has_outlived);
         if !(self.is_failing || self.is_blocked || self.is_status_doubted) {
             self.evidence_at = self.evidence_at.max(status_at);
         }
@@ -122,6 +127,7 @@ impl Holder {
         self.is_failing = false;
         self.has_failed_pull = false;
         self.is_status_doubted = false;
+        self.is_partitioned = false;
         self.is_blocked = false;
         self.probed_at = None;
         self.failing_since = None;

@@ -97,7 +97,12 @@ impl Availability {
         let lost = positions.expand_cells(&status.lost_cells);
         self.repeatedly_lost = lost.intersect(&self.lost);
         self.lost = lost;
-        let claim = positions.expand_cells(&status.relayed_cells);
+        // The relays of a holder behind a partition are often behind it too.
+        let partitioned = self.holders.values().filter(|holder| holder.is_partitioned);
+        let claim = partitioned.fold(
+            positions.expand_cells(&status.relayed_cells),
+            |claim, holder| claim.subtract(&holder.positions),
+        );
         self.relays.handle_claim(self.status_at, &claim);
     }
 

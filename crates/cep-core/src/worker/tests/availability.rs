@@ -470,3 +470,13 @@ fn stall_of_a_relay_costs_each_reachable_holder_one_ping() {
     assert_eq!(scenario.probed_addresses.len(), 2);
     assert_eq!(scenario.handshake_count, 0);
 }
+
+#[test]
+fn claim_does_not_postpone_the_report_of_a_holder_that_dies_behind_a_partition() {
+    let mut scenario = Scenario::new();
+    scenario.assign(100, 25..26, &[1]);
+    relay_slowly(&mut scenario, 26..41, &serve_except_second_holder);
+    scenario.status = start_with_lost_segment(25..65).status;
+    relay_slowly(&mut scenario, 41..47, &serve_except_second_holder);
+    assert!(!scenario.list_unavailable().0.is_empty());
+}
