@@ -206,6 +206,9 @@ until the worker's own attempt, and the leader offered them one by one: reports 
 | Also no claim of a cell with a live holder | Chosen. Those claims had rested on stages behind the same cut, and any reachable relay had renewed them. 2 late reports in about 680 cuts remained |
 | Also no claim once a holder behind the cut dies | Chosen. One of those two, after 36.0 s, was such a case |
 
+The other, after 33.5 s, was a holder that had denied a range and was cut off before it could confirm that. Its denials were
+answers, so the 20 s started again. A denial now counts as confirmed once its holder has failed for 4 s.
+
 ## Bytes that arrive through another peer
 
 A delivery of a failing holder's bytes used to make the leader's word count as evidence again. One chaos

@@ -45,7 +45,7 @@ impl Availability {
     ) -> Vec<(UnavailableReason, RangeSet)> {
         let unsupported = self.find_unsupported(
             coverage,
-            |holder| holder.denials.select_confirmed(),
+            |holder| holder.select_final_denials(now),
             |holder| holder.is_unreachable(now),
         );
         let mut unavailable = self
@@ -70,14 +70,26 @@ impl Availability {
 }
 
 impl Holder {
+    fn has_failed(&self, now: Duration) -> bool {
+        self.failing_since
+            .is_some_and(|time| now >= time + FAILURE_THRESHOLD)
+    }
+
+    /// Returns the confirmed denials, or all of them if the holder can no longer confirm any.
+    fn select_final_denials(&self, now: Duration) -> RangeSet {
+        if self.has_failed(now) {
+            self.denials.select_all()
+        } else {
+            self.denials.select_confirmed()
+        }
+    }
+
     fn is_unreachable(&self, now: Duration) -> bool {
-        let has_failed = |time| now >= time + FAILURE_THRESHOLD;
         let threshold = if self.is_blocked {
             BLOCKAGE_THRESHOLD
         } else {
             UNAVAILABLE_THRESHOLD
         };
-        now >= self.evidence_at + threshold
-            && (self.failing_since.is_some_and(has_failed) || self.address.is_none())
+        now >= self.evidence_at + threshold && (self.has_failed(now) || self.address.is_none())
     }
 }

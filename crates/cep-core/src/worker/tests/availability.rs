@@ -480,3 +480,16 @@ fn claim_does_not_postpone_the_report_of_a_holder_that_dies_behind_a_partition()
     relay_slowly(&mut scenario, 41..47, &serve_except_second_holder);
     assert!(!scenario.list_unavailable().0.is_empty());
 }
+
+#[test]
+fn denial_is_reported_when_the_holder_fails_before_confirming_it() {
+    let mut scenario = Scenario::new();
+    scenario.status = None;
+    scenario.run(Duration::from_secs(17), &|source, _| match source {
+        0 => Some(BlockOutcome::Complete),
+        _ => Some(BlockOutcome::absent(Absence::NotHeld)),
+    });
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    scenario.run(Duration::from_secs(9), &serve_except_second_holder);
+    assert_eq!(scenario.list_unavailable().1, [UnavailableReason::Missing]);
+}
