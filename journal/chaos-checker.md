@@ -79,16 +79,34 @@ The runs that did are `mixed` with `--slowdown 6`, and either a `kill` of `h0` a
 | 7f92b4f | The same; a status evaluates only relays that add a cell | The thread was 46% busy, no lease expired, and there was no gap. One report came after 33.0 s, probably of bytes that relays had claimed |
 | 503c432 | Schedulers paused, on one machine of 32 cores | 67 workers made temporary false reports, about many holders besides the hot two; 6 stalled for 30 to 38 s |
 | 7f92b4f | The same on 27 machines | No report at all, at most 70% busy, so those false reports probably came from that machine's load. 4 workers stalled for 31 to 39 s; not diagnosed |
+| ed017b9 | Hot holders killed, with pings and stored claims | The latest report came after 20.5 s, but one worker stalled for 31.5 s, and 651 gaps exceeded 20 s. For 35 s after the holders' return, all waiters gained the same few cells |
+| f5c11c8 | The same; keep-alives take the rarest cell, and turns restart at the return | No violation, and no stall above 17.1 s. The relays ran out only after the return this time, so the runs differ in more than the fix |
+| ed017b9, f5c11c8 | Schedulers paused | No report; the longest stalls were 28.4 and 27.9 s |
 
 The first diagnosis blamed the waiters' handshakes with the returning holders, and was read from the code. Its fix
 alone did not help; the expired leases had been the better clue. The second fix was not measured without the first.
 
 The chaos checker was clean on 77f22ee (36,476 faults), and found one report after 30.6 s on 7f92b4f (36,271 faults, seed 324).
 The worker was cut off from the range's only holder, and relayed bytes kept arriving for 14 s. Deliveries make the leader's
-word about an unreachable holder count again, and all schedulers stopped 12 s after the cut. Neither commit changed
-that rule. The case is open.
+word about an unreachable holder count again, and all schedulers stopped 12 s after the cut. Deliveries no longer
+have that effect.
 
 Earlier benchmarks on 100 to 1,000 machines had unjustified reports and stalls too; see `real-machines.md`.
+
+## A worker that reaches the leader but not its sources
+
+The first run of this fault was clean, with about 30 cuts. At its usual weight it gives 100 cuts in 9 minutes,
+so a copy of the checker gave it 12 times the weight: 600 to 700 cuts in two runs of 170 s.
+
+| Commit | Violations | Cause |
+|---|---|---|
+| ed017b9 | At the usual weight: 2 late reports and a stall of 38.7 s in one of two seeds. On 15 machines: 4 late reports | The leader's word counted for each holder until the worker's own attempt failed, and the leader offered the holders one by one |
+| 0e38654 | 23 late reports, up to 35.1 s | They came 16 s after a relay's delivery, which renewed all claims, probably also those of stages behind the cut |
+| a644a8d | 2 late reports | A holder died behind the cut, and its cells were then claimed (36.0 s). A holder denied a range, and was cut off before it could confirm that (33.5 s) |
+| ebe55db | 0 | |
+
+The 33.5 s were at first taken for an error of the judge, on the guess that the holder's damaged state had
+left the range servable. The holder's log and the reason in the report showed otherwise.
 
 ## Mistakes and limits
 
