@@ -54,7 +54,8 @@ impl Planner {
         let request = &self.requests[key];
         let (mut claims, mut spare_count) = (Claims::default(), SPARE_COMPARISON_COUNT);
         // The first entry varies, or one that cannot be claimed would always use up `spare_count`.
-        for entry in self.scan(&request.entries, usize::MAX) {
+        let entries = self.scan(&request.entries, usize::MAX);
+        for entry in entries.filter(|entry| entry.missing != 0) {
             let cells = self.select_lost_cells(request, entry);
             if cells == 0 {
                 continue;

@@ -44,7 +44,8 @@ pub(super) struct SentPull {
     pub is_from_holder: bool,
 }
 
-/// Connects at the first request that is no ping, and runs until the connection fails. The state machine detects stalls and aborts this task.
+/// Connects at the first request that is no ping, and runs until the connection fails.
+/// The state machine detects stalls and aborts this task.
 pub(super) async fn exchange_messages(
     receiver: &Arc<Receiver>,
     address: SocketAddr,

@@ -40,8 +40,7 @@ pub struct RangeServer {
 
 struct ServerState {
     endpoint: Endpoint,
-    holder: OnceLock<DiskSource>,
-    node: OnceLock<NodeId>,
+    holder: OnceLock<(NodeId, DiskSource)>,
     /// The stages of a holder by peer ID, or the only receiver of a worker under no ID.
     relays: Mutex<HashMap<Option<PeerId>, Arc<Receiver>>>,
     send_queue: SendQueue,
@@ -60,18 +59,18 @@ impl ServerState {
         let relays = self.relays.lock();
         match (relays.get(&source).or(relays.get(&None)), self.holder.get()) {
             (Some(relay), _) => Origin::Relay(relay.clone()),
-            (None, Some(holder)) => Origin::Holder(holder),
+            (None, Some((_, holder))) => Origin::Holder(holder),
             (None, None) => Origin::None,
         }
     }
 
     fn is_readable(&self) -> bool {
-        self.holder.get().is_none_or(DiskSource::is_readable)
+        self.holder.get().is_none_or(|(_, disk)| disk.is_readable())
     }
 
     fn get_probe_reply(&self) -> ProbeReply {
         ProbeReply {
-            node: self.node.get().copied(),
+            node: self.holder.get().map(|&(node, _)| node),
             is_readable: self.is_readable(),
         }
     }
@@ -96,7 +95,6 @@ impl RangeServer {
         let state = Arc::new(ServerState {
             endpoint,
             holder: OnceLock::new(),
-            node: OnceLock::new(),
             relays: Mutex::default(),
             contention: Contention::default(),
             send_queue: SendQueue::new(options.upload_limit),
@@ -112,8 +110,9 @@ impl RangeServer {
 
     /// Serves the published files of `source` as `node`. Only the first call has an effect.
     pub fn set_holder(&self, node: NodeId, source: Arc<dyn BlockSource>) {
-        self.state.node.get_or_init(|| node);
-        self.state.holder.get_or_init(|| DiskSource::new(source));
+        self.state
+            .holder
+            .get_or_init(|| (node, DiskSource::new(source)));
     }
 
     /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.

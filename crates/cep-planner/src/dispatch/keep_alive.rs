@@ -35,13 +35,10 @@ impl Planner {
         {
             return;
         }
-        let get_region = |pick: &Pick| {
-            let id = request.entries[pick.entry as usize].region;
-            self.versions[&request.version].get_region(id)
-        };
         // After an outage all receivers are stalled at once, and the rates are not yet measured.
         let would_overload_holder = |pick: &Pick| {
-            session_s < STALL_TIMEOUT_S && self.is_hot_and_full(pick.source, get_region(pick), 1.0)
+            session_s < STALL_TIMEOUT_S
+                && self.is_hot_and_full(pick.source, self.get_pick_region(key, pick), 1.0)
         };
         let picks = self
             .sample(&request.open_entries, ENTRY_SAMPLE_COUNT)
@@ -55,7 +52,10 @@ impl Planner {
             return;
         };
         // Many stalled receivers would otherwise fill a holder's link with copies of one cell.
-        let (rarest, _) = get_region(&pick).copies.select_smallest(pick.cells);
+        let (rarest, _) = self
+            .get_pick_region(key, &pick)
+            .copies
+            .select_smallest(pick.cells);
         let cells = cells::take_cells(rarest, 0, 1);
         self.assign_pieces(key, Pick { cells, ..pick }, &[]);
         let request = &mut self.requests[key];

@@ -7,7 +7,7 @@ use cep_messages::dispatch::Revocation;
 use super::{MAX_ASSIGNMENT_COUNT, Pick, PickKind, select_cheapest};
 use crate::assignments::{ActiveAssignment, Piece, Pieces};
 use crate::cells::{CellMask, RegionId};
-use crate::index::{EntryRef, MIN_COVERAGE, Relay};
+use crate::index::{EntryRef, MIN_COVERAGE, Region, Relay};
 use crate::peer::PeerKey;
 use crate::planner::Planner;
 use crate::request::Request;
@@ -103,12 +103,15 @@ impl Planner {
         limit_rounds: f64,
         factor: f64,
     ) -> bool {
-        let request = &self.requests[key];
-        let id = request.entries[pick.entry as usize].region;
-        let region = self.versions[&request.version].get_region(id);
+        let region = self.get_pick_region(key, pick);
         let has_relays = pick.cells & region.copies.select_positive() != 0;
         self.get_upload_rounds(pick.source) < limit_rounds * factor
             && !(has_relays && self.is_hot_and_full(pick.source, region, factor))
+    }
+
+    pub(super) fn get_pick_region(&self, key: PeerKey, pick: &Pick) -> &Region {
+        let request = &self.requests[key];
+        self.versions[&request.version].get_region(request.entries[pick.entry as usize].region)
     }
 
     fn select_needed_pieces(&self, key: PeerKey, pieces: &[Piece]) -> Pieces {

@@ -8,8 +8,7 @@ use std::time::Duration;
 use cep_core::worker::{Action, ClaimedBlock, Delivery, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RecordCursor, RequestLayout, Selection};
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
-use cep_messages::pull::BlockOutcome;
-use cep_messages::pull::ProbeReply;
+use cep_messages::pull::{BlockOutcome, ProbeReply};
 use cep_messages::session::{Registration, Report};
 
 use super::dataset::{Dataset, Leaves, Query, join_leaves, select_segment_leaves};

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use cep_core::worker::{Delivery, MAX_DEFERRAL, PlannedPull, RelayState, UNASSIGNED_GRACE};
-use cep_layout::LEAF_BYTES;
-use cep_layout::NodeId;
+use cep_layout::{LEAF_BYTES, NodeId};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, ProbeReply};
 use cep_proof::Anchors;
 
