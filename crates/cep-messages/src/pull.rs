@@ -71,6 +71,8 @@ pub enum Absence {
     Unready,
     /// The source's copy failed its check, or its file is changed, truncated or unreadable.
     Damaged,
+    /// A system call on their file has not returned for [`BLOCKED_READ_THRESHOLD`].
+    Blocked,
 }
 
 /// A request for some blocks of one version.

@@ -141,7 +141,7 @@ impl Worker {
                 );
             }
             // The leaves are missing only as long as the segment's other holders do not answer.
-            (Absence::NotPublished, Some(node), _) => {
+            (Absence::NotPublished | Absence::Blocked, Some(node), _) => {
                 self.availability.handle_denial(
                     now,
                     node,
