@@ -28,6 +28,11 @@ pub enum LayoutError {
          letters, digits or characters of \"._-+:\", starting with a letter or digit"
     )]
     InvalidVersionName(String),
+    #[error(
+        "invalid location {0:?}: expected LABEL/LABEL... with at most {MAX_LOCATION_LABEL_COUNT} \
+         labels, each 1 to {MAX_LOCATION_LABEL_BYTES} ASCII letters, digits or characters of \"._-+:\""
+    )]
+    InvalidLocation(String),
     #[error("file {name:?} does not follow {previous:?} in byte order")]
     UnsortedFile { name: String, previous: String },
     #[error("{0:?} is both a file and a directory")]

@@ -12,6 +12,7 @@ mod extent;
 mod format;
 mod ids;
 mod limits;
+mod location;
 mod manifest;
 mod names;
 mod parse;
@@ -28,6 +29,7 @@ pub use extent::Extent;
 pub use format::format_ranges;
 pub use ids::*;
 pub use limits::*;
+pub use location::Location;
 pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry, trim_path};
 pub use names::{VersionName, validate_file_name};
 pub use parse::{

@@ -16,6 +16,10 @@ pub const MAX_SEGMENT_COUNT: usize = 1 << 26;
 pub const MAX_FILE_NAME_BYTES: usize = 4096;
 /// The largest length of each half of `NAME@VERSION`.
 pub const MAX_VERSION_NAME_BYTES: usize = 128;
+/// The largest number of labels in a location.
+pub const MAX_LOCATION_LABEL_COUNT: usize = 8;
+/// The largest length of one label of a location.
+pub const MAX_LOCATION_LABEL_BYTES: usize = 64;
 /// The largest number of (stride, count) pairs in a pattern.
 pub const MAX_DIMENSION_COUNT: usize = 16;
 /// The deepest nesting of strides in an extent. A union can nest deeper than its patterns.
