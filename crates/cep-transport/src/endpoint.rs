@@ -7,6 +7,7 @@ use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::connect::connect_socket;
 use crate::read_ahead::ReadAhead;
 use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
 
@@ -133,7 +134,7 @@ impl Endpoint {
         &self.identity
     }
 
-    /// Connects to `address`. The caller bounds the duration of the TCP connect.
+    /// Connects to any address of `address`. The caller bounds the duration of the TCP connect.
     ///
     /// In TLS 1.3, the server's rejection of this end's certificate is an error of the first read.
     pub async fn connect(
@@ -142,7 +143,7 @@ impl Endpoint {
         service: Service,
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = connect_socket(address).await?;
 
         service.check_client_role(self.identity.role)?;
         socket.set_nodelay(true)?;

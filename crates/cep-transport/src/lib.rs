@@ -5,6 +5,7 @@
 
 mod config;
 mod config_error;
+mod connect;
 pub mod credentials;
 mod endpoint;
 mod entropy;

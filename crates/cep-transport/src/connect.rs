@@ -1,0 +1,93 @@
+//! Opening a TCP connection to a name that has several addresses.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
+use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
+
+/// The delay between the attempts on two addresses that RFC 8305 recommends.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// Connects to whichever address of `name` accepts first, as in RFC 8305 ("Happy Eyeballs").
+///
+/// The next attempt starts when an earlier one fails or after `ATTEMPT_DELAY`, and earlier attempts
+/// continue. If all fail, the error is that of the last. The caller bounds the duration.
+pub(crate) async fn connect_socket(name: impl ToSocketAddrs) -> io::Result<TcpStream> {
+    let mut addresses = interleave_families(lookup_host(name).await?.collect()).into_iter();
+    let mut attempts = FuturesUnordered::new();
+    loop {
+        attempts.extend(addresses.next().map(TcpStream::connect));
+        let has_next_address = addresses.len() > 0;
+        tokio::select! {
+            biased;
+            result = attempts.next() => match result {
+                Some(Err(_)) if has_next_address || !attempts.is_empty() => {}
+                Some(result) => return result,
+                None => return Err(io::Error::other("the name resolves to no address")),
+            },
+            () = tokio::time::sleep(ATTEMPT_DELAY), if has_next_address => {}
+        }
+    }
+}
+
+/// Alternates between IPv4 and IPv6, and otherwise keeps the resolver's order.
+fn interleave_families(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    let first_family = addresses.first().map(SocketAddr::is_ipv4);
+    let (preferred, others): (Vec<_>, Vec<_>) = addresses
+        .into_iter()
+        .partition(|address| Some(address.is_ipv4()) == first_family);
+    preferred.into_iter().interleave(others).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    /// Returns a bound socket. It refuses connections until it listens.
+    fn bind_socket() -> (TcpSocket, SocketAddr) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = socket.local_addr().unwrap();
+        (socket, address)
+    }
+
+    #[tokio::test]
+    async fn later_address_is_used_if_earlier_ones_drop_or_refuse() {
+        // Linux drops the SYNs of a listener whose accept queue is full.
+        let (socket, dropping_address) = bind_socket();
+        let _full_listener = socket.listen(0).unwrap();
+        let _queued = TcpStream::connect(dropping_address).await.unwrap();
+        let (_socket, refusing_address) = bind_socket();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let expected = listener.local_addr().unwrap();
+
+        let addresses = [dropping_address, refusing_address, expected];
+        let connection = timeout(Duration::from_secs(60), connect_socket(&addresses[..])).await;
+        assert_eq!(connection.unwrap().unwrap().peer_addr().unwrap(), expected);
+    }
+
+    #[tokio::test]
+    async fn connect_fails_when_every_address_has_failed() {
+        let sockets = [bind_socket(), bind_socket()];
+        let addresses = sockets.each_ref().map(|&(_, address)| address);
+        let error = connect_socket(&addresses[..]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+        assert!(connect_socket(&addresses[..0]).await.is_err());
+    }
+
+    #[test]
+    fn families_alternate() {
+        let parse = |texts: [&str; 3]| texts.map(|text| text.parse().unwrap()).to_vec();
+        assert_eq!(
+            interleave_families(parse(["[::1]:1", "[::1]:2", "127.0.0.1:3"])),
+            parse(["[::1]:1", "127.0.0.1:3", "[::1]:2"])
+        );
+    }
+}
