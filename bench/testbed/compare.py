@@ -16,7 +16,6 @@ import json
 import statistics
 import subprocess
 from collections import defaultdict
-from dataclasses import asdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -25,11 +24,10 @@ import numpy as np
 
 from generate import SCALES
 from generate_extended import KINDS, SMALL_REQUEST_BYTES, build_workload
-from workload import Workload, count_bytes, expand_selection
+from workload import Workload, count_bytes, expand_selection, format_workload
 
 # The adapter options of particular workloads, by (adapter, workload kind). See README.md.
 ADAPTER_OPTIONS = {
-    ("cep", "early-exit"): ["linger=0"],
     ("bittorrent", "hotspot"): [
         "piece_bytes=131072",
         "holder.unchoke_slots_limit=-1",
@@ -73,7 +71,7 @@ def run_workload(workload: Workload, run_arguments: list[str], directory: Path) 
     """Return the metrics of run.py, or an empty result if it printed none."""
     directory.mkdir(parents=True, exist_ok=True)
     workload_path = directory / "workload.json"
-    workload_path.write_text(json.dumps(asdict(workload)))
+    workload_path.write_text(format_workload(workload))
     script = Path(__file__).with_name("run.py")
     command = [sys.executable, str(script), str(workload_path), f"--output-directory={directory}"]
     output = subprocess.run([*command, *run_arguments], stdout=subprocess.PIPE, text=True).stdout

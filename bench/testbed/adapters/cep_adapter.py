@@ -1,9 +1,10 @@
 """cep with its default settings: three scheduler replicas and mutual TLS.
 
-cep is given addresses, `--linger`, each holder's own extents and each worker's own selection. It is
-not given link rates, arrival times or faults. The start of each worker process is timed.
+cep is given addresses, each host's rack, each holder's own extents and each worker's own selection.
+It is not given link rates, arrival times or faults. The start of each worker process is timed.
 
-Options: `binary=PATH` selects the executable, and `linger=0` makes workers exit on completion.
+Options: `binary=PATH` selects the executable, `linger=DURATION` makes workers relay after their
+completion, and `locations=false` omits the racks.
 """
 
 from __future__ import annotations
@@ -29,7 +30,8 @@ STATUS_TIMEOUT_S = 3
 RECEIVED_BYTES_PATTERN = re.compile(r'"received_bytes":(\d+)[,}]')
 DEFAULT_OPTIONS = {
     "binary": str(Path(__file__).resolve().parents[3] / "target" / "release" / "cep"),
-    "linger": "86400s",
+    "linger": "0",
+    "locations": "true",
 }
 
 
@@ -42,6 +44,9 @@ class CepAdapter(Adapter):
             raise ValueError(f"unknown options {sorted(unknown_keys)}")
         options = {**DEFAULT_OPTIONS, **context.options}
         self._binary, self._linger = Path(options["binary"]).resolve(), options["linger"]
+        if options["locations"] not in ("true", "false"):
+            raise ValueError(f"expected locations=true or false, got {options['locations']!r}")
+        self._has_locations = options["locations"] == "true"
         if not self._binary.is_file():
             raise FileNotFoundError(f"{self._binary} does not exist; run `cargo build --release`")
         self._config_directory = context.run_directory / "cluster"
@@ -81,10 +86,14 @@ class CepAdapter(Adapter):
     def get_holder_command(self, holder: Holder) -> Command:
         address = f"{self.context.network.get_address(holder.id)}:{HOLDER_PORT}"
         data_directory = self._get_data_directory(holder.id)
-        return self._build_command("node", "node", "--data", data_directory, "--listen", address)
+        return [
+            *self._build_location_prefix(holder),
+            *self._build_command("node", "node", "--data", data_directory, "--listen", address),
+        ]
 
     def get_worker_command(self, worker: Worker) -> Command:
         return [
+            *self._build_location_prefix(worker),
             *self._build_command("reader", "get", VERSION_NAME),
             *("--selection", self._get_selection_path(worker.id)),
             *("--output", self._output_paths[worker.id]),
@@ -133,6 +142,10 @@ class CepAdapter(Adapter):
 
     def _build_command(self, role: str, *arguments: str | Path) -> list[str | Path]:
         return [self._binary, "--config", self._config_directory / f"{role}.toml", *arguments]
+
+    def _build_location_prefix(self, node: Holder | Worker) -> list[str]:
+        """Use the environment variable, which binaries without `--location` ignore."""
+        return ["env", f"CEP_LOCATION={node.rack}"] if node.rack and self._has_locations else []
 
     def _get_data_directory(self, host: str) -> Path:
         return self.context.get_directory(host) / "data"
