@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod batch_jobs;
+mod compatibility;
 mod corruption;
 mod failover;
 mod harness;

@@ -29,9 +29,12 @@ impl Cluster {
 
     /// Runs `cep cluster up` with `options`.
     pub fn start_with(options: &str) -> Self {
-        let cluster = Self {
-            root: TempDir::new().unwrap(),
-        };
+        Self::start_in(TempDir::new().unwrap(), options)
+    }
+
+    /// Runs `cep cluster up` with `options` in `root`, which may have the files of a cluster.
+    pub fn start_in(root: TempDir, options: &str) -> Self {
+        let cluster = Self { root };
         cluster
             .cep(&format!("cluster up cluster {options}"))
             .expect_success();

@@ -1,0 +1,236 @@
+//! The scheduler, node and worker state that commit 76973b8 wrote, opened by this build.
+//!
+//! `tests/fixtures/generate_state.sh` describes the archive. A change to a stored format must keep
+//! these tests passing with the same archive.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::process::Command;
+
+use cep_store::checksummed_record::{append_record, parse_record};
+use rand::Rng;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, Invocation, assert_content, wait_until};
+
+/// The directory in which the archive was generated. The nodes' index files have absolute paths.
+const ORIGINAL_ROOT: &str = "/tmp/cep-state-fixture";
+/// The datasets that are in the Raft snapshot, and only in the Raft log.
+const DATASETS: [&str; 2] = ["snapshot", "log"];
+
+fn start_archived_cluster() -> Cluster {
+    let root = TempDir::new().unwrap();
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/state-76973b8.tar.gz");
+    let mut command = Command::new("tar");
+    command.arg("-xzf").arg(archive).current_dir(&root);
+    Invocation::new(command).expect_success();
+    let directory = root.path().join("cluster");
+    replace_addresses(&directory);
+    for node_index in 0..3 {
+        relocate_sources(&directory.join(format!("node-{node_index}/versions")));
+    }
+    Cluster::start_in(root, "")
+}
+
+/// Moves the cluster to free ports of a random loopback address, so that tests can run concurrently.
+fn replace_addresses(directory: &Path) {
+    let [second, third, fourth] = [(); 3].map(|()| rand::rng().random_range(1..=254));
+    let host = Ipv4Addr::new(127, second, third, fourth);
+    let topology = fs::read_to_string(directory.join("topology.toml")).unwrap();
+    let listeners: Vec<_> = topology
+        .split('"')
+        .filter(|text| text.starts_with("127.") && text.contains(':'))
+        .map(|address| (address, TcpListener::bind((host, 0)).unwrap()))
+        .collect();
+    for name in ["topology", "cluster", "scheduler", "node"] {
+        let path = directory.join(format!("{name}.toml"));
+        let mut text = fs::read_to_string(&path).unwrap();
+        for (address, listener) in &listeners {
+            text = text.replace(address, &listener.local_addr().unwrap().to_string());
+        }
+        fs::write(path, text).unwrap();
+    }
+}
+
+/// Replaces [`ORIGINAL_ROOT`] in each index file by the node's working directory. The replacement
+/// has the same length, so the records stay valid without being decoded.
+fn relocate_sources(versions_directory: &Path) {
+    let replacement = format!("{:/<1$}", "/proc/self/cwd", ORIGINAL_ROOT.len());
+    let list_paths = |path: &Path| {
+        fs::read_dir(path)
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+    };
+    for path in list_paths(versions_directory).flat_map(|version| list_paths(&version)) {
+        let Some(mut body) = parse_record(&fs::read(&path).unwrap()).map(<[u8]>::to_vec) else {
+            continue;
+        };
+        for start in 0..body.len() {
+            if body[start..].starts_with(ORIGINAL_ROOT.as_bytes()) {
+                body[start..][..replacement.len()].copy_from_slice(replacement.as_bytes());
+            }
+        }
+        let mut record = Vec::new();
+        append_record(&mut record, &[&body]);
+        fs::write(path, record).unwrap();
+    }
+}
+
+fn read_last_json_line(cluster: &Cluster, path: &str) -> Value {
+    let text = fs::read_to_string(cluster.get_path(path)).unwrap();
+    serde_json::from_str(text.lines().next_back().unwrap()).unwrap()
+}
+
+/// Asserts that the JSON array of `command` has the `fields` that it had in `expected_path`.
+#[track_caller]
+fn assert_listing(cluster: &Cluster, command: &str, expected_path: &str, fields: &[&str]) {
+    let select_fields = |listing: Value| {
+        let format_row = |row: &Value| fields.iter().map(|&name| row[name].to_string()).collect();
+        let mut rows: Vec<Vec<_>> = listing.as_array().unwrap().iter().map(format_row).collect();
+        rows.sort();
+        rows
+    };
+    let actual = cluster.cep(command).expect_success().parse_last_line();
+    let expected = read_last_json_line(cluster, expected_path);
+    assert_eq!(select_fields(actual), select_fields(expected));
+}
+
+#[track_caller]
+fn assert_catalog_and_requests(cluster: &Cluster) {
+    let fields = ["name", "state", "file_count", "byte_count", "digest"];
+    assert_listing(cluster, "ls --json", "versions.json", &fields);
+    let fields = [
+        "request_id",
+        "owner",
+        "version",
+        "state",
+        "requested_bytes",
+        "registered_at",
+        "ended_at",
+    ];
+    assert_listing(cluster, "requests --json", "requests.json", &fields);
+}
+
+#[track_caller]
+fn assert_tree(cluster: &Cluster, output: &str) {
+    let command = format!("diff --recursive data {output}");
+    cluster.build_script(&command).expect_success();
+}
+
+/// Runs `cep get` again for `output`, and asserts that it keeps the request and all durable bytes.
+#[track_caller]
+fn resume_download(cluster: &Cluster, output: &str, arguments: &str) {
+    let progress = read_last_json_line(cluster, &format!("{output}.jsonl"));
+    let get = cluster.cep(&format!("get {arguments} --output {output} --json"));
+    let summary = get.expect_success().parse_last_line();
+    assert_eq!(summary["request_id"], progress["request_id"]);
+    assert_eq!(summary["resumed_bytes"], progress["durable_bytes"]);
+    assert_ne!(summary["received_bytes"], 0);
+}
+
+#[test]
+fn schedulers_keep_versions_requests_and_removed_digests() {
+    let cluster = start_archived_cluster();
+    assert_catalog_and_requests(&cluster);
+
+    cluster.cep("cluster down cluster").expect_success();
+    cluster.restart_missing();
+
+    assert_catalog_and_requests(&cluster);
+    for dataset in DATASETS {
+        let version = format!("{dataset}@removed");
+        cluster.publish_part(&version, "a", 0, b"other", 0..5);
+        cluster
+            .cep(&format!("seal {version}"))
+            .expect_failure(2, &["never reused"]);
+    }
+}
+
+#[test]
+fn scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot() {
+    let cluster = start_archived_cluster();
+    cluster.kill("scheduler-0");
+    fs::remove_dir_all(cluster.get_path("cluster/scheduler-0")).unwrap();
+
+    cluster.restart_missing();
+    let snapshot_path = cluster.get_path("cluster/scheduler-0/snapshot");
+    wait_until("the snapshot of scheduler-0", || snapshot_path.exists());
+    cluster.kill("scheduler-0");
+    cluster.restart_missing();
+
+    assert_catalog_and_requests(&cluster);
+    assert!(!snapshot_path.with_extension("corrupt").exists());
+}
+
+#[test]
+fn open_versions_are_sealed_with_their_publications() {
+    let cluster = start_archived_cluster();
+    let versions = read_last_json_line(&cluster, "versions.json");
+    let mut versions = versions.as_array().unwrap().iter();
+    let sealed = versions.find(|version| version["name"] == "log@sealed");
+    let expected_digest = sealed.unwrap()["digest"].as_str().unwrap();
+
+    for dataset in DATASETS {
+        let outcome = cluster
+            .cep(&format!("seal {dataset}@open"))
+            .expect_success();
+
+        assert!(outcome.stdout.contains(expected_digest), "{outcome}");
+        cluster
+            .cep(&format!("get {dataset}@open --output output-{dataset}"))
+            .expect_success();
+        assert_tree(&cluster, &format!("output-{dataset}"));
+    }
+}
+
+#[test]
+fn partial_downloads_resume_and_complete_outputs_verify() {
+    let cluster = start_archived_cluster();
+    let field = fs::read(cluster.get_path("data/field.bin")).unwrap();
+    let rows = field.chunks(1000).take(190).map(|row| &row[10..710]);
+    let packed = rows.collect::<Vec<_>>().concat();
+
+    for dataset in DATASETS {
+        let version = format!("{dataset}@sealed");
+        let output = format!("{dataset}-tree");
+        resume_download(&cluster, &output, &version);
+        assert_tree(&cluster, &output);
+
+        let output = format!("{dataset}-packed");
+        let arguments = format!("{version} field.bin --range 10:700:1000:190 --index");
+        resume_download(&cluster, &output, &arguments);
+        assert_content(&cluster.get_path(output), &packed);
+
+        let output = format!("{dataset}-cancelled");
+        resume_download(&cluster, &output, &format!("{version} field.bin"));
+        assert_content(&cluster.get_path(output), &field);
+
+        let output = format!("{dataset}-complete");
+        cluster.cep(&format!("verify {output}")).expect_success();
+        let get = cluster.cep(&format!("get {version} tiles.bin --output {output} --json"));
+        assert_eq!(get.expect_success().parse_last_line()["received_bytes"], 0);
+    }
+}
+
+#[test]
+fn fragment_and_damaged_copy_serve_their_intact_bytes() {
+    let cluster = start_archived_cluster();
+    cluster.kill("node-0");
+    cluster.kill("node-1");
+    let field = fs::read(cluster.get_path("data/field.bin")).unwrap();
+    let tiles = fs::read(cluster.get_path("data/tiles.bin")).unwrap();
+
+    for dataset in DATASETS {
+        for (arguments, expected) in [
+            ("sealed field.bin --range 20000:50000", &field[20000..70000]),
+            ("damaged --range 0:16384", &tiles[..16384]),
+        ] {
+            cluster
+                .cep(&format!("get {dataset}@{arguments} -o output --overwrite"))
+                .expect_success();
+            assert_content(&cluster.get_path("output"), expected);
+        }
+    }
+}
