@@ -49,3 +49,28 @@ a withdrawal of 5 s after a report. The deadline of the first report is unchange
 
 The five promises can be kept by reporting everything as unavailable, or by never finishing. That is
 why there are also `NoFalseUnavailability` and `Liveness`, which found three of the seven bugs.
+
+## Overload
+
+In the model, events and handshakes were free and a downlink had no limit, so 100,000 clean seeds said nothing about the
+collapses on real machines. Each connection now starts with a handshake, and an event passes through the queues of the
+limited resources on its path. The scenarios have 32 to 96 workers, healthy holders, and no other fault.
+
+Seeds 0 to 199 of each scenario, with the worker and the leader of 76973b8. A run stops at its first violation.
+
+| Scenario | A request ends as unavailable | No progress for 120 s |
+|---|---|---|
+| `holder-cpu` | 92 | 0 |
+| `worker-cpu` | 66 | 0 |
+| `scheduler-cpu` | 0 | 0 |
+| `shared-cpu` | 5 | 13 |
+| `holder-disk` | 0 | 0 |
+| `holder-link` | 173 | 0 |
+| `worker-link` | 160 | 0 |
+
+- With slowdowns of 10 to 60, `shared-cpu` passed all of 48 seeds, so its range was doubled.
+- `holder-disk` does not reproduce the false `corrupt` of a real hard disk. With seeks of up to 1 s, 2 of 48 seeds made no
+  progress for 120 s, but one strided pull can take that long at such a disk, so the limit is 0.4 s.
+- The queues are first-in, first-out and unbounded. A real link drops packets and shares its rate, so the model delays
+  small messages more than a real link does, and never loses one.
+- The random faults still run without limits. With handshakes, 30,000 of their seeds had no violation.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use cep_sim::faults::{Counts, Options, run_simulation};
+use cep_sim::faults::{Counts, Options, Overload, run_simulation};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rayon::prelude::*;
 
 /// The most violations that are printed for each promise.
@@ -20,6 +21,14 @@ pub struct Arguments {
     /// Run only this seed, and print every event to standard error.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
+    /// Replace the random faults by a scenario with many workers and too little of one resource.
+    #[arg(long, value_name = "SCENARIO", value_parser = create_overload_parser())]
+    overload: Option<Overload>,
+}
+
+fn create_overload_parser() -> impl TypedValueParser<Value = Overload> {
+    PossibleValuesParser::new(Overload::ALL.map(|(name, _)| name))
+        .map(|name| BTreeMap::from(Overload::ALL)[name.as_str()])
 }
 
 /// Prints the violations and the totals. Returns whether every seed kept every promise.
@@ -35,6 +44,7 @@ pub fn run_seeds(arguments: &Arguments) -> bool {
             run_simulation(Options {
                 seed,
                 bug: None,
+                overload: arguments.overload,
                 is_traced,
             })
         })

@@ -8,11 +8,11 @@ use cep_messages::admin::RequestState;
 use cep_messages::session::Outcome;
 use rangemap::RangeMap;
 
-use super::Promise;
 use super::dataset::{Leaves, extend_to_groups, get_key_segment, get_segment_keys};
 use super::network::{Event, HostId, ProcessId};
 use super::scheduler::VERSION;
 use super::world::World;
+use super::{Counter, Promise};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The promised limit for a report of unavailable ranges.
@@ -24,6 +24,8 @@ const WITHDRAWAL_LIMIT: Duration = Duration::from_secs(5);
 const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// After the last fault, some worker receives a leaf or is answered at least this often.
 const STALL_LIMIT: Duration = Duration::from_secs(35);
+/// The same in an overload scenario, where the handshakes of all workers may precede the first pull.
+const OVERLOAD_STALL_LIMIT: Duration = Duration::from_secs(120);
 
 impl World {
     /// Checks a pull before it is sent.
@@ -150,8 +152,13 @@ impl World {
         for host in self.holder_count..self.hosts.len() {
             if let Some(process) = self.find_pulling_worker(host) {
                 let unavailable = self.list_unavailable(process);
-                self.check_unavailable(process, &unavailable);
-                self.check_silence(process, &unavailable);
+                if self.options.overload.is_none() {
+                    self.check_unavailable(process, &unavailable);
+                    self.check_silence(process, &unavailable);
+                } else if !unavailable.is_empty() {
+                    // A starved holder may be reported, but the request must not end with that.
+                    self.increment(Counter::OverloadReports);
+                }
             }
         }
         self.check_liveness();
@@ -260,6 +267,8 @@ impl World {
         let are_all_lost = waiting.iter().all(|&host| self.hosts[host].is_lost);
         let limit = if are_all_lost {
             ABANDON_TIMEOUT + STALL_LIMIT
+        } else if self.options.overload.is_some() {
+            OVERLOAD_STALL_LIMIT
         } else {
             STALL_LIMIT
         };

@@ -10,6 +10,7 @@ use cep_messages::session::Outcome;
 
 use super::dataset::{Leaves, Query};
 use super::network::{HostId, ProcessId};
+use super::resources::Disk;
 use super::server::QueuedPull;
 
 /// The leaves that a holder, worker or stage has stored.
@@ -49,6 +50,8 @@ pub struct Host {
     pub send_queue: Vec<QueuedPull>,
     pub uplink_free_at: Duration,
     pub wrong_bytes_until: Duration,
+    /// `None` if reads take no time.
+    pub disk: Option<Disk>,
     pub disk_blockage: Range<Duration>,
     /// The latest period in which no peer could get an answer from this host.
     pub outage: Range<Duration>,
@@ -71,6 +74,7 @@ impl Host {
             send_queue: Vec::new(),
             uplink_free_at: Duration::ZERO,
             wrong_bytes_until: Duration::ZERO,
+            disk: None,
             disk_blockage: Range::default(),
             outage: Range::default(),
             disturbed_until: Duration::ZERO,

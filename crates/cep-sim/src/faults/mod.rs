@@ -4,7 +4,7 @@
 //! The replicated tables, the leader, the planner and the worker state machine are the product's
 //! code. Their drivers are models: Raft is one committed log with terms, a store is a set of
 //! leaves, and a proof is a flag that says whether a block is corrupt. After the last fault every
-//! request must complete or be answered.
+//! request must complete or be answered. In an [`Overload`] scenario, every request must complete.
 
 mod checkers;
 mod dataset;
@@ -13,7 +13,9 @@ mod host;
 mod injection;
 mod lifecycle;
 mod network;
+mod overload;
 mod receiver;
+mod resources;
 mod schedule;
 mod scheduler;
 mod server;
@@ -39,7 +41,8 @@ pub enum Promise {
     ExactCoverage,
     /// A range whose holders are all unreachable is reported within 30 s.
     BoundedSilence,
-    /// No range is reported as unavailable while it has a reachable, intact holder.
+    /// No range is reported as unavailable while it has a reachable, intact holder. In an
+    /// [`Overload`] scenario, no request ends with such a report.
     NoFalseUnavailability,
     /// No durable leaf is pulled again.
     NoResend,
@@ -69,11 +72,45 @@ pub enum InjectedBug {
     SkipSnapshotAfterFailover,
 }
 
+/// A scenario with many workers, healthy holders, and one resource that is far too small.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overload {
+    /// Each holder has a fraction of a core.
+    HolderCpu,
+    /// All workers share a fraction of a core.
+    WorkerCpu,
+    /// The schedulers have a fraction of a core.
+    SchedulerCpu,
+    /// All processes share a fraction of a core, and the leader is paused once.
+    SharedCpu,
+    /// Each run of leaves costs a long seek.
+    HolderDisk,
+    /// The holders share one slow uplink.
+    HolderLink,
+    /// The workers share one slow downlink.
+    WorkerLink,
+}
+
+impl Overload {
+    /// Every scenario, with its name on the command line.
+    pub const ALL: [(&str, Self); 7] = [
+        ("holder-cpu", Self::HolderCpu),
+        ("worker-cpu", Self::WorkerCpu),
+        ("scheduler-cpu", Self::SchedulerCpu),
+        ("shared-cpu", Self::SharedCpu),
+        ("holder-disk", Self::HolderDisk),
+        ("holder-link", Self::HolderLink),
+        ("worker-link", Self::WorkerLink),
+    ];
+}
+
 /// The parameters of a run.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     pub seed: u64,
     pub bug: Option<InjectedBug>,
+    /// Replaces the random faults.
+    pub overload: Option<Overload>,
     /// Whether every event is printed to standard error.
     pub is_traced: bool,
 }
@@ -117,6 +154,11 @@ pub enum Counter {
     DeferredPulls,
     DirectPulls,
     StagedPulls,
+    Handshakes,
+    /// Periodic checks that found a report in an [`Overload`] scenario.
+    OverloadReports,
+    /// The virtual duration of the run.
+    Seconds,
 }
 
 /// How often each [`Counter`] was incremented.
@@ -133,5 +175,9 @@ pub fn run_simulation(options: Options) -> Result<Counts, Violation> {
             message.unwrap_or("unknown panic").to_owned(),
         );
     }
+    world.counts.extend([
+        (Counter::Handshakes, world.network.handshake_count),
+        (Counter::Seconds, world.network.now.as_secs()),
+    ]);
     world.violation.map_or(Ok(world.counts), Err)
 }

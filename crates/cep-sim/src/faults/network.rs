@@ -1,6 +1,7 @@
 //! The virtual clock, processes, timers, and connections that behave like TCP.
 //!
 //! A connection delivers in order. A partition or a pause delays its messages and loses none.
+//! It starts with a handshake, which the processes pay for but do not see.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::dataset::Leaves;
+use super::resources::{Capacity, Resource};
 use super::schedule::Fault;
 
 /// A machine. The holders come first, then the workers, then one scheduler per term.
@@ -26,6 +28,8 @@ pub const NEVER: Duration = Duration::from_secs(1 << 40);
 
 #[derive(Debug)]
 pub enum Message {
+    ClientHello,
+    ServerHello,
     ToScheduler(ToScheduler),
     FromScheduler(FromScheduler),
     ToSource(ToSource),
@@ -88,6 +92,8 @@ struct Connection {
     is_open: [bool; 2],
     /// The arrival time of the latest message from each end.
     last_arrival: [Duration; 2],
+    /// What the client has sent during the handshake, or `None` after it.
+    backlog: Option<Vec<Message>>,
 }
 
 struct Process {
@@ -109,13 +115,17 @@ pub struct Network {
     pub now: Duration,
     rng: SmallRng,
     max_latency: Duration,
-    events: BTreeMap<EventKey, Event>,
+    /// Each event has the number of `resources` that it has passed.
+    events: BTreeMap<EventKey, (Event, usize)>,
     event_count: u64,
     timers: BTreeMap<(ProcessId, Timer), EventKey>,
     processes: Vec<Process>,
     connections: Vec<Connection>,
     blockages: Vec<Blockage>,
     pause_ends: BTreeMap<HostId, Duration>,
+    resources: Vec<Resource>,
+    /// The handshakes that a server has paid for.
+    pub handshake_count: u64,
 }
 
 impl Network {
@@ -131,19 +141,26 @@ impl Network {
             connections: Vec::new(),
             blockages: Vec::new(),
             pause_ends: BTreeMap::new(),
+            resources: Vec::new(),
+            handshake_count: 0,
         }
+    }
+
+    /// Makes `hosts` share `capacity`. An event passes the resources in the order of these calls.
+    pub fn add_resource(&mut self, hosts: Range<HostId>, capacity: Capacity) {
+        self.resources.push(Resource::new(hosts, capacity));
     }
 
     pub fn schedule(&mut self, time: Duration, event: Event) {
         self.event_count += 1;
         self.events
-            .insert((time.max(self.now), self.event_count), event);
+            .insert((time.max(self.now), self.event_count), (event, 0));
     }
 
     /// Makes `timer` fire at `time`, unless it is set to fire earlier.
     pub fn set_timer(&mut self, process: ProcessId, timer: Timer, time: Duration) {
         match self.timers.get(&(process, timer)) {
-            Some(key) if key.0 <= time => return,
+            Some(key) if key.0 <= time.max(self.now) => return,
             Some(key) => drop(self.events.remove(key)),
             None => {}
         }
@@ -155,21 +172,67 @@ impl Network {
     /// Advances the clock to the next event that can be delivered.
     pub fn pop_event(&mut self) -> Option<Event> {
         loop {
-            let ((time, sequence), event) = self.events.pop_first()?;
+            let ((time, sequence), (event, passed_count)) = self.events.pop_first()?;
             self.now = time;
             let Some(ready_at) = self.get_delivery_time(&event) else {
                 continue;
             };
             if ready_at > time {
                 // The sequence number keeps the order of the delayed messages.
-                self.events.insert((ready_at, sequence), event);
+                self.events
+                    .insert((ready_at, sequence), (event, passed_count));
                 continue;
             }
-            if let Event::Timer(process, timer) = event {
-                self.timers.remove(&(process, timer));
+            if let Some((index, done_at)) = self.enqueue_at_resource(&event, passed_count) {
+                self.events.insert((done_at, sequence), (event, index + 1));
+                continue;
             }
-            return Some(event);
+            match event {
+                Event::Message {
+                    connection,
+                    to,
+                    message: Message::ClientHello,
+                    ..
+                } => {
+                    self.handshake_count += 1;
+                    self.send(connection, to, Message::ServerHello);
+                }
+                Event::Message {
+                    connection,
+                    to,
+                    message: Message::ServerHello,
+                    ..
+                } => {
+                    let backlog = self.connections[connection].backlog.take();
+                    for message in backlog.into_iter().flatten() {
+                        self.send(connection, to, message);
+                    }
+                }
+                Event::Timer(process, timer) => {
+                    self.timers.remove(&(process, timer));
+                    return Some(event);
+                }
+                _ => return Some(event),
+            }
         }
+    }
+
+    /// Queues `event` at the first resource from `first_index` on that it uses. Returns the index
+    /// of that resource, and the time at which the event leaves it.
+    fn enqueue_at_resource(
+        &mut self,
+        event: &Event,
+        first_index: usize,
+    ) -> Option<(usize, Duration)> {
+        let (sender, receiver) = match *event {
+            Event::Message { from, to, .. } => (Some(self.get_host(from)), self.get_host(to)),
+            Event::Timer(process, _) => (None, self.get_host(process)),
+            _ => return None,
+        };
+        let mut resources = self.resources.iter_mut().enumerate().skip(first_index);
+        resources.find_map(|(index, resource)| {
+            Some((index, resource.enqueue(self.now, event, sender, receiver)?))
+        })
     }
 
     /// Returns the earliest time at which `event` can be delivered, or `None` if it never can.
@@ -226,9 +289,11 @@ impl Network {
             ends: [client, server],
             is_open: [true; 2],
             last_arrival: [self.now; 2],
+            backlog: Some(Vec::new()),
         });
         self.processes[client].connections.push(id);
         self.processes[server].connections.push(id);
+        self.send(id, client, Message::ClientHello);
         if !self.is_alive(server) {
             self.close(id, server);
         }
@@ -265,7 +330,11 @@ impl Network {
     ) {
         let connection = &mut self.connections[id];
         let end = usize::from(connection.ends[1] == from);
-        if connection.is_open[end] {
+        if let (0, Some(backlog)) = (end, &mut connection.backlog)
+            && !matches!(message, Message::ClientHello | Message::Closed)
+        {
+            backlog.push(message);
+        } else if connection.is_open[end] {
             let latency = self.max_latency.mul_f64(self.rng.random_range(0.1..1.0));
             let arrival = connection.last_arrival[end].max(self.now + delay + latency);
             connection.last_arrival[end] = arrival;

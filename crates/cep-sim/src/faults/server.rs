@@ -204,12 +204,16 @@ impl World {
         let host = &mut self.hosts[host];
         let wire_bytes = RESPONSE_HEADER_BYTES + served.count() * LEAF_BYTES;
         let duration = Duration::from_secs_f64(wire_bytes as f64 / host.upload_bytes_per_s);
-        host.uplink_free_at = now + duration;
+        let read_time = match (host.disk, queued.relay) {
+            (Some(disk), None) => disk.get_read_time(served.ranges().len(), wire_bytes),
+            _ => Duration::ZERO,
+        };
+        host.uplink_free_at = now + read_time + duration;
         host.upload_load.sent_bytes += wire_bytes;
         host.upload_load.busy_ms += duration.as_millis() as u64;
         for index in 1..=duration.div_duration_f64(FRAGMENT_INTERVAL) as u32 {
             self.network.send_after(
-                index * FRAGMENT_INTERVAL,
+                read_time + index * FRAGMENT_INTERVAL,
                 queued.connection,
                 host.process,
                 Message::FromSource(FromSource::Fragment),
@@ -220,10 +224,10 @@ impl World {
             outcomes,
             selected_bytes: 0,
             wire_bytes,
-            source_wait: now - queued.arrived_at,
+            source_wait: now + read_time - queued.arrived_at,
         };
         self.network.send_after(
-            duration,
+            read_time + duration,
             queued.connection,
             host.process,
             Message::FromSource(FromSource::Blocks { delivery, corrupt }),

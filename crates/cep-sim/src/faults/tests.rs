@@ -9,7 +9,7 @@ fn run_seed(seed: u64, bug: Option<InjectedBug>) -> Result<Counts, Violation> {
     run_simulation(Options {
         seed,
         bug,
-        is_traced: false,
+        ..Options::default()
     })
 }
 

@@ -21,7 +21,7 @@ const SETUP_TIME: Duration = Duration::from_millis(500);
 const MAX_EVENT_COUNT: u64 = 5_000_000;
 
 pub struct World {
-    options: Options,
+    pub options: Options,
     pub rng: SmallRng,
     pub network: Network,
     pub dataset: Dataset,
@@ -65,7 +65,10 @@ impl World {
         let window = Duration::from_secs_f64(sample_log_uniform(&mut world.rng, 2.0..25.0));
         world.add_holders();
         world.add_workers(is_hotspot, window);
-        world.schedule_faults(window);
+        match options.overload {
+            Some(overload) => world.limit_resources(overload, SETUP_TIME + window),
+            None => world.schedule_faults(window),
+        }
         world.elect_leader();
         world.network.schedule(Duration::ZERO, Event::Check);
         world
@@ -95,10 +98,12 @@ impl World {
         } else {
             window / 100
         };
-        for _ in 0..self
-            .rng
-            .random_range(if is_hotspot { 10..=24 } else { 1..=8 })
-        {
+        let worker_counts = match self.options.overload {
+            Some(_) => 32..=96,
+            None if is_hotspot => 10..=24,
+            None => 1..=8,
+        };
+        for _ in 0..self.rng.random_range(worker_counts) {
             let rng = &mut self.rng;
             let is_shared = rng.random_bool(if is_hotspot { 0.9 } else { 0.4 });
             let job = Job {
@@ -198,7 +203,7 @@ impl World {
                 self.handle_session_closure(process, connection);
                 self.handle_source_closure(process, connection);
             }
-            (Message::ToScheduler(message), None) => {
+            (message, None) => {
                 unreachable!("a peer has received {message:?}")
             }
         }
