@@ -128,12 +128,16 @@ impl Transfer {
         event
     }
 
-    /// Stops the transfer, makes what it has received durable, and returns its final state.
+    /// Stops the transfer, makes what it has received durable, and returns its final state. The
+    /// next transfer can then use the same output.
     pub async fn shutdown(self) -> Summary {
         let _ = self.stop.send(());
-        self.task
-            .await
-            .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        let summary = resume_panic(self.task.await).await;
+        // Tasks that pull or relay may hold the store for a while.
+        if let Some(store) = self.store.get().filter(|store| store.is_on_disk()).cloned() {
+            run_blocking(move || store.close()).await;
+        }
+        summary
     }
 
     pub(crate) fn get_store(&self) -> Option<&Arc<WorkerStore>> {

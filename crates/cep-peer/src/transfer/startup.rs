@@ -108,7 +108,8 @@ async fn open_store(
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
-    let lock = OutputLock::acquire(path, *overwrite)?;
+    let (path, overwrite) = (path.clone(), *overwrite);
+    let lock = run_blocking(move || OutputLock::acquire(&path, overwrite)).await?;
     let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
     let previous = lock
         .get_finished_request()

@@ -39,7 +39,10 @@ impl WorkerStore {
         let Some(bounds) = served.bounds() else {
             return Ok(0);
         };
-        let _gate = self.write_gate.read();
+        let is_closed = self.write_gate.read();
+        if *is_closed {
+            return Err(StoreError::Unsupported("the store is closed").into());
+        }
         let pieces = split_pieces(&self.layout, segment, block.offsets());
         let record = Record {
             leaves: served.clone(),

@@ -31,7 +31,7 @@ pub enum StoreError {
     },
     #[error("unsupported operation: {0}")]
     Unsupported(&'static str),
-    #[error("another process is writing {path:?}")]
+    #[error("another transfer is writing {path:?}")]
     Locked { path: PathBuf },
     #[error(transparent)]
     Io(#[from] IoError),

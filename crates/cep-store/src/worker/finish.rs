@@ -71,6 +71,19 @@ impl WorkerStore {
         Ok(())
     }
 
+    /// Waits for running writes, refuses later ones, and releases the lock, however long other
+    /// references to the store live. It does not fsync.
+    pub fn close(&self) {
+        let Some(output) = &self.output else {
+            return;
+        };
+        let mut is_closed = self.write_gate.write();
+        *is_closed = true;
+        let _durability = self.durability.lock();
+        self.journal.close();
+        output.release();
+    }
+
     /// Returns whether the complete output exists. Waits for a running `sync`.
     pub fn is_finished(&self) -> bool {
         self.durability.lock().is_finished
@@ -164,6 +177,7 @@ impl OutputLock {
     fn complete(&self) -> Result<(), StoreError> {
         remove_path(&self.paths.directory.join("replaced"))?;
         self.remove_partial_state()?;
-        self.release()
+        self.release();
+        Ok(())
     }
 }

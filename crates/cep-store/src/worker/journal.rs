@@ -35,7 +35,7 @@ struct Tail {
     bytes: Vec<u8>,
     /// The end of the records of earlier runs and of those whose payload is durable.
     synced_offset: u64,
-    /// Set by [`Journal::discard_unsynced`]. Nothing more is written to the file.
+    /// Whether nothing more is written to the file.
     is_closed: bool,
 }
 
@@ -121,6 +121,14 @@ impl Journal {
         Ok(tail.offset)
     }
 
+    /// Flushes the records, and keeps later ones out of the file.
+    pub fn close(&self) {
+        let mut tail = self.tail.lock();
+        // No caller has been told that these records are durable; saving them only avoids a refetch.
+        let _ = self.write_tail(&mut tail);
+        tail.is_closed = true;
+    }
+
     /// Makes the records before `flushed_offset` durable. Their payload must be durable already.
     pub fn sync(&self, flushed_offset: u64) -> Result<(), StoreError> {
         if let Some((file, path)) = &self.file {
@@ -150,7 +158,6 @@ impl Journal {
 
 impl Drop for Journal {
     fn drop(&mut self) {
-        // No caller has been told that these records are durable; saving them only avoids a refetch.
-        let _ = self.flush();
+        self.close();
     }
 }

@@ -70,8 +70,9 @@ pub struct WorkerStore {
     index: Mutex<BlockIndex>,
     unverified: Mutex<Unverified>,
     durability: Mutex<Durability>,
-    /// Shared by writers of blocks, and exclusive while a partial output is made.
-    write_gate: RwLock<()>,
+    /// Shared by writers of blocks, and exclusive while a partial output is made. The value is
+    /// true after [`Self::close`].
+    write_gate: RwLock<bool>,
 }
 
 impl WorkerStore {
@@ -109,6 +110,10 @@ impl WorkerStore {
 
     pub fn layout(&self) -> &Arc<RequestLayout> {
         &self.layout
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.output.is_some()
     }
 
     /// Returns the ID that the first run of this request stored. A store in memory has a new one.

@@ -1,11 +1,14 @@
 //! The state directory: its paths, its lock, and the request that it belongs to.
 
 use std::fs::{self, File, Metadata};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use cep_layout::{Hash, RequestId, RequestLayout};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::error::StoreError;
@@ -17,6 +20,9 @@ use crate::io_error::IoContext;
 
 /// The version of all formats in the state directory. The request file records it.
 const FORMAT_VERSION: u32 = 1;
+/// How long a lock is waited for. A cancelled or killed transfer keeps it until its I/O has ended.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How the requested bytes are arranged in the output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,7 +128,7 @@ pub fn get_state_directory(output: &Path) -> Result<PathBuf, StoreError> {
 
 /// The exclusive right to write one output.
 ///
-/// Acquiring it destroys nothing, and dropping it removes a state directory that is still unused.
+/// Acquiring it destroys nothing, and releasing it removes a state directory that is still unused.
 #[derive(Debug)]
 pub struct OutputLock {
     pub(super) paths: StatePaths,
@@ -130,7 +136,8 @@ pub struct OutputLock {
     /// Whether the user has spelled the output as a directory.
     pub(super) has_trailing_slash: bool,
     pub(super) stored_request: Option<StoredRequest>,
-    file: File,
+    /// `None` after [`Self::release`].
+    file: Mutex<Option<File>>,
 }
 
 impl OutputLock {
@@ -152,7 +159,7 @@ impl OutputLock {
         let parent = get_parent_directory(&paths.output);
         create_directories(parent).context("create", parent)?;
         let mut lock = Self {
-            file: lock_directory(&paths)?,
+            file: Mutex::new(Some(lock_directory(&paths)?)),
             paths,
             overwrite,
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
@@ -171,37 +178,56 @@ impl OutputLock {
         self.stored_request.as_ref().filter(|_| is_renamed)
     }
 
-    /// Lets other processes use the state directory, which this one only reads from now on.
-    pub(super) fn release(&self) -> Result<(), StoreError> {
-        Ok(self
-            .file
-            .unlock()
-            .context("unlock", &self.paths.directory)?)
+    /// Lets others use the state directory, which this owner only reads from now on.
+    pub(super) fn release(&self) {
+        let Some(file) = self.file.lock().take() else {
+            return;
+        };
+        let lock_path = self.paths.get_lock_path();
+        let entries = fs::read_dir(&self.paths.directory);
+        // If the user has removed the directory, the one at its path belongs to another owner.
+        if entries.is_ok_and(|entries| entries.count() == 1)
+            && is_file_at(&file, &lock_path).unwrap_or(false)
+        {
+            // An empty state directory that stays behind is harmless.
+            let _ = fs::remove_file(lock_path);
+            let _ = fs::remove_dir(&self.paths.directory);
+        }
+        // A forked child may share the descriptor, so closing it need not end the lock.
+        let _ = file.unlock();
     }
 }
 
 impl Drop for OutputLock {
     fn drop(&mut self) {
-        let entries = fs::read_dir(&self.paths.directory);
-        if entries.is_ok_and(|entries| entries.count() == 1) && self.file.try_lock().is_ok() {
-            // An empty state directory that stays behind is harmless.
-            let _ = fs::remove_file(self.paths.get_lock_path());
-            let _ = fs::remove_dir(&self.paths.directory);
-        }
+        self.release();
     }
 }
 
 fn lock_directory(paths: &StatePaths) -> Result<File, StoreError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        if let Some(file) = try_lock_directory(paths)? {
+            return Ok(file);
+        }
+        if Instant::now() >= deadline {
+            let path = paths.output.clone();
+            return Err(StoreError::Locked { path });
+        }
+        std::thread::sleep(LOCK_POLL_INTERVAL);
+    }
+}
+
+/// The previous owner may remove the directory and the lock file between any two steps.
+fn try_lock_directory(paths: &StatePaths) -> Result<Option<File>, StoreError> {
     let lock_path = paths.get_lock_path();
     fs::create_dir_all(&paths.directory).context("create", &paths.directory)?;
-    let file = open_for_update(&lock_path)?;
-    // The previous owner may have removed the file between `open` and `try_lock`.
-    if try_lock_file(&file).context("lock", &lock_path)? && is_file_at(&file, &lock_path)? {
-        Ok(file)
-    } else {
-        let path = paths.output.clone();
-        Err(StoreError::Locked { path })
-    }
+    let file = match open_for_update(&lock_path) {
+        Err(StoreError::Io(error)) if error.cause.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let is_locked = try_lock_file(&file).context("lock", &lock_path)?;
+    Ok((is_locked && is_file_at(&file, &lock_path)?).then_some(file))
 }
 
 /// Opens `path` for reading and writing, and creates it if necessary.

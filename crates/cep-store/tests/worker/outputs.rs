@@ -217,6 +217,42 @@ fn second_writer_is_locked_out() {
 }
 
 #[test]
+fn dropped_store_leaves_the_state_directory_of_its_successor() {
+    let version = Version::generate_file(1);
+    let layout = version.select(None);
+    for is_finished in [false, true] {
+        let output = Output::new(OutputForm::Packed);
+        let first = output.open(&layout);
+        if is_finished {
+            complete(&first, &version);
+        }
+        fs::remove_dir_all(output.get_state_path("")).unwrap();
+        let _second = OutputLock::acquire(&output.path, true).unwrap();
+
+        drop(first);
+
+        assert!(output.get_state_path("lock").exists());
+    }
+}
+
+#[test]
+fn closed_store_releases_its_lock_and_writes_nothing() {
+    let version = Version::generate_file(1);
+    let (layout, output) = (version.select(None), Output::new(OutputForm::Packed));
+    let first = output.open(&layout);
+    let first_bytes = pull_segment(&first, &version, 0);
+
+    first.close();
+
+    let second = output.open(&layout);
+    assert!(pull_block(&first, &version, 1, (400..500).into()).is_err());
+    let expected = (first_bytes, layout.requested_bytes() - first_bytes);
+    assert_eq!(complete(&second, &version), expected);
+    drop(first);
+    verify_output(&output.path).unwrap();
+}
+
+#[test]
 fn partial_packed_output_has_the_held_ranges_and_a_later_run_completes_it() {
     let version = Version::generate_file(1);
     let offsets = stride_offsets(89_900, 300, 1000, 93_200);

@@ -1,6 +1,10 @@
 //! The Rust client API. The tests in `python/tests` cover its faults through the binding.
 
-use cep_peer::{ByteSelection, Client, ClientError, Config, Pattern, PeerOptions, Read};
+use std::time::Duration;
+
+use cep_peer::{
+    ByteSelection, Client, ClientError, Config, Destination, Pattern, PeerOptions, Query, Read,
+};
 
 use crate::harness::{Cluster, generate_bytes, wait_until};
 
@@ -30,6 +34,37 @@ async fn batch_has_each_result_at_the_index_of_its_read() {
     let expected_rows = [&content[999_999..][..3], &content[1_000_009..][..3]].concat();
     assert_eq!(get_bytes(2), expected_rows);
     assert!(get_bytes(3) == content);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn download_reuses_the_path_of_a_completed_or_cancelled_call() {
+    let content = generate_bytes(2, 1_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let (client, path) = (Client::new(config).unwrap(), cluster.get_path("output"));
+    let download = || {
+        let query = Query {
+            version: "ocean@v1".parse().unwrap(),
+            paths: Vec::new(),
+            patterns: Vec::new(),
+        };
+        let destination = Destination::Path {
+            path: path.clone(),
+            overwrite: false,
+            allow_partial: false,
+            has_index: false,
+        };
+        client.download(query, destination)
+    };
+
+    for timeout_ms in 0..20 {
+        let _ = tokio::time::timeout(Duration::from_millis(timeout_ms), download()).await;
+        download().await.unwrap();
+
+        assert!(std::fs::read(&path).unwrap() == content);
+        std::fs::remove_file(&path).unwrap();
+        std::fs::remove_dir_all(cluster.get_path("output.cep")).unwrap();
+    }
 }
 
 /// A read of more bytes than this is not tried directly.
