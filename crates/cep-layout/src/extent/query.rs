@@ -166,6 +166,33 @@ impl Extent {
         }
     }
 
+    /// Calls `visitor` with disjoint patterns whose union is the extent, until it fails. Each is
+    /// its first run and its (stride, count) pairs, outermost first.
+    pub fn try_for_each_pattern<E>(
+        &self,
+        visitor: &mut impl FnMut(Range<u64>, &[(u64, u64)]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.visit_patterns(&mut Vec::new(), visitor)
+    }
+
+    /// `dimensions` are those of the enclosing repeats.
+    fn visit_patterns<E>(
+        &self,
+        dimensions: &mut Vec<(u64, u64)>,
+        visitor: &mut impl FnMut(Range<u64>, &[(u64, u64)]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.iter_pieces(0).try_for_each(|piece| {
+            let Shape::Repeat(repeat) = &piece.shape else {
+                return visitor(piece.bounds(), dimensions);
+            };
+            dimensions.push((repeat.stride, repeat.count));
+            let body = repeat.body.move_to(piece.start);
+            body.visit_patterns(dimensions, visitor)?;
+            dimensions.pop();
+            Ok(())
+        })
+    }
+
     /// Iterates over the top-level runs and repeats that end after `offset`.
     pub(crate) fn iter_pieces(&self, offset: u64) -> impl Iterator<Item = Self> {
         let (whole, children) = match &self.shape {

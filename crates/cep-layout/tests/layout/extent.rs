@@ -18,6 +18,20 @@ fn assert_equivalent(extent: &Extent, bitmap: &Bitmap, rng: &mut StdRng) {
         extent.expand(0..LENGTH).bounds().unwrap_or(0..0)
     );
     assert_eq!(&round_trip(extent), extent);
+    let (mut patterns, mut byte_count) = (Vec::new(), 0);
+    let result = extent.try_for_each_pattern(&mut |run, dimensions| {
+        let length = run.end - run.start;
+        byte_count += length * dimensions.iter().map(|(_, count)| count).product::<u64>();
+        Pattern::new(run.start, length, dimensions).map(|pattern| patterns.push(pattern))
+    });
+    result.unwrap();
+    assert_eq!(
+        (
+            Bitmap::from_patterns(LENGTH, &patterns).get_ranges(),
+            byte_count
+        ),
+        (bitmap.get_ranges(), extent.byte_count())
+    );
     for _ in 0..4 {
         let window = generate_window(rng, LENGTH + 10);
         let get_offsets = |range| bitmap.iter_offsets(range);

@@ -1,12 +1,18 @@
 //! The unavailable bytes of a request. They stay symbolic, because a strided selection can have
 //! billions of runs.
 
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use cep_core::worker::{UnavailableExtent, UnavailableReason};
-use cep_layout::{Extent, RequestLayout, VersionName};
+use cep_layout::{Extent, MAX_FILE_COUNT, RequestLayout, VersionName};
 use itertools::Itertools;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
+
+/// The largest flat array that [`UnavailableRanges::write_json`] writes.
+const MAX_FLAT_JSON_BYTES: usize = 64 << 20;
+/// The most patterns that it writes instead: one for each file of the largest version.
+const MAX_JSON_PATTERN_COUNT: usize = MAX_FILE_COUNT;
 
 /// Requested bytes without a reachable, intact source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -46,8 +52,41 @@ impl UnavailableRanges {
                 reason: extent.reason,
             })
         });
-        let sorted = parts.sorted_by(|left, right| left.file.cmp(&right.file));
-        Self(sorted.collect())
+        Self::from_parts(parts.collect())
+    }
+
+    /// Unites the interleaved `parts` of one file and reason. Merging their runs into one range
+    /// would otherwise take time in proportion to the number of runs.
+    fn from_parts(mut parts: Vec<Part>) -> Self {
+        parts.sort_by(|left, right| {
+            let get_key = |part: &Part| (part.reason, part.bytes.bounds().start);
+            (&left.file, get_key(left)).cmp(&(&right.file, get_key(right)))
+        });
+        let mut united = Vec::with_capacity(parts.len());
+        let mut parts = parts.into_iter().peekable();
+        while let Some(first) = parts.next() {
+            let mut end = first.bytes.bounds().end;
+            let mut extents = vec![first.bytes.clone()];
+            while let Some(next) = parts.next_if(|next| {
+                next.file == first.file
+                    && next.reason == first.reason
+                    && next.bytes.bounds().start < end
+            }) {
+                end = end.max(next.bytes.bounds().end);
+                extents.push(next.bytes);
+            }
+            if extents.len() > 1
+                && let Ok(union) = Extent::from_extents(extents.clone())
+            {
+                extents = vec![union];
+            }
+            united.extend(extents.into_iter().map(|bytes| Part {
+                file: first.file.clone(),
+                bytes,
+                reason: first.reason,
+            }));
+        }
+        Self(united.into())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -67,6 +106,57 @@ impl UnavailableRanges {
                 .kmerge_by(|left, right| left.offset < right.offset)
                 .coalesce(merge_adjacent)
         })
+    }
+
+    /// Writes the array of all ranges if it has at most 64 MiB, and otherwise an object with strided
+    /// patterns. `docs/outputs.md` describes both.
+    pub fn write_json(&self, writer: &mut impl Write) -> io::Result<()> {
+        if self.fits_flat_json(MAX_FLAT_JSON_BYTES) {
+            Ok(serde_json::Serializer::new(writer).collect_seq(self.iter())?)
+        } else {
+            self.write_patterns(writer, MAX_JSON_PATTERN_COUNT)
+        }
+    }
+
+    fn fits_flat_json(&self, max_bytes: usize) -> bool {
+        let mut byte_count = "[".len();
+        self.iter().all(|range| {
+            let entry = serde_json::to_vec(&range).expect("a range has string keys");
+            byte_count += entry.len() + ",".len();
+            byte_count <= max_bytes
+        })
+    }
+
+    /// Files that lack the same bytes for the same reason share a group, as they share a selection.
+    fn write_patterns(&self, writer: &mut impl Write, max_pattern_count: usize) -> io::Result<()> {
+        let mut parts: Vec<&Part> = self.0.iter().collect();
+        parts.sort_by_key(|part| {
+            let bounds = part.bytes.bounds();
+            (
+                part.reason,
+                bounds.start,
+                bounds.end,
+                part.bytes.byte_count(),
+            )
+        });
+        let groups =
+            parts.chunk_by(|left, right| left.reason == right.reason && left.bytes == right.bytes);
+        let (mut remaining_count, mut is_complete) = (max_pattern_count, true);
+        write!(writer, r#"{{"cep_unavailable":1,"groups":["#)?;
+        for (index, group) in groups.enumerate() {
+            let separator = if index == 0 { "" } else { "," };
+            write!(writer, "{separator}\n{{\"files\":")?;
+            let files = group.iter().map(|part| &part.file);
+            serde_json::Serializer::new(&mut *writer).collect_seq(files)?;
+            let reason = get_reason_name(group[0].reason);
+            write!(writer, r#","reason":"{reason}","patterns":["#)?;
+            is_complete = write_extent(writer, &group[0].bytes, &mut remaining_count)?;
+            write!(writer, "]}}")?;
+            if !is_complete {
+                break;
+            }
+        }
+        writeln!(writer, "\n],\"complete\":{is_complete}}}")
     }
 
     /// Returns the subset within `extent` of `file`.
@@ -107,12 +197,41 @@ impl Part {
             file: self.file.clone(),
             offset: run.start,
             length: run.end - run.start,
-            reason: match self.reason {
-                UnavailableReason::Unreachable => "unreachable",
-                UnavailableReason::Missing => "missing",
-                UnavailableReason::Corrupt => "corrupt",
-            },
+            reason: get_reason_name(self.reason),
         })
+    }
+}
+
+fn get_reason_name(reason: UnavailableReason) -> &'static str {
+    match reason {
+        UnavailableReason::Unreachable => "unreachable",
+        UnavailableReason::Missing => "missing",
+        UnavailableReason::Corrupt => "corrupt",
+    }
+}
+
+/// Writes up to `remaining_count` patterns of `extent` as the elements of an array, and subtracts
+/// their number. Returns whether those were all.
+fn write_extent(
+    writer: &mut impl Write,
+    extent: &Extent,
+    remaining_count: &mut usize,
+) -> io::Result<bool> {
+    let mut separator = "";
+    // The error is `None` at the limit.
+    let result: Result<(), Option<io::Error>> =
+        extent.try_for_each_pattern(&mut |run, dimensions| {
+            *remaining_count = remaining_count.checked_sub(1).ok_or(None)?;
+            write!(writer, "{separator}[{},{}", run.start, run.end - run.start)?;
+            for (stride, count) in dimensions.iter().rev() {
+                write!(writer, ",{stride},{count}")?;
+            }
+            separator = ",";
+            Ok(write!(writer, "]")?)
+        });
+    match result {
+        Err(Some(error)) => Err(error),
+        result => Ok(result.is_ok()),
     }
 }
 
@@ -131,8 +250,71 @@ fn merge_adjacent(
 #[cfg(test)]
 mod tests {
     use cep_layout::Pattern;
+    use serde_json::{Value, json};
 
     use super::*;
+
+    const RUN_COUNT: u64 = 1 << 40;
+
+    /// Returns missing runs of 4 bytes, 8 bytes apart.
+    fn create_strided_part(file: &str, offset: u64, run_count: u64) -> Part {
+        let pattern = Pattern::new(offset, 4, [(8, run_count)]).unwrap();
+        Part {
+            file: file.into(),
+            bytes: Extent::from_patterns([pattern]).unwrap(),
+            reason: UnavailableReason::Missing,
+        }
+    }
+
+    fn parse_output(write: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> Value {
+        let mut bytes = Vec::new();
+        write(&mut bytes).unwrap();
+        serde_json::from_slice(&bytes).unwrap()
+    }
+
+    #[test]
+    fn interleaved_parts_merge_without_expansion() {
+        let parts = [4, 0].map(|offset| create_strided_part("a", offset, RUN_COUNT));
+        let ranges = UnavailableRanges::from_parts(parts.into());
+
+        assert_eq!(
+            parse_output(|bytes| ranges.write_json(bytes)),
+            json!([{"file": "a", "offset": 0, "length": 8 * RUN_COUNT, "reason": "missing"}])
+        );
+    }
+
+    #[test]
+    fn flat_array_is_measured_exactly() {
+        let ranges = UnavailableRanges::from_parts(vec![create_strided_part("a\"", 0, 1000)]);
+        let mut bytes = Vec::new();
+        ranges.write_json(&mut bytes).unwrap();
+
+        assert!(ranges.fits_flat_json(bytes.len()));
+        assert!(!ranges.fits_flat_json(bytes.len() - 1));
+    }
+
+    #[test]
+    fn long_list_becomes_patterns_that_files_share() {
+        let parts = [("a", 0), ("b", 4), ("c\"", 0)];
+        let parts = parts.map(|(file, offset)| create_strided_part(file, offset, RUN_COUNT));
+        let ranges = UnavailableRanges::from_parts(parts.into());
+        let create_group = |files: &[&str], patterns: Value| json!({"files": files, "reason": "missing", "patterns": patterns});
+        let first_group = create_group(&["a", "c\""], json!([[0, 4, 8, RUN_COUNT]]));
+
+        let groups = json!([
+            first_group,
+            create_group(&["b"], json!([[4, 4, 8, RUN_COUNT]]))
+        ]);
+        assert_eq!(
+            parse_output(|bytes| ranges.write_json(bytes)),
+            json!({"cep_unavailable": 1, "groups": groups, "complete": true})
+        );
+        let groups = json!([first_group, create_group(&["b"], json!([]))]);
+        assert_eq!(
+            parse_output(|bytes| ranges.write_patterns(bytes, 1)),
+            json!({"cep_unavailable": 1, "groups": groups, "complete": false})
+        );
+    }
 
     #[test]
     fn lists_the_start_of_a_trillion_interleaved_runs() {

@@ -7,7 +7,7 @@ use std::path::Path;
 use cep_peer::{ErrorKind, Summary, UnavailableRange, UnavailableRanges};
 use cep_store::files::replace_file;
 use cep_store::worker::get_state_directory;
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 
 use crate::terminal::{print_diagnostic, print_json};
 
@@ -88,12 +88,12 @@ pub fn print_summary(summary: &Summary, output: Option<&Path>) {
     });
 }
 
-/// Writes `ranges` as a JSON array, and returns the absolute path of that file.
+/// Writes all of `ranges` to a file, and returns the absolute path of that file.
 fn save_unavailable(ranges: &UnavailableRanges, output: &Path) -> Option<String> {
     let path = get_state_directory(output).ok()?.join("unavailable.json");
     let write_ranges = |file: &mut File| {
         let mut writer = BufWriter::new(file);
-        serde_json::Serializer::new(&mut writer).collect_seq(ranges.iter())?;
+        ranges.write_json(&mut writer)?;
         writer.flush()
     };
     if let Err(error) = replace_file(&path, write_ranges) {
