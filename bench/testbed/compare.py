@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-"""Run workloads and seeds on several systems alternately, and print a table of medians.
+"""Run workloads and seeds on several systems alternately, and print a summary.
 
-Arguments after `--` are passed to run.py. Exits with 1 if any run fails.
+A system is `[LABEL@]ADAPTER[:KEY=VALUE,...]`. The adapter `model` is the link model, which needs no
+root and runs on all cores. Its option `binary` is the path of `xtask`, and its other options are
+those of `xtask bench schedule`. Arguments after `--` are passed to run.py. Exits with 1 if any run
+fails.
 """
 
 from __future__ import annotations
@@ -11,21 +14,28 @@ import sys
 sys.dont_write_bytecode = True
 
 import argparse
+import hashlib
 import itertools
 import json
-import statistics
+import os
 import subprocess
-from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from dataclasses import asdict, dataclass
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
 
-import numpy as np
+from bound import Bound, compute_bound, compute_floor
+from generate import SCALES, add_rack_arguments, assign_racks, parse_rack_arguments
+from generate_extended import KINDS, build_workload
+from metrics import Metrics, compare_with_bounds, list_small_waits
+from summary import print_summary
+from workload import format_workload, load_workload
 
-from generate import SCALES
-from generate_extended import KINDS, SMALL_REQUEST_BYTES, build_workload
-from workload import Workload, count_bytes, expand_selection, format_workload
-
+DIRECTORY = Path(__file__).resolve().parent
+TARGET_DIRECTORY = DIRECTORY.parents[1] / "target"
+GENERATOR_MODULES = ("bound", "family", "generate", "generate_extended", "segments", "workload")
 # The adapter options of particular workloads, by (adapter, workload kind). See README.md.
 ADAPTER_OPTIONS = {
     ("bittorrent", "hotspot"): [
@@ -35,71 +45,88 @@ ADAPTER_OPTIONS = {
     ],
     ("bittorrent", "weak-uplink"): ["peer_timeout=120"],
 }
-MEDIAN_COLUMNS = (
-    "ratio",
-    "makespan_s",
-    "mean_wait_s",
-    "p99_wait_s",
-    "small_p99_wait_s",
-    "received_over_requested",
-    "worker_sent_fraction",
-    "mean_cpu_utilization",
-)
-
-Result = dict[str, Any]
 
 
-def build_adapter_arguments(system: str, kind: str) -> list[str]:
-    """Translate `ADAPTER` or `ADAPTER:KEY=VALUE,...` to arguments of run.py."""
-    adapter, _, option_list = system.partition(":")
-    options = [*ADAPTER_OPTIONS.get((adapter, kind), []), *filter(None, option_list.split(","))]
-    return ["--adapter", adapter, *(f"--option={option}" for option in options)]
+@dataclass(frozen=True)
+class System:
+    label: str
+    adapter: str
+    options: tuple[str, ...]
 
 
-def compute_small_request_wait(workload: Workload, completion_s: dict[str, float]) -> float | None:
-    """Return the p99 wait of the completed requests of at most SMALL_REQUEST_BYTES."""
-    waits = [
-        completion_s[worker.id] - worker.start_s
-        for worker in workload.workers
-        if worker.id in completion_s
-        and count_bytes(expand_selection(worker.selection)) <= SMALL_REQUEST_BYTES
-    ]
-    return round(float(np.percentile(waits, 99)), 3) if waits else None
+@dataclass(frozen=True)
+class Case:
+    kind: str
+    scale: str
+    seed: int
+    racks: tuple[int, float] | None
+    """The rack count and the oversubscription."""
+
+    @property
+    def name(self) -> str:
+        suffix = "-racks-{}x{:g}".format(*self.racks) if self.racks else ""
+        return f"{self.kind}-{self.scale}{suffix}"
 
 
-def run_workload(workload: Workload, run_arguments: list[str], directory: Path) -> Result:
-    """Return the metrics of run.py, or an empty result if it printed none."""
-    directory.mkdir(parents=True, exist_ok=True)
-    workload_path = directory / "workload.json"
-    workload_path.write_text(format_workload(workload))
-    script = Path(__file__).with_name("run.py")
-    command = [sys.executable, str(script), str(workload_path), f"--output-directory={directory}"]
-    output = subprocess.run([*command, *run_arguments], stdout=subprocess.PIPE, text=True).stdout
-    if not output:
+def parse_system(text: str) -> System:
+    head, _, option_list = text.partition(":")
+    label, _, adapter = head.rpartition("@")
+    return System(label or text, adapter, tuple(filter(None, option_list.split(","))))
+
+
+def parse_seeds(text: str) -> range:
+    first, _, last = text.partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
+def write_workload(cache_directory: Path, case: Case) -> Path:
+    """Return the file of `case` with its bounds, and generate it unless it is cached."""
+    sources = b"".join((DIRECTORY / f"{name}.py").read_bytes() for name in GENERATOR_MODULES)
+    directory = cache_directory / hashlib.sha256(sources).hexdigest()[:8]
+    path = directory / f"{case.name}-{case.seed}.json"
+    if not path.exists():
+        workload = build_workload(case.kind, case.scale, case.seed)
+        workload = assign_racks(workload, *case.racks) if case.racks else workload
+        bounds = {
+            "bound": asdict(compute_bound(workload)),
+            "floor": asdict(compute_floor(workload)),
+        }
+        directory.mkdir(parents=True, exist_ok=True)
+        temporary_path = path.with_suffix(f".{os.getpid()}")
+        temporary_path.write_text(json.dumps(json.loads(format_workload(workload)) | bounds))
+        temporary_path.rename(path)
+    return path
+
+
+def run_model(system: System, path: Path) -> Metrics:
+    binary, flags = str(TARGET_DIRECTORY / "release" / "xtask"), []
+    for option in system.options:
+        if option.startswith("binary="):
+            binary = option.removeprefix("binary=")
+        else:
+            flags.append(f"--{option}")
+    command = [binary, "bench", "schedule", str(path), "--list-completions", *flags]
+    if not (output := subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout):
         return {}
-    result: Result = json.loads(output)
-    completion_s = json.loads((directory / "completion_s.json").read_text())
-    unscaled_s = {host: time_s / result["slowdown"] for host, time_s in completion_s.items()}
-    result["small_p99_wait_s"] = compute_small_request_wait(workload, unscaled_s)
-    sent_bytes = result["worker_sent_bytes"] + result["holder_sent_bytes"]
-    result["worker_sent_fraction"] = round(result["worker_sent_bytes"] / max(sent_bytes, 1), 3)
+    run, document = json.loads(output), json.loads(path.read_text())
+    bound, floor = Bound(**document["bound"]), Bound(**document["floor"])
+    small_waits = list_small_waits(load_workload(path), run.pop("completion_s"))
+    return {**run, **compare_with_bounds(run, bound, floor), "small_waits_s": small_waits}
+
+
+def run_processes(
+    system: System, case: Case, path: Path, directory: Path, run_arguments: list[str]
+) -> Metrics:
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "workload.json").write_bytes(path.read_bytes())
+    options = [*ADAPTER_OPTIONS.get((system.adapter, case.kind), []), *system.options]
+    command = [
+        *(sys.executable, str(DIRECTORY / "run.py"), str(path), f"--adapter={system.adapter}"),
+        *(f"--option={option}" for option in options),
+        *(f"--output-directory={directory}", *run_arguments),
+    ]
+    result: Metrics = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout or "{}")
     return result
-
-
-def format_median(results: list[Result], column: str) -> str:
-    values = [result[column] for result in results if result.get(column) is not None]
-    return f"{statistics.median(values):.2f}" if values else "-"
-
-
-def print_table(results: dict[tuple[str, str], list[Result]]) -> None:
-    header = ["workload", "system", *MEDIAN_COLUMNS, "all ratios"]
-    rows = [header, ["---"] * len(header)]
-    for (kind, system), runs in results.items():
-        medians = [format_median(runs, column) for column in MEDIAN_COLUMNS]
-        ratios = ", ".join(f"{run['ratio']:.2f}" if run.get("ratio") else "failed" for run in runs)
-        rows.append([kind, system, *medians, ratios])
-    for row in rows:
-        print(f"| {' | '.join(row)} |")
 
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
@@ -107,34 +134,52 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("kinds", nargs="+", choices=KINDS, metavar="WORKLOAD", help=", ".join(KINDS))
-    add("--systems", nargs="+", default=["cep"], help="ADAPTER or ADAPTER:KEY=VALUE,...")
-    add("--seeds", nargs="+", type=int, default=[1])
+    add("--systems", nargs="+", type=parse_system, default=[parse_system("cep")])
+    add("--seeds", nargs="+", type=parse_seeds, default=[[1]], help="N or FIRST-LAST")
     add("--scale", choices=SCALES, default="small")
+    add_rack_arguments(parser)
+    add("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="parallel runs of the model")
+    add("--each-seed", action="store_true", help="print one row for each seed")
     add("--results", type=Path, help="a file to which each run appends one JSON line")
-    add("--output-directory", type=Path, help="keeps the workload and the logs of each run")
+    add("--output-directory", type=Path, help="keeps the workload and the logs of each real run")
+    add("--cache-directory", type=Path, default=TARGET_DIRECTORY / "workloads")
     separator_index = [*sys.argv, "--"].index("--")
-    return parser.parse_args(sys.argv[1:separator_index]), sys.argv[separator_index + 1 :]
+    arguments = parser.parse_args(sys.argv[1:separator_index])
+    arguments.racks = parse_rack_arguments(parser, arguments)
+    return arguments, sys.argv[separator_index + 1 :]
 
 
 def main() -> int:
     arguments, run_arguments = parse_arguments()
-    results: dict[tuple[str, str], list[Result]] = defaultdict(list)
-    runs = itertools.product(arguments.kinds, arguments.seeds, enumerate(arguments.systems))
-    for kind, seed, (system_index, system) in runs:
-        with TemporaryDirectory(prefix="compare-") as temporary_directory:
-            directory = arguments.output_directory or Path(temporary_directory)
-            result = run_workload(
-                build_workload(kind, arguments.scale, seed),
-                [*build_adapter_arguments(system, kind), *run_arguments],
-                directory / f"{kind}-{seed}-{system_index}",
-            )
-        results[kind, system].append(result)
-        print(f"{kind} seed={seed} {system}: ratio={result.get('ratio')}", file=sys.stderr)
+    cases = [
+        Case(kind, arguments.scale, seed, arguments.racks)
+        for kind, seed in itertools.product(arguments.kinds, itertools.chain(*arguments.seeds))
+    ]
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        write = partial(write_workload, arguments.cache_directory)
+        paths = dict(zip(cases, executor.map(write, cases), strict=True))
+        predictions = {
+            (case, system): executor.submit(run_model, system, paths[case])
+            for case, system in itertools.product(cases, arguments.systems)
+            if system.adapter == "model"
+        }
+    runs = []
+    for case, (system_index, system) in itertools.product(cases, enumerate(arguments.systems)):
+        if system.adapter == "model":
+            run = predictions[case, system].result()
+        else:
+            with ExitStack() as stack:
+                parent = arguments.output_directory or stack.enter_context(TemporaryDirectory())
+                directory = Path(parent) / f"{case.kind}-{case.seed}-{system_index}"
+                run = run_processes(system, case, paths[case], directory, run_arguments)
+            print(f"{case.name}:{case.seed} {system.label} {run.get('ratio')}", file=sys.stderr)
+        runs.append({**run, "workload": case.name, "seed": case.seed, "system": system.label})
         if arguments.results:
             with arguments.results.open("a") as file:
-                print(json.dumps({"system": system, "seed": seed, **result}), file=file)
-    print_table(results)
-    return 0 if all(run.get("ratio") for runs in results.values() for run in runs) else 1
+                print(json.dumps(runs[-1]), file=file)
+    print_summary(runs, arguments.each_seed)
+    print(f"\nWorkloads: {paths[cases[0]].parent}", file=sys.stderr)
+    return 0 if all(run.get("ratio") for run in runs) else 1
 
 
 if __name__ == "__main__":

@@ -55,7 +55,7 @@ pub struct Arguments {
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Duration,
     /// How long a worker relays after it has completed.
-    #[arg(long, default_value = "86400s")]
+    #[arg(long, default_value = "0")]
     linger: String,
     /// Divides the rates and multiplies the times of the workload.
     #[arg(long, default_value_t = 1.0)]
