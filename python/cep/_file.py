@@ -3,9 +3,10 @@
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from typing import Any
 
 from fsspec.caching import BaseCache, register_cache
-from fsspec.spec import AbstractBufferedFile
+from fsspec.spec import AbstractBufferedFile, make_instance
 
 from cep.errors import UnavailableError
 
@@ -115,6 +116,12 @@ class CepFile(AbstractBufferedFile):
             content = self.cache._fetch(start, end) if start < end else b""
         self.loc = start + len(content)
         return content
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # The inherited method opens the file again, which fails without a cluster.
+        cache_type = SmallReadCache.name if self.cache is None else self.cache.name
+        options = {"block_size": self.blocksize, "cache_type": cache_type, "size": self.size}
+        return make_instance, (type(self), (self.fs, self.path), options), {"loc": self.loc}
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         content: bytes = self.fs.cat_file(self.path, start, end)

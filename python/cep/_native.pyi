@@ -27,6 +27,7 @@ class CompletionQueue:
 @final
 class Client:
     def __new__(cls, config_path: _Path) -> Client: ...
+    def get_authority(self) -> bytes: ...
     def publish(
         self,
         version: str,

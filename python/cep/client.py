@@ -1,11 +1,15 @@
 """The blocking client: publish, seal, list, and read into memory or to a file."""
 
+import hashlib
+import os
 from collections.abc import Iterable
+from functools import cached_property
 from os.path import expanduser
 from typing import NamedTuple
 
 from cep import _native
 from cep._arguments import (
+    CONFIG_VARIABLE,
     PathArgument,
     Pattern,
     build_pattern_read,
@@ -68,14 +72,40 @@ class Client:
 
     A URL is `cep://NAME@VERSION/path`, where the protocol is optional. Methods release the GIL,
     and `KeyboardInterrupt` cancels them. A client can be shared by threads, pickled and forked.
+    An unpickled client uses `config` or else `$CEP_CONFIG`, whichever belongs to its cluster.
     """
 
     def __init__(self, config: PathArgument | None = None) -> None:
         self.config = find_config(config)
-        self.binding = _native.Client(self.config)
+        self.binding = self._create_binding(self.config)
+        self._cluster_id = _compute_cluster_id(self.binding)
 
-    def __reduce__(self) -> tuple[type["Client"], tuple[str]]:
-        return type(self), (self.config,)
+    def _create_binding(self, config: str) -> _native.Client:
+        return _native.Client(config)
+
+    def __getstate__(self) -> dict[str, object]:
+        return {name: value for name, value in vars(self).items() if name != "binding"}
+
+    @cached_property
+    def binding(self) -> _native.Client:
+        """The binding of an unpickled client, which is created on first use.
+
+        Unpickling must not fail: dask also does it in a scheduler that has no configuration.
+        """
+        failures = []
+        for config in filter(None, dict.fromkeys([self.config, os.environ.get(CONFIG_VARIABLE)])):
+            try:
+                binding = self._create_binding(find_config(config))
+            except InvalidRequestError as error:
+                failures.append(str(error))
+                continue
+            if _compute_cluster_id(binding) == self._cluster_id:
+                return binding
+            failures.append(f"{config} belongs to another cluster")
+        raise InvalidRequestError(
+            f"this process has no configuration for the cluster of an unpickled client "
+            f"({'; '.join(failures)}); set {CONFIG_VARIABLE} in its environment"
+        )
 
     def __repr__(self) -> str:
         return f"cep.Client({self.config!r})"
@@ -181,3 +211,7 @@ class Client:
     def get_statistics(self) -> Statistics:
         """Returns the traffic that reads into memory have caused so far."""
         return Statistics(*self.binding.get_statistics())
+
+
+def _compute_cluster_id(binding: _native.Client) -> str:
+    return hashlib.sha256(binding.get_authority()).hexdigest()

@@ -17,6 +17,7 @@ from typing import Any, NoReturn
 from fsspec.asyn import AsyncFileSystem, get_loop
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.config import conf as fsspec_settings
+from fsspec.spec import make_instance
 
 from cep._arguments import (
     NativeRead,
@@ -54,9 +55,25 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
 
     protocol = "cep"
 
-    def __init__(self, config: PathArgument | None = None, **options: Any) -> None:
+    def __init__(
+        self,
+        config: PathArgument | None = None,
+        *,
+        _client_state: dict[str, object] | None = None,
+        **options: Any,
+    ) -> None:
         super().__init__(**options)
-        self.client = Client(config)
+        if _client_state is None:
+            self.client = Client(config)
+        else:
+            self.client = Client.__new__(Client)
+            vars(self.client).update(_client_state)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # As an option, the client's state is part of the key of the instance cache, so all copies
+        # in one process share their connections.
+        options = {**self.storage_options, "_client_state": self.client.__getstate__()}
+        return make_instance, (type(self), (), options)
 
     @property
     def loop(self) -> asyncio.AbstractEventLoop | None:

@@ -3,11 +3,13 @@
 import asyncio
 import multiprocessing
 import pickle
+import shutil
 import signal
 import subprocess
 import sys
 import textwrap
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -61,6 +63,30 @@ def test_pickles_keep_their_configuration(
     filesystem, file, client = pickle.loads(pickled)
     assert filesystem.cat_file(url, 10, 15) == file.read(5) == client.read(url, 10, 15)
     assert client.read(url, 10, 15) == content[10:15]
+
+
+def test_unpickled_objects_find_a_configuration_of_their_cluster(
+    cluster: LocalCluster, own_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    url = f"{own_cluster.publish_files({'a': b'content'})}/a"
+    config = Path(shutil.copy(own_cluster.config, own_cluster.directory / "client.toml"))
+    filesystem = cep.CepFileSystem(config)
+    pickled = pickle.dumps((filesystem, filesystem.open(url), filesystem.client))
+    config.unlink()
+
+    # A dask scheduler passes the objects on without any configuration.
+    monkeypatch.delenv("CEP_CONFIG")
+    filesystem, file, client = pickle.loads(pickle.dumps(pickle.loads(pickled)))
+    assert pickle.loads(pickled)[0] is filesystem
+    with pytest.raises(cep.InvalidRequestError, match="client.toml.*set CEP_CONFIG"):
+        file.read()
+    monkeypatch.setenv("CEP_CONFIG", str(cluster.config))
+    with pytest.raises(cep.InvalidRequestError, match="belongs to another cluster"):
+        client.read(url)
+
+    shutil.copy(cluster.config, config)
+    monkeypatch.setenv("CEP_CONFIG", str(own_cluster.config))
+    assert filesystem.cat_file(url) == file.read() == client.read(url) == b"content"
 
 
 @pytest.mark.parametrize(("name", "engine"), [("data.zarr", "zarr"), ("data.nc", "h5netcdf")])

@@ -41,6 +41,12 @@ impl Client {
         })
     }
 
+    /// Returns the certificate of the cluster's authority, in DER.
+    fn get_authority(&self) -> PyResult<Vec<u8>> {
+        let certificate = self.config.parse_authority().map_err(reject_argument)?;
+        Ok(certificate.to_vec())
+    }
+
     #[expect(
         clippy::too_many_arguments,
         reason = "these are the options of `cep publish`"
