@@ -4,7 +4,7 @@
 #
 # PATH has the size of the whole variable, with this rank's tile at its final offsets: a sparse file
 # on the rank's local disk, or the file that all ranks wrote with MPI-IO. A node must run on each
-# host. The version becomes readable only when `cep seal` has found every byte:
+# host. The version becomes readable only when `cep seal` has found every rank and every byte:
 #
 #   export CEP_CONFIG=~/.config/cep/publisher.toml
 #   mpirun examples/mpi_publish.sh ocean@v1 /scratch/thetao.bin /var/lib/cep-node 50 360 720
@@ -22,4 +22,4 @@ row_count=$((depth_count * latitude_count))
 # One CSV row describes the tile: offset, length, stride, count.
 echo "$((first_column * 4)),$(((end_column - first_column) * 4)),$row_bytes,$row_count" |
     cep publish "$version" "$path" --node "$node_directory" --selection - \
-        --file-size "$((row_count * row_bytes))"
+        --file-size "$((row_count * row_bytes))" --part "$rank/$rank_count"

@@ -37,9 +37,15 @@ class Client:
         offset: int | None,
         file_size: int | None,
         patterns: list[_Pattern] | None,
+        part: str | None,
+        follow_external_links: bool,
     ) -> Operation[tuple[int, int, bool, int]]: ...
     def seal(
-        self, version: str, expected_file_count: int | None, expected_byte_count: int | None
+        self,
+        version: str,
+        expected_file_count: int | None,
+        expected_byte_count: int | None,
+        is_dry_run: bool,
     ) -> Operation[_Seal]: ...
     def list_versions(self) -> Operation[list[tuple[str, _Seal | None]]]: ...
     def list_directory(

@@ -120,6 +120,8 @@ class Client:
         offset: int | None = None,
         file_size: int | None = None,
         patterns: Iterable[Pattern] | None = None,
+        part: tuple[int, int] | None = None,
+        follow_external_links: bool = False,
     ) -> Publication:
         """Adds the file or directory `path` to `version` in place, like `cep publish`.
 
@@ -131,11 +133,22 @@ class Client:
             offset: The offset of the first byte of `path` in the whole file.
             file_size: The size of the whole file. `offset` requires it.
             patterns: The ranges of `path` that are valid.
+            part: `(index, count)` of this publisher, from 0. `seal` then requires every index.
+            follow_external_links: Whether the symbolic links of a directory may lead to files
+                outside it. Every reader can then read those.
         """
         selection = None if patterns is None else convert_patterns(patterns)
         path, node_directory = expanduser(path), expanduser(node_directory)
         operation = self.binding.publish(
-            version, path, node_directory, file_name, offset, file_size, selection
+            version,
+            path,
+            node_directory,
+            file_name,
+            offset,
+            file_size,
+            selection,
+            None if part is None else "/".join(map(str, part)),
+            follow_external_links,
         )
         return Publication(*operation.wait())
 
@@ -145,9 +158,10 @@ class Client:
         *,
         expected_file_count: int | None = None,
         expected_byte_count: int | None = None,
+        dry_run: bool = False,
     ) -> Version:
-        """Checks the parts of `version`, and makes it readable and immutable."""
-        operation = self.binding.seal(version, expected_file_count, expected_byte_count)
+        """Checks the parts of `version`, and unless `dry_run` makes it readable and immutable."""
+        operation = self.binding.seal(version, expected_file_count, expected_byte_count, dry_run)
         return Version(version, *operation.wait())
 
     def list_versions(self) -> list[Version]:

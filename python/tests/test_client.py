@@ -30,6 +30,24 @@ def test_publishes_seals_and_lists(cluster: LocalCluster) -> None:
     assert client.read(f"{version}/d/b") == b""
 
 
+def test_seal_requires_every_part(cluster: LocalCluster) -> None:
+    client, version = cluster.client, cluster.create_version_name()
+    node_directory = cluster.get_node_directory(0)
+    first, second = cluster.write_files({"a": b"1"}), cluster.write_files({"b": b"2"})
+    (second / "link").symlink_to(first / "a")
+    client.publish(version, first, node_directory, part=(0, 2))
+    with pytest.raises(cep.InvalidRequestError, match="symbolic link"):
+        client.publish(version, second, node_directory, part=(1, 2))
+    with pytest.raises(cep.InvalidRequestError, match="part 1/2 is missing"):
+        client.seal(version)
+
+    client.publish(version, second, node_directory, part=(1, 2), follow_external_links=True)
+    expected = client.seal(version, dry_run=True)
+
+    assert Version(version) in client.list_versions()
+    assert client.seal(version, expected_file_count=3) == expected
+
+
 def test_one_version_name_has_one_content(cluster: LocalCluster, content: bytes) -> None:
     version, node_directory = cluster.publish_files({"a": content}), cluster.get_node_directory(1)
     changed = content[:-1] + bytes([content[-1] ^ 1])

@@ -1,5 +1,7 @@
 //! The replicated state machine: every replica applies the same commands in log order.
 
+mod format_1;
+
 use cep_layout::PeerId;
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand, UnixSeconds};
@@ -8,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::Catalog;
 use crate::nodes::NodeTable;
 use crate::requests::RequestTable;
+pub use format_1::ClusterStateV1;
 
 /// Everything that survives a scheduler failure. Its serialization is the Raft snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]

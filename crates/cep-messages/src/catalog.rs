@@ -11,7 +11,7 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::publication::{PublicationId, Task, TaskId, TaskResult, UnservedBytes};
+use crate::publication::{PartNumber, PublicationId, Task, TaskId, TaskResult, UnservedBytes};
 
 /// The limit of the paths in one [`CatalogCall::Resolve`].
 pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
@@ -172,6 +172,7 @@ pub struct PublishRequest {
     pub publication: PublicationId,
     /// Describes the published path. A later publication of the same source supersedes this one.
     pub source: String,
+    pub part: Option<PartNumber>,
 }
 
 /// The conditions of a seal.
@@ -183,6 +184,8 @@ pub struct SealOptions {
     pub expected_byte_count: Option<u64>,
     /// Leave out the parts of unreachable nodes and lost publications, instead of failing.
     pub ignore_lost_parts: bool,
+    /// Run every check and return the result, but leave the version open.
+    pub is_dry_run: bool,
 }
 
 /// The state of a version, as one node needs to know it.
@@ -235,5 +238,13 @@ pub enum CatalogCommand {
     Remove {
         name: VersionName,
         nonce: u64,
+    },
+    /// Like [`Self::AddPublication`], and makes the seal require all `part.count()` parts.
+    AddNumberedPublication {
+        version: VersionId,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
+        part: PartNumber,
     },
 }

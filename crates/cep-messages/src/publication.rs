@@ -4,6 +4,7 @@
 //! idempotent, because a new leader starts over.
 
 use std::fmt;
+use std::str::FromStr;
 
 use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,57 @@ pub struct PublicationId(pub u64);
 impl fmt::Display for PublicationId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// The `INDEX/COUNT` of `cep publish --part`. A seal requires a publication for every index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(u32, u32)")]
+pub struct PartNumber {
+    index: u32,
+    count: u32,
+}
+
+impl PartNumber {
+    /// The index, from 0 to `count - 1`.
+    pub fn index(self) -> u32 {
+        self.index
+    }
+
+    pub fn count(self) -> u32 {
+        self.count
+    }
+}
+
+impl TryFrom<(u32, u32)> for PartNumber {
+    type Error = String;
+
+    fn try_from((index, count): (u32, u32)) -> Result<Self, String> {
+        if index >= count {
+            return Err(format!(
+                "part index {index} is not below the part count {count}; indexes start at 0"
+            ));
+        }
+        Ok(Self { index, count })
+    }
+}
+
+impl FromStr for PartNumber {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let numbers = text
+            .split_once('/')
+            .and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+        numbers
+            .ok_or_else(|| format!("invalid part {text:?}, expected INDEX/COUNT such as 0/4"))?
+            .try_into()
+    }
+}
+
+impl fmt::Display for PartNumber {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.index, self.count)
     }
 }
 

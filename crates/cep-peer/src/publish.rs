@@ -55,12 +55,14 @@ pub(crate) async fn publish(
     } = options;
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
+    let part = source.part;
     let staged = stage_publication(directory, source).await?;
     let request = PublishRequest {
         name,
         node,
         publication: staged.id,
         source: staged.description.clone(),
+        part,
     };
     let unserved = match client.call_catalog(CatalogCall::Publish(request)).await? {
         CatalogReply::Replicated(unserved) => Some(unserved),

@@ -61,6 +61,8 @@ impl Client {
         offset: Option<u64>,
         file_size: Option<u64>,
         patterns: Option<Vec<PatternFields>>,
+        part: Option<&str>,
+        follow_external_links: bool,
     ) -> PyResult<Operation> {
         let client = self.get_client(py)?;
         let options = PublishOptions {
@@ -72,6 +74,8 @@ impl Client {
                 offset,
                 file_size,
                 selection: patterns.map(build_unnamed_patterns).transpose()?,
+                part: part.map(str::parse).transpose().map_err(reject_argument)?,
+                follow_external_links,
             },
         };
         Ok(Operation::new(async move {
@@ -91,11 +95,13 @@ impl Client {
         version: &str,
         expected_file_count: Option<u64>,
         expected_byte_count: Option<u64>,
+        is_dry_run: bool,
     ) -> PyResult<Operation> {
         let (client, version) = (self.get_client(py)?, parse_version(version)?);
         let options = SealOptions {
             expected_file_count,
             expected_byte_count,
+            is_dry_run,
             ..SealOptions::default()
         };
         Ok(Operation::new(async move {

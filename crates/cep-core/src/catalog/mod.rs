@@ -5,6 +5,7 @@
 //! command commits the digest. All large values are shared, so a clone for a snapshot is cheap.
 
 mod assembly;
+mod format_1;
 mod listing;
 mod open;
 mod seal_error;
@@ -23,7 +24,8 @@ use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 pub use assembly::{Assembly, Inventory};
-pub use open::{OpenVersion, SealedContent};
+pub(crate) use format_1::CatalogV1;
+pub use open::{OpenVersion, RecordedPublication, SealedContent};
 pub use seal_error::SealError;
 
 /// The limit of the open and sealed versions of a cluster.
@@ -65,8 +67,27 @@ impl Catalog {
                 version,
                 node,
                 source,
-                publication,
+                publication: id,
             } => {
+                let publication = RecordedPublication { id, part: None };
+                self.get_open_mut(version)?.add_publication(
+                    log_index,
+                    node,
+                    source,
+                    publication,
+                )?;
+            }
+            CatalogCommand::AddNumberedPublication {
+                version,
+                node,
+                source,
+                publication: id,
+                part,
+            } => {
+                let publication = RecordedPublication {
+                    id,
+                    part: Some(part),
+                };
                 self.get_open_mut(version)?.add_publication(
                     log_index,
                     node,

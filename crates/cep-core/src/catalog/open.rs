@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
-use cep_layout::{Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, Placement, VersionName};
-use cep_messages::publication::{PublicationId, TaskId};
+use cep_layout::{
+    Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, Placement, RangeSet, VersionName,
+};
+use cep_messages::publication::{PartNumber, PublicationId, TaskId};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
+
+use super::SealError;
 
 /// The limit of the distinct sources that one node publishes into one version.
 const MAX_SOURCE_COUNT: usize = 100_000;
@@ -20,6 +24,13 @@ pub struct SealedContent {
     pub placement: Arc<Placement>,
 }
 
+/// A publication that the log has acknowledged.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RecordedPublication {
+    pub id: PublicationId,
+    pub part: Option<PartNumber>,
+}
+
 /// A version before its seal.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OpenVersion {
@@ -28,9 +39,11 @@ pub struct OpenVersion {
     pub revision: u64,
     /// The latest acknowledged publication of each source on each node. A seal looks for all of
     /// them, so a node with an old disk cannot silently drop files from the version.
-    pub publications: BTreeMap<NodeId, Arc<BTreeMap<String, PublicationId>>>,
-    attempt: TaskId,
-    chunks: BTreeMap<u32, Arc<[u8]>>,
+    pub publications: BTreeMap<NodeId, Arc<BTreeMap<String, RecordedPublication>>>,
+    /// The count of all numbered parts, once one has been published.
+    part_count: Option<u32>,
+    pub(super) attempt: TaskId,
+    pub(super) chunks: BTreeMap<u32, Arc<[u8]>>,
     /// What `chunks` decode to, if this replica has that value anyway.
     #[serde(skip)]
     offered_content: OnceLock<Weak<SealedContent>>,
@@ -42,6 +55,7 @@ impl OpenVersion {
             name,
             revision,
             publications: BTreeMap::new(),
+            part_count: None,
             attempt: TaskId::default(),
             chunks: BTreeMap::new(),
             offered_content: OnceLock::new(),
@@ -67,13 +81,43 @@ impl OpenVersion {
         Some(content)
     }
 
+    /// Fails unless every numbered part is among `publications`.
+    pub fn check_numbered_parts<'a>(
+        &self,
+        publications: impl IntoIterator<Item = &'a RecordedPublication>,
+    ) -> Result<(), SealError> {
+        let count = self.part_count.unwrap_or(0);
+        let parts = publications
+            .into_iter()
+            .filter_map(|recorded| recorded.part);
+        let indexes = parts.map(|part| u64::from(part.index()));
+        let present: RangeSet = indexes.map(|index| index..index + 1).collect();
+        let mut error = SealError::default();
+        for missing in RangeSet::from(0..u64::from(count)).subtract(&present) {
+            error.add_problem(match (missing.start, missing.end - 1) {
+                (first, last) if first == last => format!("part {first}/{count} is missing"),
+                (first, last) => format!("parts {first}/{count} to {last}/{count} are missing"),
+            });
+        }
+        error.into_result()
+    }
+
     pub(super) fn add_publication(
         &mut self,
         log_index: u64,
         node: NodeId,
         source: String,
-        publication: PublicationId,
+        publication: RecordedPublication,
     ) -> Result<(), CallError> {
+        if let (Some(part), Some(count)) = (publication.part, self.part_count)
+            && part.count() != count
+        {
+            return Err(CallError::Invalid(format!(
+                "cannot publish part {part}: the earlier parts of {0} have the count {count}; to \
+                 start over, run `cep rm {0}`",
+                self.name
+            )));
+        }
         if source.len() > MAX_SOURCE_BYTES {
             return Err(CallError::Invalid(format!(
                 "source description of {} bytes exceeds the limit of {MAX_SOURCE_BYTES}",
@@ -89,6 +133,7 @@ impl OpenVersion {
             )));
         }
         sources.insert(source, publication);
+        self.part_count = self.part_count.or(publication.part.map(PartNumber::count));
         self.revision = log_index;
         Ok(())
     }

@@ -316,7 +316,7 @@ fn assembly_reports_every_incomplete_file_and_unexpected_totals() {
     let options = SealOptions {
         expected_file_count: Some(3),
         expected_byte_count: Some(9),
-        ignore_lost_parts: false,
+        ..SealOptions::default()
     };
     assert_eq!(
         assemble(parts, options).err().unwrap().to_string(),
@@ -357,4 +357,29 @@ fn commit_uses_the_manifest_that_was_decoded_before_it() {
 
     let sealed = catalog.get_sealed(version).unwrap();
     assert!(Arc::ptr_eq(&sealed.manifest, &prepared.manifest));
+}
+
+#[test]
+fn snapshot_keeps_the_numbered_parts() {
+    let mut log = Log::default();
+    log.apply(CatalogCommand::Open { name: get_name() })
+        .unwrap();
+    let (version, node) = (VersionId(1), NodeId(1));
+    let mut publish = |part: &str| {
+        log.apply(CatalogCommand::AddNumberedPublication {
+            version,
+            node,
+            source: part.into(),
+            publication: PublicationId(1),
+            part: part.parse().unwrap(),
+        })
+    };
+    publish("1/4294967295").unwrap();
+    assert_error(publish("0/2"), "count 4294967295");
+
+    let open = log.catalog.get_open(version).unwrap();
+    assert_error(
+        open.check_numbered_parts(open.publications[&node].values()),
+        "part 0/4294967295 is missing; parts 2/4294967295 to 4294967294/4294967295 are missing",
+    );
 }

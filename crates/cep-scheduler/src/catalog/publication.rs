@@ -73,6 +73,7 @@ impl CatalogService {
             node,
             publication,
             source,
+            part,
             ..
         } = request;
         let adoption = self
@@ -85,11 +86,20 @@ impl CatalogService {
             )
             .await;
         adoption.map_err(|error| self.convert_task_error(node, error))?;
-        self.propose(CatalogCommand::AddPublication {
-            version,
-            node,
-            source,
-            publication,
+        self.propose(match part {
+            None => CatalogCommand::AddPublication {
+                version,
+                node,
+                source,
+                publication,
+            },
+            Some(part) => CatalogCommand::AddNumberedPublication {
+                version,
+                node,
+                source,
+                publication,
+                part,
+            },
         })
         .await
     }

@@ -8,12 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 
-use cep_core::catalog::{Assembly, Inventory, OpenVersion, SealError, SealedContent};
+use cep_core::catalog::{
+    Assembly, Inventory, OpenVersion, RecordedPublication, SealError, SealedContent,
+};
 use cep_layout::{
     Extent, Hash, MAX_MANIFEST_PIECE_BYTES, NodeId, VersionId, VersionInfo, VersionName,
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply, SealOptions};
-use cep_messages::publication::{PartIndex, PartPage, PublicationId, Task, TaskOutput};
+use cep_messages::publication::{PartIndex, PartPage, Task, TaskOutput};
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -48,6 +50,12 @@ impl CatalogService {
         };
         let content = self.assemble_content(version, &open, options).await;
         let content = content.map_err(|error| describe_failure(name, error))?;
+        let digest = content.manifest.digest();
+        self.raft
+            .read(|state| state.catalog.check_name_reuse(name, &digest))?;
+        if options.is_dry_run {
+            return Ok(content.manifest.get_version_info(version, name.clone()));
+        }
         let holders = content.placement.list_holders();
         let info = self.commit_content(version, &open, content).await?;
         tracing::info!(version = %name, info.file_count, info.byte_count, "sealed");
@@ -84,6 +92,9 @@ impl CatalogService {
         open: &OpenVersion,
         options: SealOptions,
     ) -> Result<Vec<Inventory>, SealError> {
+        // This check needs no node, so a seal that comes too early fails at once.
+        let recorded = open.publications.values();
+        open.check_numbered_parts(recorded.flat_map(|sources| sources.values()))?;
         let inventories = open
             .publications
             .iter()
@@ -94,18 +105,27 @@ impl CatalogService {
                     Err(TaskError::Unreachable) if options.ignore_lost_parts => PartPage::default(),
                     Err(error) => return Err(self.describe_task_error(node, &error)),
                 };
-                match find_lost_source(expected, &page.publications) {
-                    Some(source) if !options.ignore_lost_parts => Err(format!(
+                let actual: BTreeSet<_> = page.publications.iter().collect();
+                let (present, lost): (Vec<_>, Vec<_>) = expected
+                    .iter()
+                    .partition(|(_, publication)| actual.contains(&publication.id));
+                if let Some((source, _)) = lost.first().filter(|_| !options.ignore_lost_parts) {
+                    return Err(format!(
                         "{label} has lost the publication of {source}; publish it again"
-                    )),
-                    _ => Ok(Inventory {
-                        node,
-                        label,
-                        parts: page.parts,
-                    }),
+                    ));
                 }
+                let parts = page.parts;
+                Ok((Inventory { node, label, parts }, present))
             });
-        SealError::collect_results(join_all(inventories).await)
+        let results = SealError::collect_results(join_all(inventories).await)?;
+        let (inventories, present): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        open.check_numbered_parts(
+            present
+                .iter()
+                .flatten()
+                .map(|&(_, publication)| publication),
+        )?;
+        Ok(inventories)
     }
 
     /// Returns the parts of the `recorded` publications of `node`, all pages as one.
@@ -113,9 +133,9 @@ impl CatalogService {
         &self,
         version: VersionId,
         node: NodeId,
-        recorded: &BTreeMap<String, PublicationId>,
+        recorded: &BTreeMap<String, RecordedPublication>,
     ) -> Result<PartPage, TaskError> {
-        let recorded = recorded.values().copied().collect();
+        let recorded = recorded.values().map(|recorded| recorded.id).collect();
         self.run_task(node, Task::RetainPublications { version, recorded })
             .await?;
         let mut all = PartPage::default();
@@ -163,8 +183,6 @@ impl CatalogService {
         content: SealedContent,
     ) -> Result<VersionInfo, CallError> {
         let digest = content.manifest.digest();
-        self.raft
-            .read(|state| state.catalog.check_name_reuse(&open.name, &digest))?;
         let content = Arc::new(content);
         let shared_content = content.clone();
         let encoding = run_blocking(move || cep_messages::encode(&shared_content)).await;
@@ -210,18 +228,6 @@ impl CatalogService {
 
 fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {
     CallError::Invalid(format!("cannot seal {name}, which stays open: {cause}"))
-}
-
-/// Returns a source whose acknowledged publication is not among the `actual` ones of its node.
-fn find_lost_source<'a>(
-    expected: &'a BTreeMap<String, PublicationId>,
-    actual: &[PublicationId],
-) -> Option<&'a String> {
-    let actual: BTreeSet<_> = actual.iter().collect();
-    let lost = expected
-        .iter()
-        .find(|(_, publication)| !actual.contains(publication));
-    lost.map(|(source, _)| source)
 }
 
 /// Returns how many of `queries` go into one task.

@@ -8,6 +8,7 @@ use cep_layout::{
     Extent, LayoutError, MAX_FILE_BYTES, MAX_FILE_COUNT, NamedPattern, Pattern, trim_path,
     validate_file_name,
 };
+use cep_messages::publication::PartNumber;
 use walkdir::{DirEntry, WalkDir};
 
 use super::error::HolderError;
@@ -29,6 +30,10 @@ pub struct PublicationSource {
     pub file_size: Option<u64>,
     /// The valid ranges, by their offsets in `path`. For a directory, each names its file.
     pub selection: Option<Vec<NamedPattern>>,
+    /// The number of this publication among those of several publishers.
+    pub part: Option<PartNumber>,
+    /// Whether a directory's symbolic links may lead to files outside it.
+    pub follow_external_links: bool,
 }
 
 /// The published bytes of one file.
@@ -117,15 +122,19 @@ impl PublicationSource {
         let mut selected = self.selection.as_deref().map(group_by_file).transpose()?;
         let prefix = trim_path(self.file_name.as_deref().unwrap_or_default());
         let excluded = excluded.canonicalize().context("resolve", excluded)?;
-        let entries = WalkDir::new(root).follow_links(true).into_iter();
-        let (mut files, mut external_links) = (Vec::new(), Vec::new());
-        for entry in entries.filter_entry(|entry| entry.path() != excluded) {
+        let mut entries = WalkDir::new(root).follow_links(true).into_iter();
+        let mut files = Vec::new();
+        // The canonical path of each ancestor of the current entry, by depth.
+        let mut ancestors = Vec::new();
+        while let Some(entry) = entries.next() {
             let entry = entry.map_err(describe_walk_error)?;
-            let path = resolve_link(&entry)?;
-            if entry.path_is_symlink() && !path.starts_with(root) {
-                external_links.push((entry.path().to_owned(), path.clone()));
-            }
+            ancestors.truncate(entry.depth());
+            let path = resolve_links(&entry, ancestors.last())?;
             if entry.file_type().is_dir() {
+                if path == excluded {
+                    entries.skip_current_dir();
+                }
+                ancestors.push(path);
                 continue;
             }
             let relative = convert_to_text(
@@ -138,6 +147,13 @@ impl PublicationSource {
                 Some(None) => continue,
                 patterns => patterns.flatten(),
             };
+            if !path.starts_with(root) && !self.follow_external_links {
+                return Err(create_input_error(format!(
+                    "{:?} leads through a symbolic link to {path:?}, outside {root:?}; remove the \
+                     link, or pass --follow-external-links to let every reader read such files",
+                    entry.path()
+                )));
+            }
             let name = format!("{prefix}/{relative}")
                 .trim_start_matches('/')
                 .to_owned();
@@ -162,13 +178,6 @@ impl PublicationSource {
                 "directory {root:?} contains no file to publish"
             )));
         }
-        if let Some((link, target)) = external_links.first() {
-            tracing::warn!(
-                link_count = external_links.len(),
-                "publishing the targets of symbolic links that leave {root:?}, such as {link:?} to \
-                 {target:?}"
-            );
-        }
         Ok(files)
     }
 
@@ -192,6 +201,9 @@ impl PublicationSource {
                 .collect();
             let digest = blake3::hash(&cep_messages::encode(&extents)).to_hex();
             description += &format!(" with selection {}", &digest[..16]);
+        }
+        if let Some(part) = self.part {
+            description += &format!(" as part {part}");
         }
         description
     }
@@ -233,14 +245,12 @@ impl ScannedFile {
     }
 }
 
-/// Returns the path of `entry`, or of its target if it is a symbolic link. The target may be on
-/// another file system, which then has to be synced, and the link may be redirected later.
-fn resolve_link(entry: &DirEntry) -> Result<PathBuf, IoError> {
-    let path = entry.path();
-    if entry.path_is_symlink() {
-        path.canonicalize().context("resolve", path)
-    } else {
-        Ok(path.to_owned())
+/// Returns the canonical path of `entry`, given that of its `parent`. The target of a link may be
+/// on another file system, which then has to be synced, and the link may be redirected later.
+fn resolve_links(entry: &DirEntry, parent: Option<&PathBuf>) -> Result<PathBuf, IoError> {
+    match parent {
+        Some(parent) if !entry.path_is_symlink() => Ok(parent.join(entry.file_name())),
+        _ => entry.path().canonicalize().context("resolve", entry.path()),
     }
 }
 

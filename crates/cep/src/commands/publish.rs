@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use cep_layout::{VersionName, parse_size};
+use cep_messages::publication::PartNumber;
 use cep_peer::{Client, PublicationSource, PublishOptions};
 
 use crate::arguments::{ConfigArguments, read_selection_file};
@@ -12,7 +13,7 @@ use crate::terminal::{format_count, print_diagnostic, print_line};
 const EXAMPLES: &str = "\
 Examples:
   cep publish ocean@v1 /scratch/run42 --node /var/lib/cep-node
-  cep publish ocean@v1 rank7.bin --node /var/lib/cep-node --as thetao.bin --offset 7GiB --file-size 64GiB";
+  cep publish ocean@v1 rank7.bin --node /var/lib/cep-node --as thetao.bin --offset 7GiB --file-size 64GiB --part 7/64";
 
 /// Add a directory, a file or a part of a file to a version, without copying it
 ///
@@ -41,6 +42,12 @@ pub struct Arguments {
     /// JSON or CSV file with the ranges of PATH that are valid; `-` reads stdin
     #[arg(long, value_name = "FILE")]
     selection: Option<PathBuf>,
+    /// This is publisher INDEX of COUNT, from 0; `cep seal` then fails until all have published
+    #[arg(long, value_name = "INDEX/COUNT")]
+    part: Option<PartNumber>,
+    /// Also publish files outside the directory PATH to which its symbolic links lead
+    #[arg(long)]
+    follow_external_links: bool,
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
@@ -58,6 +65,8 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
                 .as_deref()
                 .map(read_selection_file)
                 .transpose()?,
+            part: arguments.part,
+            follow_external_links: arguments.follow_external_links,
         },
     };
     let summary = client.publish(options).await?;

@@ -9,8 +9,8 @@ use crate::terminal::{format_count, print_line};
 
 /// Check that a version's parts are complete and consistent, and make it readable and immutable
 ///
-/// Prints the file count, the bytes and the digest. On a gap, a missing tail or replicas that
-/// disagree it names the ranges, and the version stays open.
+/// Prints the file count, the bytes and the digest. On a missing `--part`, a gap, a missing tail or
+/// replicas that disagree it names them, and the version stays open.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("expected_totals").multiple(true))]
 pub struct Arguments {
@@ -27,6 +27,9 @@ pub struct Arguments {
     /// then absent, so this requires --expect-files or --expect-bytes
     #[arg(long, requires = "expected_totals")]
     ignore_lost_parts: bool,
+    /// Run every check and print the result, but leave the version open
+    #[arg(long)]
+    dry_run: bool,
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
@@ -34,11 +37,17 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         expected_file_count: arguments.expect_files,
         expected_byte_count: arguments.expect_bytes,
         ignore_lost_parts: arguments.ignore_lost_parts,
+        is_dry_run: arguments.dry_run,
     };
     let client = config.create_client()?;
     let version = cep_peer::catalog::seal(&client, &arguments.version, options).await?;
     print_line(format_args!(
-        "Sealed {}: {}, {} bytes, digest {}",
+        "{} {}: {}, {} bytes, digest {}",
+        if arguments.dry_run {
+            "Would seal"
+        } else {
+            "Sealed"
+        },
         version.name,
         format_count(version.file_count, "file"),
         version.byte_count,

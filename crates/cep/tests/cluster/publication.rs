@@ -3,7 +3,9 @@
 use cep_layout::GROUP_BYTES;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes, get_unavailable_ranges};
+use crate::harness::{
+    Cluster, Invocation, assert_content, flip_byte, generate_bytes, get_unavailable_ranges,
+};
 
 const FILE_BYTES: usize = 1_000_003;
 
@@ -246,22 +248,128 @@ fn seal_omits_the_parts_of_a_version_that_the_schedulers_have_lost() {
 }
 
 #[test]
-fn link_that_leaves_the_directory_is_reported_and_stays_at_its_first_target() {
+fn links_that_leave_the_directory_need_an_option_and_stay_at_their_first_targets() {
     let cluster = Cluster::start(1);
     cluster.write_file("inputs/grid", "grid");
-    cluster.write_file("inputs/other", "else");
+    cluster.write_file("other/grid", "else");
+    let publish = "publish ocean@v1 run --node cluster/node-0";
+    let run_script = |script| cluster.build_script(script).expect_success();
+    for script in [
+        "mkdir run && ln -s ../inputs/grid run/a",
+        "rm run/a && ln -s ../inputs run/b",
+    ] {
+        run_script(script);
+        cluster
+            .cep(publish)
+            .expect_failure(2, &["inputs/grid", "--follow-external-links"]);
+    }
     cluster
-        .build_script("mkdir run && ln -s ../inputs/grid run/a")
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["does not exist"]);
+
+    run_script("ln -s ../inputs/grid run/a");
+    cluster
+        .cep(&format!("{publish} --follow-external-links"))
         .expect_success();
 
-    let outcome = cluster
-        .cep("publish ocean@v1 run --node cluster/node-0")
-        .expect_success();
-
-    assert!(outcome.stderr.contains("inputs/grid"), "{outcome}");
-    cluster
-        .build_script("ln -sf ../inputs/other run/a")
-        .expect_success();
+    run_script("ln -sf ../other/grid run/a && ln -sfn ../other run/b");
     cluster.cep("seal ocean@v1").expect_success();
-    cluster.assert_download(b"grid");
+    cluster.cep("get ocean@v1 --output output").expect_success();
+    for name in ["output/a", "output/b/grid"] {
+        assert_content(&cluster.get_path(name), b"grid");
+    }
+}
+
+/// Publishes the directory of `rank`, which has one chunk of a Zarr array.
+fn publish_chunk(cluster: &Cluster, rank: usize, node_index: usize, part: &str) -> Invocation {
+    cluster.write_file(&format!("rank-{rank}/thetao/{rank}.0"), "chunk");
+    cluster.cep(&format!(
+        "publish ocean@v1 rank-{rank} --node cluster/node-{node_index} --part {part}"
+    ))
+}
+
+#[test]
+fn seal_requires_every_numbered_part() {
+    let cluster = Cluster::start(2);
+    publish_chunk(&cluster, 0, 0, "0/4").expect_success();
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["parts 1/4 to 3/4 are missing"]);
+    // A repetition, also on another node, does not stand in for another part.
+    for (rank, node_index) in [(1, 1), (3, 1), (3, 1), (3, 0)] {
+        publish_chunk(&cluster, rank, node_index, &format!("{rank}/4")).expect_success();
+    }
+    for (part, message) in [
+        ("2/3", "have the count 4"),
+        ("4/4", "start at 0"),
+        ("0/0", "start at 0"),
+        ("2", "INDEX/COUNT"),
+    ] {
+        publish_chunk(&cluster, 2, 0, part).expect_failure(2, &[message]);
+    }
+    cluster.kill(&cluster.find_leader());
+
+    for command in ["seal ocean@v1 --dry-run", "seal ocean@v1"] {
+        cluster
+            .cep(command)
+            .expect_failure(2, &["stays open: part 2/4 is missing"]);
+    }
+
+    publish_chunk(&cluster, 2, 0, "2/4").expect_success();
+    cluster
+        .cep("seal ocean@v1 --expect-files 4")
+        .expect_success();
+}
+
+#[test]
+fn lost_numbered_part_fails_the_seal_until_another_node_has_it() {
+    let cluster = Cluster::start(2);
+    publish_chunk(&cluster, 0, 0, "0/2").expect_success();
+    publish_chunk(&cluster, 1, 1, "1/2").expect_success();
+    cluster.kill("node-1");
+    std::fs::remove_dir_all(cluster.get_path("cluster/node-1/versions")).unwrap();
+    cluster.restart_missing();
+
+    cluster
+        .cep("seal ocean@v1 --ignore-lost-parts --expect-files 1")
+        .expect_failure(2, &["part 1/2 is missing"]);
+
+    publish_chunk(&cluster, 1, 0, "1/2").expect_success();
+    cluster
+        .cep("seal ocean@v1 --ignore-lost-parts --expect-files 2")
+        .expect_success();
+}
+
+#[test]
+fn numbered_parts_from_one_path_do_not_replace_each_other() {
+    let cluster = Cluster::start(1);
+    let publish = |part| {
+        let arguments = format!("publish ocean@v1 run --node cluster/node-0 --part {part}");
+        cluster.cep(&arguments).expect_success();
+    };
+    let first_path = cluster.write_file("run/0.0", "first");
+    publish("0/2");
+    std::fs::remove_file(first_path).unwrap();
+    cluster.write_file("run/1.0", "second");
+    publish("1/2");
+
+    cluster.cep("seal ocean@v1").expect_failure(2, &["run/0.0"]);
+}
+
+#[test]
+fn dry_run_prints_the_result_of_the_seal_and_leaves_the_version_open() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..4);
+    let dry_run = || cluster.cep("seal ocean@v1 --dry-run");
+    dry_run().expect_failure(2, &["missing tail"]);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 2..7);
+    dry_run().expect_success();
+
+    cluster
+        .cep("get ocean@v1 --output output")
+        .expect_failure(2, &["not sealed"]);
+    cluster.publish_part("ocean@v1", "b", 0, b"more", 0..4);
+    let expected = dry_run().expect_success().stdout;
+    let actual = cluster.cep("seal ocean@v1").expect_success().stdout;
+    assert_eq!(actual, expected.replace("Would seal", "Sealed"));
 }

@@ -98,6 +98,7 @@ impl Fixture {
                 node,
                 publication: PublicationId(1),
                 source: "a".into(),
+                part: None,
             }),
             CatalogCall::Seal {
                 name: name.clone(),

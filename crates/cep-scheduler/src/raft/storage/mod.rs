@@ -138,7 +138,7 @@ impl Directory {
     fn load_snapshot(&self) -> Result<(AppliedState, u64), StorageError> {
         let loaded = self.load_file(SNAPSHOT_FILE, |content| {
             let (meta, state) = parse_snapshot(content)?;
-            Ok((AppliedState::decode(meta, state)?, state.len() as u64))
+            Ok((AppliedState::decode(meta, &state)?, state.len() as u64))
         })?;
         Ok(loaded.unwrap_or_default())
     }

@@ -14,7 +14,8 @@ use cep_store::files;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of the identity, log and snapshot formats, including the commands and the state.
-pub(super) const FORMAT_VERSION: u32 = 1;
+/// Version 1 is read too: it has fewer commands, and another encoding of the state.
+pub(super) const FORMAT_VERSION: u32 = 2;
 
 /// A large file is synchronized in steps of this size, so that it never delays a log fsync long.
 const SYNC_STEP_BYTES: usize = 8 << 20;
@@ -24,7 +25,7 @@ const SYNC_STEP_BYTES: usize = 8 << 20;
 pub enum FormatError {
     #[error("a checksum does not match")]
     Corrupt,
-    #[error("format version {0} is not supported; expected {FORMAT_VERSION}")]
+    #[error("format version {0} is not supported; expected 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     #[error(transparent)]
     Decode(#[from] cep_messages::DecodeError),
@@ -56,12 +57,17 @@ pub(super) fn take_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, F
     Ok(cep_messages::decode(body)?)
 }
 
-/// Checks the version record at the start of `file_content` and returns the bytes after it.
-pub(super) fn skip_version(mut file_content: &[u8]) -> Result<&[u8], FormatError> {
+/// Returns the format version at the start of `file_content`, and the bytes after its record.
+pub(super) fn split_version(mut file_content: &[u8]) -> Result<(u32, &[u8]), FormatError> {
     match take_record(&mut file_content)? {
-        FORMAT_VERSION => Ok(file_content),
+        version @ 1..=FORMAT_VERSION => Ok((version, file_content)),
         version => Err(FormatError::UnsupportedVersion(version)),
     }
+}
+
+/// Checks the version record at the start of `file_content` and returns the bytes after it.
+pub(super) fn skip_version(file_content: &[u8]) -> Result<&[u8], FormatError> {
+    Ok(split_version(file_content)?.1)
 }
 
 /// Atomically and durably replaces `path` with the version record and `parts`.

@@ -3,6 +3,7 @@
 //! The same bytes are sent to a follower, which verifies them before it installs them.
 
 use std::{
+    borrow::Cow,
     fs::File,
     io::{self, Read},
     os::unix::fs::FileExt,
@@ -13,7 +14,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::record::{self, FormatError};
+use super::{
+    record::{self, FormatError},
+    state_machine::AppliedState,
+};
 use crate::raft::types::SnapshotMeta;
 
 #[derive(Serialize, Deserialize)]
@@ -22,16 +26,21 @@ struct Summary {
     state_hash: [u8; 32],
 }
 
-/// Verifies the content of a snapshot file and returns its metadata and encoded state.
+/// Verifies the content of a snapshot file and returns its metadata and its state, encoded in the
+/// current format version.
 pub(in crate::raft) fn parse_snapshot(
     content: &[u8],
-) -> Result<(SnapshotMeta, &[u8]), FormatError> {
-    let mut bytes = record::skip_version(content)?;
+) -> Result<(SnapshotMeta, Cow<'_, [u8]>), FormatError> {
+    let (version, mut bytes) = record::split_version(content)?;
     let summary: Summary = record::take_record(&mut bytes)?;
     if blake3::hash(bytes) != summary.state_hash {
         return Err(FormatError::Corrupt);
     }
-    Ok((summary.meta, bytes))
+    let state = match version {
+        1 => cep_messages::encode(&AppliedState::decode_format_1(bytes)?).into(),
+        _ => bytes.into(),
+    };
+    Ok((summary.meta, state))
 }
 
 /// The content of a snapshot file.

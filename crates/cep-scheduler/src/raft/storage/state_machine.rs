@@ -10,7 +10,10 @@ use std::{
     },
 };
 
-use cep_core::{catalog::SealedContent, state::ClusterState};
+use cep_core::{
+    catalog::SealedContent,
+    state::{ClusterState, ClusterStateV1},
+};
 use cep_messages::{
     DecodeError,
     catalog::CatalogCommand,
@@ -51,6 +54,15 @@ impl AppliedState {
     pub(super) fn decode(meta: SnapshotMeta, bytes: &[u8]) -> Result<Self, FormatError> {
         let state = cep_messages::decode(bytes)?;
         Ok(Self { meta, ..state })
+    }
+
+    pub(super) fn decode_format_1(bytes: &[u8]) -> Result<Self, FormatError> {
+        let (metadata, cluster): (_, ClusterStateV1) = cep_messages::decode(bytes)?;
+        Ok(Self {
+            meta: SnapshotMeta::default(),
+            metadata,
+            cluster: cluster.into(),
+        })
     }
 
     /// `command` is the result of [`decode_command`] for `entry`.
@@ -189,8 +201,8 @@ impl Shared {
     fn install_snapshot(&self, meta: SnapshotMeta, data: SnapshotData) -> io::Result<()> {
         let content = data.read_all()?;
         let (_, encoded_state) = parse_snapshot(&content)?;
-        let state = AppliedState::decode(meta, encoded_state)?;
-        self.save_snapshot(&state.meta, encoded_state)?;
+        let state = AppliedState::decode(meta, &encoded_state)?;
+        self.save_snapshot(&state.meta, &encoded_state)?;
         self.applied_bytes.store(0, Relaxed);
         // The previous state is freed after the lock is released.
         let _previous_state = std::mem::replace(&mut *self.state.write(), state);

@@ -260,3 +260,34 @@ fn removal_frees_the_hashes_and_keeps_the_published_file() {
     assert_eq!(fixture.writer.list_versions().unwrap(), []);
     assert_eq!(fs::read(&fixture.path).unwrap(), fixture.content);
 }
+
+#[test]
+fn only_links_to_published_files_outside_the_directory_are_refused() {
+    let fixture = Fixture::new();
+    let root = fixture.directory.path().join("run");
+    fs::create_dir_all(root.join("grid")).unwrap();
+    fs::write(root.join("grid/mask"), "mask").unwrap();
+    let create_link = |name, target: &Path| std::os::unix::fs::symlink(target, root.join(name));
+    create_link("relative", "../run/grid".as_ref()).unwrap();
+    create_link("absolute", &root.join("grid/mask")).unwrap();
+    let mut source = PublicationSource {
+        path: root.clone(),
+        ..Default::default()
+    };
+    assert_eq!(fixture.stage(&source).unwrap().file_count, 3);
+
+    create_link("grid/external", &fixture.path).unwrap();
+    create_link("indirect", "grid/external".as_ref()).unwrap();
+    assert_error(fixture.stage(&source), "--follow-external-links");
+
+    let select = |name: &str| {
+        let (file, pattern) = (Some(name.into()), "0:1".parse().unwrap());
+        Some(vec![NamedPattern { file, pattern }])
+    };
+    for name in ["indirect", "relative/external"] {
+        source.selection = select(name);
+        assert_error(fixture.stage(&source), name);
+    }
+    source.selection = select("relative/mask");
+    assert_eq!(fixture.stage(&source).unwrap().file_count, 1);
+}

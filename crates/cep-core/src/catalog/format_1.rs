@@ -1,0 +1,56 @@
+//! The catalog as snapshots of format version 1 encode it: without numbered parts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cep_layout::{Hash, NodeId, VersionId, VersionName};
+use cep_messages::publication::{PublicationId, TaskId};
+use serde::Deserialize;
+
+use super::{Catalog, OpenVersion, RecordedPublication, SealedVersion};
+
+#[derive(Deserialize)]
+pub(crate) struct CatalogV1 {
+    ids: BTreeMap<VersionName, VersionId>,
+    open: BTreeMap<VersionId, OpenVersionV1>,
+    sealed: BTreeMap<VersionId, SealedVersion>,
+    removed_digests: BTreeMap<VersionName, Hash>,
+    recent_removals: VecDeque<u64>,
+    generation: u64,
+}
+
+#[derive(Deserialize)]
+struct OpenVersionV1 {
+    name: VersionName,
+    revision: u64,
+    publications: BTreeMap<NodeId, BTreeMap<String, PublicationId>>,
+    attempt: TaskId,
+    chunks: BTreeMap<u32, Arc<[u8]>>,
+}
+
+impl From<CatalogV1> for Catalog {
+    fn from(catalog: CatalogV1) -> Self {
+        let open = catalog.open.into_iter();
+        Self {
+            ids: catalog.ids,
+            open: open.map(|(id, open)| (id, Arc::new(open.into()))).collect(),
+            sealed: catalog.sealed,
+            removed_digests: catalog.removed_digests,
+            recent_removals: catalog.recent_removals,
+            generation: catalog.generation,
+        }
+    }
+}
+
+impl From<OpenVersionV1> for OpenVersion {
+    fn from(stored: OpenVersionV1) -> Self {
+        let mut open = Self::new(stored.name, stored.revision);
+        for (node, sources) in stored.publications {
+            let convert = |(source, id)| (source, RecordedPublication { id, part: None });
+            let sources = sources.into_iter().map(convert).collect();
+            open.publications.insert(node, Arc::new(sources));
+        }
+        (open.attempt, open.chunks) = (stored.attempt, stored.chunks);
+        open
+    }
+}
