@@ -8,12 +8,23 @@
 #
 #   export CEP_CONFIG=~/.config/cep/reader.toml
 #   sbatch examples/slurm_array.sh ocean@v1 thetao.bin 50 360 720
+#
+# A sixth argument sets another number of bands than 4. To repeat some tasks, change only `--array`:
+#
+#   sbatch --array=0-15 examples/slurm_array.sh ocean@v1 thetao.bin 50 360 720 16
+#   sbatch --array=2,7 examples/slurm_array.sh ocean@v1 thetao.bin 50 360 720 16
 set -euo pipefail
 version=$1 file=$2 depth_count=$3 latitude_count=$4 longitude_count=$5
+# Not SLURM_ARRAY_TASK_COUNT, which counts only the tasks of this submission.
+band_count=${6:-4}
 
-task=$SLURM_ARRAY_TASK_ID
-first_row=$((latitude_count * task / SLURM_ARRAY_TASK_COUNT))
-end_row=$((latitude_count * (task + 1) / SLURM_ARRAY_TASK_COUNT))
+task=$SLURM_ARRAY_TASK_ID last_task=${SLURM_ARRAY_TASK_MAX:-$SLURM_ARRAY_TASK_ID}
+if ((last_task >= band_count)); then
+    echo "task $last_task is not below the band count $band_count, the sixth argument" >&2
+    exit 2
+fi
+first_row=$((latitude_count * task / band_count))
+end_row=$((latitude_count * (task + 1) / band_count))
 row_bytes=$((longitude_count * 4))
 level_bytes=$((latitude_count * row_bytes))
 

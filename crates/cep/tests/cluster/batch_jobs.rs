@@ -324,15 +324,16 @@ fn mpi_ranks_publish_tiles_that_waiting_slurm_tasks_analyze() {
     let shape = SHAPE.map(|count| count.to_string()).join(" ");
     let [depth_count, latitude_count, longitude_count] = SHAPE;
     let cluster = Cluster::start(3);
-    let start_task = |task: usize| {
+    let start_task = |task: usize, task_count: usize, last_task: usize| {
         let script = cluster.build_script(&format!(r#""$0" ocean@v1 thetao.bin {shape}"#));
         script
             .with_argument(examples.join("slurm_array.sh"))
             .with_variable("SLURM_ARRAY_TASK_ID", task.to_string())
-            .with_variable("SLURM_ARRAY_TASK_COUNT", "4")
+            .with_variable("SLURM_ARRAY_TASK_COUNT", task_count.to_string())
+            .with_variable("SLURM_ARRAY_TASK_MAX", last_task.to_string())
             .spawn()
     };
-    let tasks: Vec<_> = (0..4).map(start_task).collect();
+    let tasks: Vec<_> = (0..4).map(|task| start_task(task, 4, 3)).collect();
 
     let start_rank = |rank: usize| {
         // A value is its latitude index. Outside its tile, a rank's file has garbage.
@@ -356,9 +357,13 @@ fn mpi_ranks_publish_tiles_that_waiting_slurm_tasks_analyze() {
             .with_variable("OMPI_COMM_WORLD_SIZE", "3")
             .spawn()
     };
-    for rank in [0, 1, 2].map(start_rank) {
+    for rank in [0, 2].map(start_rank) {
         rank.wait().expect_status(0);
     }
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["part 1/3 is missing"]);
+    start_rank(1).wait().expect_status(0);
     cluster
         .cep("seal ocean@v1 --expect-files 1")
         .expect_success();
@@ -369,4 +374,13 @@ fn mpi_ranks_publish_tiles_that_waiting_slurm_tasks_analyze() {
     {
         assert_eq!(task.wait().expect_status(0).stdout.trim(), expected);
     }
+
+    // `sbatch --array=1,3` repeats two of the four bands.
+    cluster.build_script("rm -r band-*").expect_success();
+    for (task, expected) in [(1, "mean 2.5"), (3, "mean 6.5")] {
+        let outcome = start_task(task, 2, 3).wait().expect_status(0);
+        assert_eq!(outcome.stdout.trim(), expected);
+    }
+    let outcome = start_task(0, 8, 7).wait().expect_status(2);
+    assert!(outcome.stderr.contains("band count 4"), "{outcome}");
 }
