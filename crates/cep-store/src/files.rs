@@ -1,9 +1,20 @@
 //! File operations that the stores of holders, workers and schedulers share.
+//!
+//! A write can fail after `write` has returned. Local file systems then fail the next `fsync`, and
+//! NFS, Lustre and FUSE may fail the next `close` instead, once. Dropping a [`File`], [`fs::write`]
+//! and [`fs::copy`] all ignore that, so a written file goes through [`sync_file`] or [`close_file`].
 
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::fd::IntoRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+
+/// The threads of [`sync_in_parallel`]. They wait for a disk or a server, not for a core.
+const SYNC_THREAD_COUNT: usize = 16;
+/// The first version of Linux whose `syncfs` reports failed writeback.
+const MIN_SYNCFS_KERNEL_VERSION: [u32; 2] = [5, 8];
 
 /// Returns `path` with `suffix` appended to its last component.
 pub fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
@@ -16,6 +27,86 @@ pub fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
 pub fn get_parent_directory(path: &Path) -> &Path {
     let parent = path.parent().filter(|path| !path.as_os_str().is_empty());
     parent.unwrap_or(Path::new("."))
+}
+
+/// Closes `file`, and returns the error of an earlier write if the file system reports one.
+#[expect(unsafe_code, reason = "no safe binding returns the result of close")]
+pub fn close_file(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor is owned, and Linux releases it even if the call fails.
+    match unsafe { libc::close(file.into_raw_fd()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Makes the content of `file` durable, and returns any error that closing it would.
+pub fn sync_file(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    // A FUSE file system need not implement fsync, but is told of each closed descriptor.
+    close_file(file.try_clone()?)
+}
+
+/// Syncs the file system of `directory`. Returns whether that proves all writes since `directory`
+/// was opened durable. If not, each file needs its own fsync: `syncfs` does not reach a FUSE
+/// server, and only some file systems report their errors through it.
+pub fn sync_filesystem(directory: &File) -> io::Result<bool> {
+    rustix::fs::syncfs(directory)?;
+    let is_known_type = matches!(
+        rustix::fs::fstatfs(directory)?.f_type,
+        libc::EXT4_SUPER_MAGIC
+            | libc::XFS_SUPER_MAGIC
+            | libc::BTRFS_SUPER_MAGIC
+            | libc::TMPFS_MAGIC
+    );
+    let system = rustix::system::uname();
+    Ok(is_known_type && reports_syncfs_errors(&system.release().to_string_lossy()))
+}
+
+fn reports_syncfs_errors(kernel_release: &str) -> bool {
+    let numbers = kernel_release.split(['.', '-']);
+    let version = numbers.map(|number| number.parse().unwrap_or(0));
+    version.ge(MIN_SYNCFS_KERNEL_VERSION)
+}
+
+/// Calls `sync` for each of `items` on several threads, and returns the first error.
+pub(crate) fn sync_in_parallel<T: Sync, E: Send>(
+    items: &[T],
+    sync: impl Fn(&T) -> Result<(), E> + Sync,
+) -> Result<(), E> {
+    let chunk_length = items
+        .len()
+        .div_ceil(SYNC_THREAD_COUNT)
+        .max(SYNC_THREAD_COUNT);
+    let sync_chunk = |chunk: &[T]| chunk.iter().try_for_each(&sync);
+    if items.len() <= chunk_length {
+        return sync_chunk(items);
+    }
+    std::thread::scope(|scope| {
+        let chunks = items.chunks(chunk_length);
+        let threads: Vec<_> = chunks
+            .map(|chunk| scope.spawn(move || sync_chunk(chunk)))
+            .collect();
+        let mut threads = threads.into_iter();
+        threads.try_for_each(|thread| thread.join().expect("syncing a file does not panic"))
+    })
+}
+
+/// Creates or truncates the file at `path`, and writes `content` without an fsync.
+pub fn write_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(content)?;
+    close_file(file)
+}
+
+/// Copies the content and the permissions of `source` to `target`. The caller syncs or closes the
+/// result.
+pub fn copy_file(source: &Path, target: &Path) -> io::Result<File> {
+    let mut source = File::open(source)?;
+    let mut options = File::options();
+    options.write(true).create(true).truncate(true);
+    let mut target = options.mode(source.metadata()?.mode()).open(target)?;
+    io::copy(&mut source, &mut target)?;
+    Ok(target)
 }
 
 /// Makes the creations, renames and removals in `directory` durable.
@@ -66,8 +157,39 @@ pub fn replace_file(
     let temporary_path = append_suffix(path, ".tmp");
     let mut file = File::create(&temporary_path)?;
     write_content(&mut file)?;
-    file.sync_all()?;
+    sync_file(&file)?;
     fs::rename(&temporary_path, path)?;
     sync_directory(get_parent_directory(path))?;
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn syncfs_is_trusted_from_linux_5_8() {
+        let releases = [
+            "4.18.0-553.el8",
+            "5.4.0",
+            "5.8",
+            "5.14.0-427.el9",
+            "6.1-rc1",
+            "",
+        ];
+        let expected = [false, false, true, true, true, false];
+        assert_eq!(releases.map(reports_syncfs_errors), expected);
+    }
+
+    #[test]
+    fn parallel_sync_returns_the_error_of_any_item() {
+        let items = Vec::from_iter(0..1000);
+        for failed in [0, 63, 999, 1000] {
+            let sync = |&item: &i32| if item == failed { Err(item) } else { Ok(()) };
+            assert_eq!(
+                sync_in_parallel(&items, sync).err(),
+                (failed < 1000).then_some(failed)
+            );
+        }
+    }
 }

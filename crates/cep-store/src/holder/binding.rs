@@ -20,6 +20,7 @@ use super::part_tree::PartTree;
 use super::parts::{PartEntry, PartTable, covers};
 use super::source_file::SourceFile;
 use super::stored_tree::StoredTree;
+use crate::files::sync_file;
 use crate::io_error::IoContext;
 
 pub(super) const SEGMENTS_EXTENSION: &str = "segments";
@@ -109,7 +110,7 @@ impl SealedRecords<'_> {
             })
         });
         result
-            .and_then(|()| file.sync_all())
+            .and_then(|()| sync_file(&file))
             .context("write", path)?;
         let segments = segments.into_iter().map(|(_, segment)| segment).collect();
         Ok(Binding {

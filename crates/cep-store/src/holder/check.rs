@@ -130,7 +130,7 @@ impl HeldSegment {
             .truncate(false)
             .open(&self.trees_path)?;
         tree.write_rows(&file, rows)?;
-        file.sync_data()
+        crate::files::sync_file(&file)
     }
 
     fn log_damage(&self, damaged_groups: &RangeSet) {

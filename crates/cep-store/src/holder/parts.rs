@@ -16,7 +16,9 @@ use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
 use super::source_file::SourceFile;
-use crate::files::{create_directories, get_parent_directory, sync_directory};
+use crate::files::{
+    copy_file, create_directories, get_parent_directory, sync_directory, sync_file,
+};
 use crate::io_error::IoContext;
 
 const PARTS_EXTENSION: &str = "parts";
@@ -128,9 +130,12 @@ pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Resul
         .map_or(0, |last| last.0);
     let path = directory.join(format!("{}.{PARTS_EXTENSION}", last_number + 1));
     let hashes_path = path.with_extension(HASHES_EXTENSION);
-    fs::copy(incoming_path.with_extension(HASHES_EXTENSION), &hashes_path)
-        .and_then(|_| File::open(&hashes_path)?.sync_all())
-        .context("write", &hashes_path)?;
+    copy_file(
+        &incoming_path.with_extension(HASHES_EXTENSION),
+        &hashes_path,
+    )
+    .and_then(|file| sync_file(&file))
+    .context("write", &hashes_path)?;
     write_index(&path, &publication)
 }
 

@@ -12,6 +12,7 @@ use super::fragment::{FetchBlock, Fragment, FragmentError, Overlap};
 use super::groups::{format_groups, get_group_bytes, list_groups};
 use super::part_tree::PartTree;
 use super::parts::{PartEntry, PartTable, covers};
+use crate::files::sync_file;
 use crate::io_error::IoContext;
 
 /// The limit of the edges that the fragments of one publication copy. A node keeps them in memory.
@@ -102,7 +103,7 @@ pub(super) fn add_fragments(
             .context("write", trees_path)?;
         binding.segments.push(bound);
     }
-    file.sync_all().context("write", trees_path)?;
+    sync_file(&file).context("write", trees_path)?;
     Ok(unserved)
 }
 

@@ -20,7 +20,9 @@ use super::index_file::write_index;
 use super::parts::{HASHES_EXTENSION, Part, Publication};
 use super::run_on_all_cores;
 use super::scan::{PublicationSource, Scan, ScannedFile};
-use crate::files::{get_parent_directory, sync_directory};
+use crate::files::{
+    get_parent_directory, sync_directory, sync_file, sync_filesystem, sync_in_parallel,
+};
 use crate::io_error::IoContext;
 
 /// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
@@ -136,9 +138,10 @@ fn hash_parts(parts: &mut [Part], hashes_path: &Path) -> Result<(), HolderError>
                     .context("write", hashes_path)?;
             }
             summary.root = fold_groups(&summary.extent, groups);
-            Ok(())
+            Ok::<_, HolderError>(())
         },
-    )
+    )?;
+    Ok(sync_file(&output).context("write", hashes_path)?)
 }
 
 /// Makes the content and the names of `files` durable.
@@ -146,24 +149,33 @@ fn sync_files(files: &[ScannedFile]) -> Result<(), HolderError> {
     let paths = files.iter().map(|file| file.source.path.as_path());
     let parents: BTreeSet<_> = paths.clone().map(get_parent_directory).collect();
 
-    if files.len() <= MAX_SEPARATELY_SYNCED_FILE_COUNT {
-        for path in paths {
-            ignore_unsupported(File::open(path).and_then(|file| file.sync_data()), path)?;
-        }
-        // A name is durable only if the entries of all directories above it are.
-        let directories: BTreeSet<_> = parents.iter().flat_map(|path| path.ancestors()).collect();
-        return directories
-            .iter()
-            .try_for_each(|path| ignore_unsupported(sync_directory(path), path));
+    if files.len() > MAX_SEPARATELY_SYNCED_FILE_COUNT && sync_filesystems(&parents)? {
+        return Ok(());
     }
+    sync_in_parallel(&Vec::from_iter(paths), |path| {
+        ignore_unsupported(File::open(path).and_then(|file| sync_file(&file)), path)
+    })?;
+    // A name is durable only if the entries of all directories above it are.
+    let directories: BTreeSet<_> = parents.iter().flat_map(|path| path.ancestors()).collect();
+    sync_in_parallel(&Vec::from_iter(directories), |path| {
+        ignore_unsupported(sync_directory(path), path)
+    })
+}
+
+/// Syncs the file systems of `directories`. Returns whether that makes all their files durable.
+fn sync_filesystems(directories: &BTreeSet<&Path>) -> Result<bool, HolderError> {
     let mut synced_devices = BTreeSet::new();
-    for path in parents {
+    for path in directories {
         if synced_devices.insert(path.metadata().context("access", path)?.dev()) {
-            let result = File::open(path).and_then(|file| Ok(rustix::fs::syncfs(file)?));
-            ignore_unsupported(result, path)?;
+            let Ok(directory) = File::open(path) else {
+                return Ok(false);
+            };
+            if !sync_filesystem(&directory).context("sync", path)? {
+                return Ok(false);
+            }
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// A read-only file system has nothing to sync, and an unlistable directory cannot be synced.

@@ -7,7 +7,7 @@ use super::WorkerStore;
 use super::error::StoreError;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata, remove_path};
-use crate::files::{get_parent_directory, sync_directory};
+use crate::files::{get_parent_directory, sync_directory, sync_file};
 use crate::io_error::IoContext;
 
 /// What has been fsynced. Its mutex serializes `sync` and `finish`.
@@ -125,7 +125,7 @@ impl OutputLock {
         if !durability.is_request_synced {
             let path = &self.paths.request;
             File::open(path)
-                .and_then(|file| file.sync_data())
+                .and_then(|file| sync_file(&file))
                 .context("fsync", path)?;
             self.sync_directories()?;
             durability.is_request_synced = true;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::error::StoreError;
 use crate::checksummed_record::{RECORD_HEADER_BYTES, parse_record, scan_records};
+use crate::files::sync_file;
 use crate::io_error::IoContext;
 
 /// Appended records are written to the file once this many bytes are buffered.
@@ -132,7 +133,7 @@ impl Journal {
     /// Makes the records before `flushed_offset` durable. Their payload must be durable already.
     pub fn sync(&self, flushed_offset: u64) -> Result<(), StoreError> {
         if let Some((file, path)) = &self.file {
-            file.sync_data().context("fsync", path)?;
+            sync_file(file).context("fsync", path)?;
         }
         self.tail.lock().synced_offset = flushed_offset;
         Ok(())

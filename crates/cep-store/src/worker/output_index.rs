@@ -16,7 +16,7 @@ use super::WorkerStore;
 use super::error::StoreError;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata};
-use crate::files::{append_suffix, get_parent_directory, sync_directory};
+use crate::files::{append_suffix, get_parent_directory, sync_directory, sync_file};
 use crate::io_error::IoContext;
 
 /// The start of every index, with its format version.
@@ -140,7 +140,7 @@ impl WorkerStore {
         })?;
         entries
             .finish()
-            .and_then(|()| file.sync_all())
+            .and_then(|()| sync_file(&file))
             .context("write", &path)?;
         Ok(temporary_path)
     }

@@ -9,6 +9,7 @@ use super::error::StoreError;
 use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
 use super::write_hints::{prepare_file, write_and_start_writeback};
+use crate::files::sync_file;
 use crate::io_error::IoContext;
 
 pub(super) struct PackedPayload {
@@ -58,7 +59,7 @@ impl PackedPayload {
             let path = self.path.clone();
             return Err(StoreError::StateChanged { path });
         }
-        Ok(self.file.sync_data().context("fsync", &self.path)?)
+        Ok(sync_file(&self.file).context("fsync", &self.path)?)
     }
 
     /// Describes a difference between the file's type or length and those of the output.

@@ -16,7 +16,7 @@ use super::error::StoreError;
 use super::payload::Payload;
 use super::state::{OutputLock, remove_path};
 use super::tree_payload::TreePayload;
-use crate::files::{get_parent_directory, ignore_not_found, write_atomically};
+use crate::files::{ignore_not_found, sync_file, write_atomically};
 use crate::io_error::IoContext;
 
 const COPY_BUFFER_BYTES: u64 = 1 << 20;
@@ -32,7 +32,7 @@ impl WorkerStore {
         let copy_path = output.get_copy_path();
         remove_path(&copy_path)?;
         let (byte_count, index_path) = match &self.payload {
-            Payload::Tree(tree) => (self.copy_complete_files(tree, output, &copy_path)?, None),
+            Payload::Tree(tree) => (self.copy_complete_files(tree, &copy_path)?, None),
             _ => (
                 self.copy_held_bytes(output, &copy_path)?,
                 Some(self.prepare_index()?),
@@ -64,19 +64,14 @@ impl WorkerStore {
             byte_count += packed.count();
             Ok(())
         })?;
-        copy.sync_all().context("fsync", path)?;
+        sync_file(&copy).context("fsync", path)?;
         Ok(byte_count)
     }
 
     /// A hard link would let a later run write into a file that the user has moved and edited.
-    fn copy_complete_files(
-        &self,
-        tree: &TreePayload,
-        output: &OutputLock,
-        root: &Path,
-    ) -> Result<u64, StoreError> {
+    fn copy_complete_files(&self, tree: &TreePayload, root: &Path) -> Result<u64, StoreError> {
         tree.create_empty_files()?;
-        fs::create_dir(root).context("create", root)?;
+        let copy = tree.create_sibling(root)?;
         let mut byte_count = 0;
         for file in self
             .layout
@@ -84,15 +79,10 @@ impl WorkerStore {
             .iter()
             .filter(|file| self.is_file_held(file))
         {
-            let name = tree.get_relative_path(file);
-            let (source, target) = (output.paths.payload.join(name), root.join(name));
-            fs::create_dir_all(get_parent_directory(&target))
-                .and_then(|()| fs::copy(&source, &target))
-                .context("create", &target)?;
+            copy.copy_file(file.id, tree)?;
             byte_count += file.length;
         }
-        let directory = File::open(root).context("open", root)?;
-        rustix::fs::syncfs(directory).context("fsync", root)?;
+        copy.sync()?;
         Ok(byte_count)
     }
 

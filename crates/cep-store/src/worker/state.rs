@@ -15,6 +15,7 @@ use super::error::StoreError;
 use crate::checksummed_record::{append_record, parse_record};
 use crate::files::{
     append_suffix, create_directories, get_parent_directory, ignore_not_found, try_lock_file,
+    write_file,
 };
 use crate::io_error::IoContext;
 
@@ -84,7 +85,7 @@ impl StoredRequest {
         let mut bytes = Vec::new();
         let body = cep_messages::encode(self);
         append_record(&mut bytes, &[&FORMAT_VERSION.to_le_bytes(), &body]);
-        Ok(fs::write(path, bytes).context("write", path)?)
+        Ok(write_file(path, &bytes).context("write", path)?)
     }
 }
 

@@ -8,19 +8,20 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cep_layout::{FileId, FileRecord, RequestLayout};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
 use super::error::StoreError;
 use super::state::remove_path;
 use super::write_hints::write_and_start_writeback;
+use crate::files::{close_file, sync_filesystem, sync_in_parallel};
 use crate::io_error::IoContext;
 
-/// With more unsynced files than this, one `syncfs` replaces the fsync of each.
+/// With more unsynced files than this, one `syncfs` replaces the fsync of each where it can.
 const MAX_FSYNC_FILE_COUNT: usize = 64;
 
 pub(super) struct TreePayload {
@@ -30,6 +31,9 @@ pub(super) struct TreePayload {
     layout: Arc<RequestLayout>,
     strip_prefix: String,
     unsynced_files: Mutex<BTreeSet<FileId>>,
+    /// The first failed `close`, which may concern any earlier write to its file. The lock is shared
+    /// during each `close`, so that `sync` can wait for one that has taken the error from its fsync.
+    close_failure: RwLock<OnceLock<(PathBuf, Errno)>>,
 }
 
 /// The result of comparing a directory tree with the request.
@@ -53,11 +57,12 @@ impl TreePayload {
             layout,
             strip_prefix,
             unsynced_files: Mutex::default(),
+            close_failure: RwLock::default(),
         }
     }
 
     /// Returns the path of `file` relative to the root.
-    pub fn get_relative_path<'a>(&self, file: &'a FileRecord) -> &'a Path {
+    fn get_relative_path<'a>(&self, file: &'a FileRecord) -> &'a Path {
         let name = Path::new(&file.name);
         name.strip_prefix(&self.strip_prefix).unwrap_or(name)
     }
@@ -68,10 +73,29 @@ impl TreePayload {
     }
 
     pub fn write(&self, file: FileId, packed_offset: u64, data: &[u8]) -> Result<(), StoreError> {
-        let name = self.find_relative_path(file);
         let offset = packed_offset - self.layout.get_packed_offset(file, 0);
+        self.update_file(file, |file| write_and_start_writeback(file, offset, data))
+    }
+
+    /// Copies the whole `file` from `source`, a tree of the same files.
+    pub fn copy_file(&self, file: FileId, source: &Self) -> Result<(), StoreError> {
+        self.update_file(file, |mut target| {
+            source.use_file(source.find_relative_path(file), |mut source| {
+                io::copy(&mut source, &mut target).map(drop)
+            })
+        })
+    }
+
+    /// Calls `update` with `file`, which is created if necessary.
+    fn update_file(
+        &self,
+        file: FileId,
+        update: impl FnOnce(&File) -> io::Result<()>,
+    ) -> Result<(), StoreError> {
+        let name = self.find_relative_path(file);
         let result = self.create_file(name);
-        if let Err(error) = result.and_then(|file| write_and_start_writeback(&file, offset, data)) {
+        let result = result.and_then(|file| update(&file).and(self.close_file(name, file)));
+        if let Err(error) = result {
             return Ok(Err(error).context("write", &self.path.join(name))?);
         }
         self.mark_unsynced(file);
@@ -80,8 +104,28 @@ impl TreePayload {
 
     pub fn read(&self, file: FileId, packed_offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let offset = packed_offset - self.layout.get_packed_offset(file, 0);
-        let file = self.open_file(self.find_relative_path(file), OFlags::RDONLY)?;
-        file.read_exact_at(buffer, offset)
+        self.use_file(self.find_relative_path(file), |file| {
+            file.read_exact_at(buffer, offset)
+        })
+    }
+
+    /// Calls `operation` with the file or directory `name`, opened for reading.
+    fn use_file(
+        &self,
+        name: &Path,
+        operation: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let file = self.open_file(name, OFlags::RDONLY)?;
+        operation(&file).and(self.close_file(name, file))
+    }
+
+    /// Lustre and FUSE report a failed write to whichever descriptor is closed next, even a reader's.
+    fn close_file(&self, name: &Path, file: File) -> io::Result<()> {
+        let failure = self.close_failure.read();
+        close_file(file).inspect_err(|error| {
+            let errno = Errno::from_io_error(error).unwrap_or(Errno::IO);
+            failure.get_or_init(|| (self.path.join(name), errno));
+        })
     }
 
     /// Creates the files of length 0, for which no block arrives.
@@ -117,21 +161,37 @@ impl TreePayload {
         self.unsynced_files.lock().insert(file);
     }
 
-    /// Makes the written files and their directory entries durable.
+    /// Makes the written files and their directory entries durable. Fails if any `close` has.
     pub fn sync(&self) -> Result<(), StoreError> {
         let files = std::mem::take(&mut *self.unsynced_files.lock());
-        if files.len() > MAX_FSYNC_FILE_COUNT {
-            return Ok(rustix::fs::syncfs(&self.root).context("fsync", &self.path)?);
+        self.sync_files(&files)?;
+        match self.close_failure.write().get() {
+            Some((path, errno)) => Ok(Err(*errno).context("write", path)?),
+            None => Ok(()),
+        }
+    }
+
+    fn sync_files(&self, files: &BTreeSet<FileId>) -> Result<(), StoreError> {
+        if files.len() > MAX_FSYNC_FILE_COUNT
+            && sync_filesystem(&self.root).context("fsync", &self.path)?
+        {
+            return Ok(());
         }
         let names = files.iter().map(|&file| self.find_relative_path(file));
         let directories: BTreeSet<_> = names.clone().flat_map(list_directories).collect();
-        for name in names.chain(directories) {
-            let result = self
-                .open_file(name, OFlags::RDONLY)
-                .and_then(rustix::fs::fsync);
-            result.context("fsync", &self.path.join(name))?;
-        }
+        sync_in_parallel(&Vec::from_iter(names.chain(directories)), |name| {
+            let result = self.use_file(name, File::sync_all);
+            result.context("fsync", &self.path.join(name))
+        })?;
         Ok(self.root.sync_all().context("fsync", &self.path)?)
+    }
+
+    /// Returns an empty tree of the same files in the directory `path`.
+    pub fn create_sibling(&self, path: &Path) -> Result<Self, StoreError> {
+        let root = fs::create_dir(path).and_then(|()| File::open(path));
+        let (layout, strip_prefix) = (self.layout.clone(), self.strip_prefix.clone());
+        let root = root.context("create", path)?;
+        Ok(Self::new(root, path.to_owned(), layout, strip_prefix))
     }
 
     pub fn remove_unexpected_entries(&self) -> Result<(), StoreError> {

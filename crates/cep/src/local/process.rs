@@ -14,7 +14,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use cep_store::files::try_lock_file;
+use cep_store::files::{try_lock_file, write_file};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -76,7 +76,7 @@ impl ProcessFiles {
             .spawn()?;
         let pid_line = format!("{}\n", child.id());
         lock.write_all(pid_line.as_bytes())?;
-        fs::write(self.data_directory.join("pid"), pid_line)?;
+        write_file(&self.data_directory.join("pid"), pid_line.as_bytes())?;
         Ok(Some(child))
     }
 

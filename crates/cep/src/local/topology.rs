@@ -191,10 +191,9 @@ impl Topology {
             })
             .collect();
         init_cluster(directory, &schedulers)?;
-        fs::copy(
-            directory.join("publisher.toml"),
-            directory.join(CLIENT_CONFIG_FILE),
-        )?;
+        let source = directory.join("publisher.toml");
+        let copy = cep_store::files::copy_file(&source, &directory.join(CLIENT_CONFIG_FILE))?;
+        cep_store::files::sync_file(&copy)?;
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ mod batch_jobs;
 mod compatibility;
 mod corruption;
 mod failover;
+mod filesystem_faults;
 mod harness;
 mod local_cluster;
 mod node_disks;

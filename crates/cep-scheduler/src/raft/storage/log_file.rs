@@ -125,7 +125,7 @@ impl LogWriter {
         }
         encode_records(operations).iter().try_for_each(|record| {
             self.file.write_all(record)?;
-            self.file.sync_data()
+            cep_store::files::sync_file(&self.file)
         })
     }
 }

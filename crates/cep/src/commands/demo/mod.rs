@@ -124,7 +124,7 @@ impl Demo<'_> {
         for (variable, content) in VARIABLES.iter().zip(&self.variables) {
             for (slab_index, slab) in content.chunks(slab_bytes).enumerate() {
                 let path = self.directory.join(format!("{variable}.{slab_index}"));
-                std::fs::write(&path, slab)?;
+                cep_store::files::write_file(&path, slab)?;
                 for node_index in [slab_index, (slab_index + 1) % NODE_COUNT] {
                     let mut command =
                         self.build_command(&["publish", VERSION, "--as", variable])?;
