@@ -5,7 +5,7 @@
 //! and [`fs::copy`] all ignore that, so a written file goes through [`sync_file`] or [`close_file`].
 
 use std::ffi::OsString;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -124,15 +124,6 @@ pub fn create_directories(directory: &Path) -> io::Result<()> {
     // Unlike `create_dir`, this succeeds if another process has just created the directory.
     fs::create_dir_all(directory)?;
     sync_directory(parent)
-}
-
-/// Locks `file` exclusively. Returns false if another process holds a lock on it.
-pub fn try_lock_file(file: &File) -> io::Result<bool> {
-    match file.try_lock() {
-        Ok(()) => Ok(true),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error)) => Err(error),
-    }
 }
 
 /// Turns the error for a missing file into `None`.

@@ -1,6 +1,7 @@
 //! Files of holders and workers.
 
 pub mod checksummed_record;
+pub mod file_lock;
 pub mod files;
 pub mod holder;
 mod io_error;

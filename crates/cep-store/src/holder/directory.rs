@@ -3,6 +3,7 @@
 //! | Path | Writer | Content |
 //! |---|---|---|
 //! | `lock` | node | locked while a node runs |
+//! | `incoming.lock` | node | shared by publishers, and exclusive while `incoming` is cleaned |
 //! | `authority` | node | the certificate of the cluster's authority |
 //! | `identity` | node | the node ID and the last port |
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
@@ -10,7 +11,7 @@
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
 //! | `versions/VERSION/health` | node | the results of checks of changed files |
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -20,7 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use super::error::HolderError;
 use super::index_file::{list_numbered, read_optional_index, write_index};
-use crate::files::{create_directories, try_lock_file};
+use crate::file_lock::{LockMode, lock_file, try_lock_file};
+use crate::files::create_directories;
 use crate::io_error::IoContext;
 
 /// A publisher's probe, or a killed node's exit, holds the lock briefly, so a node retries.
@@ -77,7 +79,7 @@ impl NodeDirectory {
     /// Returns whether a node process has locked the directory.
     pub fn is_node_running(&self) -> bool {
         File::open(self.root.join("lock"))
-            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+            .is_ok_and(|file| matches!(try_lock_file(&file, LockMode::Shared), Ok(false)))
     }
 
     /// Creates the directory if necessary, and locks it for as long as the result is open.
@@ -85,10 +87,12 @@ impl NodeDirectory {
         for directory in [self.get_incoming_directory(), self.root.join("versions")] {
             create_directories(&directory).context("create", &directory)?;
         }
+        let path = self.get_incoming_lock_path();
+        File::create(&path).context("create", &path)?;
         let path = self.root.join("lock");
         let file = File::create(&path).context("create", &path)?;
         for _ in 0..LOCK_ATTEMPT_COUNT {
-            if try_lock_file(&file).context("lock", &path)? {
+            if try_lock_file(&file, LockMode::Exclusive).context("lock", &path)? {
                 return Ok(file);
             }
             std::thread::sleep(LOCK_RETRY_DELAY);
@@ -98,18 +102,18 @@ impl NodeDirectory {
 
     /// Protects the files in `incoming` for as long as the result is open.
     pub(super) fn lock_incoming(&self) -> Result<File, HolderError> {
-        let path = self.get_incoming_directory();
-        let directory = File::open(&path).context("open", &path)?;
-        directory.lock_shared().context("lock", &path)?;
-        Ok(directory)
+        let path = self.get_incoming_lock_path();
+        let file = File::open(&path).context("open", &path)?;
+        lock_file(&file, LockMode::Shared).context("lock", &path)?;
+        Ok(file)
     }
 
     /// Removes the files that killed publishers have left, unless a publisher is running.
     pub(super) fn clean_incoming(&self) -> std::io::Result<()> {
-        let path = self.get_incoming_directory();
-        let directory = File::open(&path)?;
-        if directory.try_lock().is_ok() {
-            fs::read_dir(path)?.try_for_each(|entry| fs::remove_file(entry?.path()))?;
+        let lock = File::create(self.get_incoming_lock_path())?;
+        if try_lock_file(&lock, LockMode::Exclusive)? {
+            let mut entries = fs::read_dir(self.get_incoming_directory())?;
+            entries.try_for_each(|entry| fs::remove_file(entry?.path()))?;
         }
         Ok(())
     }
@@ -126,6 +130,10 @@ impl NodeDirectory {
     pub(super) fn list_versions(&self) -> Result<Vec<VersionId>, HolderError> {
         let entries = list_numbered(&self.root.join("versions"), "")?;
         Ok(entries.into_iter().map(|(id, _)| VersionId(id)).collect())
+    }
+
+    fn get_incoming_lock_path(&self) -> PathBuf {
+        self.root.join("incoming.lock")
     }
 
     fn get_incoming_directory(&self) -> PathBuf {

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::error::StoreError;
 use crate::checksummed_record::{append_record, parse_record};
+use crate::file_lock::{LockMode, try_lock_file, unlock_file};
 use crate::files::{
-    append_suffix, create_directories, get_parent_directory, ignore_not_found, try_lock_file,
-    write_file,
+    append_suffix, create_directories, get_parent_directory, ignore_not_found, write_file,
 };
 use crate::io_error::IoContext;
 
@@ -195,7 +195,7 @@ impl OutputLock {
             let _ = fs::remove_dir(&self.paths.directory);
         }
         // A forked child may share the descriptor, so closing it need not end the lock.
-        let _ = file.unlock();
+        let _ = unlock_file(&file);
     }
 }
 
@@ -227,7 +227,7 @@ fn try_lock_directory(paths: &StatePaths) -> Result<Option<File>, StoreError> {
         Err(StoreError::Io(error)) if error.cause.kind() == ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
-    let is_locked = try_lock_file(&file).context("lock", &lock_path)?;
+    let is_locked = try_lock_file(&file, LockMode::Exclusive).context("lock", &lock_path)?;
     Ok((is_locked && is_file_at(&file, &lock_path)?).then_some(file))
 }
 

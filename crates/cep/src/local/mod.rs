@@ -18,6 +18,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow};
+use cep_store::file_lock::{LockMode, lock_file};
 use cep_transport::Config;
 use rustix::process::Signal;
 
@@ -67,7 +68,7 @@ impl LocalCluster {
     fn lock(directory: &Path, load: impl FnOnce(&Path) -> Result<Topology>) -> Result<Self> {
         let directory = directory.canonicalize()?;
         let lock = process::open_lock_file(&directory.join("run/cluster.lock"))?;
-        lock.lock()?;
+        lock_file(&lock, LockMode::Exclusive)?;
         Ok(Self {
             topology: load(&directory)?,
             directory,

@@ -14,7 +14,8 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use cep_store::files::{try_lock_file, write_file};
+use cep_store::file_lock::{LockMode, try_lock_file};
+use cep_store::files::write_file;
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -113,7 +114,7 @@ impl ProcessFiles {
     /// Returns the locked file, or `None` while the process holds the lock.
     fn try_lock(&self) -> Result<Option<File>> {
         let file = open_lock_file(&self.lock_path)?;
-        Ok(try_lock_file(&file)?.then_some(file))
+        Ok(try_lock_file(&file, LockMode::Exclusive)?.then_some(file))
     }
 
     fn read_pid(&self) -> Option<Pid> {

@@ -3,16 +3,21 @@
 // It affects the regular files whose path contains FAULT_PATH. Their writes reach the server in the
 // call named FAULT_CALL, "close" or "fsync". The FAULT_INDEX-th such call, from 0, that has something
 // to write fails with EDQUOT, loses the file's content, and creates the file FAULT_MARKER.
+//
+// FLOCK_RESULT and FCNTL_RESULT replace the result of a lock call by that errno, or by success if it is
+// 0. With FLOCK_RESULT=emulated, an own flock conflicts with a later fcntl lock, as it may on SMB.
 
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -78,3 +83,40 @@ int close(int descriptor) { return run_call("close", SYS_close, descriptor); }
 int fsync(int descriptor) { return run_call("fsync", SYS_fsync, descriptor); }
 
 int fdatasync(int descriptor) { return run_call("fsync", SYS_fdatasync, descriptor); }
+
+// The descriptor that holds an emulated flock.
+static _Thread_local int emulated_descriptor = -1;
+
+static int return_errno(int value) {
+    errno = value;
+    return value ? -1 : 0;
+}
+
+int flock(int descriptor, int operation) {
+    char path[PATH_MAX];
+    if (!getenv("FLOCK_RESULT") || !is_affected(descriptor, path)) {
+        return syscall(SYS_flock, descriptor, operation);
+    }
+    if (has_value("FLOCK_RESULT", "emulated")) {
+        emulated_descriptor = operation & LOCK_UN ? -1 : descriptor;
+        return 0;
+    }
+    return return_errno(atoi(getenv("FLOCK_RESULT")));
+}
+
+int fcntl(int descriptor, int command, ...) {
+    char path[PATH_MAX];
+    va_list arguments;
+    va_start(arguments, command);
+    struct flock *lock = va_arg(arguments, struct flock *);
+    va_end(arguments);
+    if (command == F_OFD_SETLK && is_affected(descriptor, path)) {
+        if (getenv("FCNTL_RESULT")) {
+            return return_errno(atoi(getenv("FCNTL_RESULT")));
+        }
+        if (descriptor == emulated_descriptor && lock->l_type == F_WRLCK) {
+            return return_errno(EACCES);
+        }
+    }
+    return syscall(SYS_fcntl, descriptor, command, lock);
+}

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use crate::harness::{Cluster, Invocation, Outcome, assert_content, generate_bytes};
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Invocation, Outcome, assert_content, generate_bytes, wait_until};
 
 const FILE_NAMES: [&str; 3] = ["a", "b/c", "b/d"];
 
@@ -96,4 +98,73 @@ fn late_write_error_fails_a_publication() {
     fail_each_call(&cluster, publish, "/incoming/", |_, outcome| {
         assert_quota_error(outcome);
     });
+}
+
+#[test]
+fn lock_excludes_a_second_writer_if_either_kind_works() {
+    let content = generate_bytes(4, 200_000);
+    let cluster = start_cluster(&content);
+    // An `flock` that always succeeds is what another GPFS host sees.
+    let results = ["38", "95", "524", "0", "emulated"].map(|result| ("FLOCK_RESULT", result));
+
+    for (index, (variable, result)) in results
+        .into_iter()
+        .chain([("FCNTL_RESULT", "22")])
+        .enumerate()
+    {
+        let build_get = |options: &str| {
+            let get = format!("get ocean@v1 a --output output-{index} --json {options}");
+            build_affected(&cluster, &get, ".cep/").with_variable(variable, result)
+        };
+        let first = build_get("--download-limit 1kB").spawn();
+        wait_until("the first writer", || {
+            cluster
+                .get_path(format!("output-{index}.cep/payload"))
+                .exists()
+        });
+
+        build_get("").expect_failure(4, &["another transfer is writing"]);
+
+        first.send_signal(Signal::KILL);
+        first.wait();
+        build_get("").expect_success();
+        assert_content(&cluster.get_path(format!("output-{index}")), &content);
+    }
+}
+
+#[test]
+fn cluster_runs_without_flock() {
+    let content = generate_bytes(5, 1000);
+    let cluster = start_cluster(&content);
+    let root = cluster.get_path("");
+    let run = |arguments| {
+        let invocation = build_affected(&cluster, arguments, root.to_str().unwrap());
+        invocation.with_variable("FLOCK_RESULT", "524")
+    };
+
+    run("cluster down cluster").expect_success();
+    run("cluster up cluster").expect_success();
+
+    run("node --data cluster/node-0 --config cluster/node.toml").expect_failure(1, &["node-0"]);
+    run("publish ocean@v2 source/a --node cluster/node-0").expect_success();
+    run("seal ocean@v2").expect_success();
+    run("get ocean@v2 --output output").expect_success();
+    assert_content(&cluster.get_path("output"), &content);
+}
+
+#[test]
+fn file_system_without_locks_gets_a_remedy() {
+    let cluster = start_cluster(b"content");
+    cluster.kill("scheduler-0");
+
+    for arguments in [
+        "get ocean@v1 --output no-locks",
+        "node --data no-locks --config cluster/node.toml",
+        "scheduler --name scheduler-0 --data no-locks --config cluster/scheduler.toml",
+    ] {
+        build_affected(&cluster, arguments, "/no-locks")
+            .with_variable("FLOCK_RESULT", "38")
+            .with_variable("FCNTL_RESULT", "38")
+            .expect_failure(1, &["no-locks", "-o flock"]);
+    }
 }

@@ -21,7 +21,8 @@ use std::{
     sync::Arc,
 };
 
-use cep_store::files::{create_directories, ignore_not_found, sync_directory, try_lock_file};
+use cep_store::file_lock::{LockMode, try_lock_file};
+use cep_store::files::{create_directories, ignore_not_found, sync_directory};
 use openraft::{EntryPayload, Membership};
 
 pub use self::record::FormatError;
@@ -119,7 +120,7 @@ impl Directory {
         // An earlier process, or the operator, may have created the directory without an fsync.
         sync_directory(&self.path.join(".."))?;
         let lock = File::create(self.path.join("lock"))?;
-        try_lock_file(&lock)?
+        try_lock_file(&lock, LockMode::Exclusive)?
             .then_some(lock)
             .ok_or(StorageError::Locked)
     }
