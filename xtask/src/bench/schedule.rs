@@ -1,50 +1,53 @@
-//! `bench schedule`: the real planner on a testbed workload, in the model of link rates.
+//! `bench schedule`: the real leader and workers on a testbed workload, in the link model.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use cep_sim::links::{Bound, Dataset, Options, Workload, simulate};
+use cep_sim::links::{Dataset, Options, SchedulerOptions, Workload, simulate};
 
 use crate::usage::read_thread_cpu_time;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Workload files from `bench/testbed/generate.py`. Each gives one line of JSON.
+    /// Workload files of the testbed. Each gives one line of JSON.
     #[arg(required = true)]
     workloads: Vec<PathBuf>,
-    /// End each worker when it has its last byte, so that it stops relaying.
-    #[arg(long)]
-    exit_on_completion: bool,
-    /// Do not charge the planner's CPU time, which makes the run deterministic.
-    #[arg(long)]
-    ignore_cpu_time: bool,
-    #[command(flatten)]
-    model: ModelArguments,
-}
-
-/// The parameters of the link model.
-#[derive(clap::Args)]
-pub struct ModelArguments {
     /// The one-way delay of every message.
     #[arg(long, default_value = "500us", value_parser = cep_layout::parse_duration)]
     latency: Duration,
+    /// How long a worker relays after it has completed.
+    #[arg(long, default_value = "0", value_parser = cep_layout::parse_duration)]
+    linger: Duration,
+    /// Whether the peers tell the leader their racks.
+    #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
+    locations: bool,
     /// End the run at this virtual time, to examine its start.
     #[arg(long, value_parser = cep_layout::parse_duration)]
-    pub time_limit: Option<Duration>,
+    time_limit: Option<Duration>,
+    /// Delay the leader's commands by its CPU time, which makes the run nondeterministic.
+    #[arg(long)]
+    charge_cpu_time: bool,
+    /// Also print each worker's completion time.
+    #[arg(long)]
+    list_completions: bool,
+    #[command(flatten)]
+    planner: PlannerArguments,
+}
+
+#[derive(clap::Args)]
+pub struct PlannerArguments {
     /// Override a setting of the planner.
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
 }
 
-impl ModelArguments {
-    /// Returns the options of a run that charges the planner's CPU time.
-    pub fn build_options(&self) -> anyhow::Result<Options> {
-        let mut options = Options {
-            latency: self.latency,
-            time_limit: self.time_limit.unwrap_or(Duration::MAX),
+impl PlannerArguments {
+    pub fn build_options(&self, charges_cpu_time: bool) -> anyhow::Result<SchedulerOptions> {
+        let mut options = SchedulerOptions {
             read_cpu_time: read_thread_cpu_time,
-            ..Options::default()
+            charges_cpu_time,
+            ..SchedulerOptions::default()
         };
         for setting in &self.settings {
             let context = || format!("invalid setting {setting:?}: expected NAME=VALUE");
@@ -56,22 +59,21 @@ impl ModelArguments {
 }
 
 pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
-    let mut options = arguments.model.build_options()?;
-    options.exits_on_completion = arguments.exit_on_completion;
-    if arguments.ignore_cpu_time {
-        options.read_cpu_time = Duration::default;
-    }
+    let options = Options {
+        latency: arguments.latency,
+        linger: arguments.linger,
+        has_locations: arguments.locations,
+        time_limit: arguments.time_limit.unwrap_or(Duration::MAX),
+        scheduler: arguments.planner.build_options(arguments.charge_cpu_time)?,
+    };
     for path in &arguments.workloads {
         let context = || format!("cannot read workload {}", path.display());
         let bytes = std::fs::read(path).with_context(context)?;
         let workload: Workload = serde_json::from_slice(&bytes).with_context(context)?;
-        let dataset = Dataset::seal(&workload, vec![0])?;
-        let summary = simulate(
-            &workload,
-            &dataset,
-            Bound::compute(&workload, &dataset),
-            &options,
-        )?;
+        let mut summary = simulate(&workload, &Dataset::seal(&workload, vec![0])?, &options)?;
+        if !arguments.list_completions {
+            summary.completion_s.clear();
+        }
         println!("{}", serde_json::to_string(&summary)?);
     }
     Ok(())

@@ -1,35 +1,35 @@
-//! A workload's dataset as a sealed version, and the mapping between its cells and flat offsets.
+//! A workload's dataset as a sealed version, and what its holders and workers tell the leader.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use cep_core::catalog::Inventory;
+use cep_core::catalog::{Inventory, SealedVersion};
+use cep_core::state::ClusterState;
 use cep_layout::{
-    CellId, Extent, FileId, LayoutError, Manifest, NodeId, Placement, RangeSet, Selection,
-    SelectionItem,
+    Extent, FileId, LayoutError, NodeId, RangeSet, RecordCursor, RequestId, RequestLayout,
+    Selection, SelectionItem,
 };
+use cep_messages::dispatch::Holdings;
 use cep_messages::publication::PartSummary;
+use cep_messages::session::{
+    HolderRegistration, HolderReport, Registration, Report, WorkerRegistration,
+};
+use rayon::prelude::*;
 
-use super::seal::{ROOT, seal_version};
-use super::{Workload, WorkloadError};
+use super::seal::{ROOT, VERSION, seal_version};
+use super::{HostIndex, Node, Workload, WorkloadError, get_address};
 
 /// The sealed version. Holder `i` of the workload has `NodeId(i)`.
 pub struct Dataset {
-    pub manifest: Arc<Manifest>,
-    pub placement: Arc<Placement>,
+    pub version: SealedVersion,
     /// The size of the log entries that sealed the version.
     pub log_bytes: u64,
+    /// The replicated state after those entries, and the index of the last.
+    pub(super) state: ClusterState,
+    pub(super) log_index: u64,
+    /// The segments of each holder.
+    pub(super) holdings: Vec<RangeSet>,
     /// The flat offset of each file, and then the end of the dataset.
     file_starts: Vec<u64>,
-    /// The flat offsets of each cell.
-    cell_offsets: Vec<Range<u64>>,
-    regions: Vec<Region>,
-}
-
-/// Consecutive cells with ascending offsets: contiguous segments, or one sparse segment.
-pub(super) struct Region {
-    pub end_cell: CellId,
-    pub sparse_extent: Option<Extent>,
 }
 
 impl Dataset {
@@ -44,93 +44,79 @@ impl Dataset {
                 parts,
             })
         });
-        let (version, log_bytes) = seal_version(inventories.collect::<Result<_, LayoutError>>()?)?;
-        let mut dataset = Self {
-            manifest: version.manifest,
-            placement: version.placement,
-            log_bytes,
-            file_starts,
-            cell_offsets: Vec::new(),
-            regions: Vec::new(),
-        };
-        dataset.index_cells()?;
-        Ok(dataset)
-    }
-
-    fn index_cells(&mut self) -> Result<(), LayoutError> {
-        let mut previous_end = None;
-        for segment in 0..self.manifest.segment_count() {
-            let base = self.file_starts[self.manifest.get_segment_file(segment) as usize];
-            let grid = self.manifest.get_cell_grid(segment);
-            let offsets = grid
-                .get_cells()
-                .map(|cell| grid.get_offsets(cell..cell + 1));
-            self.cell_offsets
-                .extend(offsets.map(|range| base + range.start..base + range.end));
-            let extent = self.get_segment_extent(segment)?;
-            let (bounds, is_contiguous) = (extent.bounds(), extent.is_contiguous());
-            if is_contiguous && previous_end == Some(bounds.start) {
-                self.regions.pop();
-            }
-            previous_end = is_contiguous.then_some(bounds.end);
-            let sparse_extent = (!is_contiguous).then_some(extent);
-            self.regions.push(Region {
-                end_cell: grid.get_cells().end,
-                sparse_extent,
-            });
-        }
-        Ok(())
-    }
-
-    /// Returns the flat offsets of `segment`.
-    pub(super) fn get_segment_extent(&self, segment: u32) -> Result<Extent, LayoutError> {
-        let extent = self.manifest.get_segment_extent(segment);
-        self.flatten_extent(self.manifest.get_segment_file(segment), &extent)
-    }
-
-    fn flatten_extent(&self, file: FileId, extent: &Extent) -> Result<Extent, LayoutError> {
-        let extent = extent.clip(0..self.manifest.get_file_length(file));
-        extent.with_start(self.file_starts[file as usize] + extent.bounds().start)
-    }
-
-    /// Returns the flat offsets of `selection`.
-    pub(super) fn flatten_selection(&self, selection: &Selection) -> Result<Extent, LayoutError> {
-        let files = selection.iter_files();
-        let extents = files.map(|(file, item)| self.flatten_extent(file, item.get_extent()));
-        Extent::from_extents(extents.collect::<Result<_, _>>()?)
-    }
-
-    /// Returns the selection of the flat offsets `extent`.
-    pub fn build_selection(&self, extent: &Extent) -> Result<Selection, LayoutError> {
-        Selection::new(split_by_file(&self.file_starts, extent)?)
-    }
-
-    /// Returns the segments of each of `holder_count` holders.
-    pub(super) fn list_holdings(&self, holder_count: usize) -> Vec<RangeSet> {
-        let mut holdings = vec![RangeSet::new(); holder_count];
-        for segment in 0..self.manifest.segment_count() {
-            for node in self.placement.get_holders(segment) {
+        let inventories = inventories.collect::<Result<_, LayoutError>>()?;
+        let (state, log_index, log_bytes) = seal_version(inventories)?;
+        let version = state.catalog.require_sealed(VERSION)?.clone();
+        let mut holdings = vec![RangeSet::new(); workload.holders.len()];
+        for segment in 0..version.manifest.segment_count() {
+            for node in version.placement.get_holders(segment) {
                 holdings[node.0 as usize].push(segment.into()..u64::from(segment) + 1);
             }
         }
-        holdings
+        Ok(Self {
+            version,
+            log_bytes,
+            state,
+            log_index,
+            holdings,
+            file_starts,
+        })
     }
 
-    pub(super) fn find_region(&self, cell: CellId) -> &Region {
-        &self.regions[self
-            .regions
-            .partition_point(|region| region.end_cell <= cell)]
+    /// Returns the registration of each host.
+    pub fn list_registrations(
+        &self,
+        workload: &Workload,
+    ) -> Result<Vec<Registration>, WorkloadError> {
+        let register_node = |(host, node): (HostIndex, &Node)| {
+            if host < workload.holders.len() {
+                return Ok(Registration::Holder(HolderRegistration {
+                    node: NodeId(host as u64),
+                    name: node.id.clone(),
+                    address: get_address(host),
+                }));
+            }
+            let items = split_by_file(&self.file_starts, &node.extent);
+            let selection = items.and_then(Selection::new).map_err(|cause| {
+                let worker = node.id.clone();
+                WorkloadError::InvalidSelection { worker, cause }
+            })?;
+            Ok(Registration::Worker(WorkerRegistration {
+                request: RequestId(host as u64),
+                version: VERSION,
+                selection: Arc::new(selection),
+                address: Some(get_address(host)),
+            }))
+        };
+        let nodes = workload.holders.par_iter().chain(&workload.workers);
+        nodes.enumerate().map(register_node).collect()
     }
 
-    /// Returns the flat offsets of `cells`, which must lie in one region.
-    pub(super) fn get_offsets(&self, cells: &Range<CellId>) -> Range<u64> {
-        self.cell_offsets[cells.start as usize].start..self.cell_offsets[cells.end as usize - 1].end
+    /// Returns the reports with which `holder` starts a session.
+    pub fn list_holder_reports(&self, holder: HostIndex) -> [Report; 2] {
+        let holdings = Holdings {
+            version: VERSION,
+            segments: self.holdings[holder].clone(),
+            damaged_cells: RangeSet::new(),
+        };
+        [
+            HolderReport::Readable(true),
+            HolderReport::Holdings(holdings),
+        ]
+        .map(Report::Holder)
     }
 
-    /// Returns the cell among `cells` that contains `offset`, or their end.
-    pub(super) fn find_cell(&self, cells: &Range<CellId>, offset: u64) -> CellId {
-        let offsets = &self.cell_offsets[cells.start as usize..cells.end as usize];
-        cells.start + offsets.partition_point(|range| range.end <= offset) as CellId
+    pub(super) fn build_layout(&self, selection: Arc<Selection>) -> RequestLayout {
+        let SealedVersion {
+            info,
+            manifest,
+            placement,
+            ..
+        } = &self.version;
+        let records =
+            manifest.list_records(placement, &selection, RecordCursor::default(), usize::MAX);
+        RequestLayout::new(info.clone(), selection, records.files, records.segments)
+            .expect("the records match the selection")
     }
 }
 

@@ -1,69 +1,76 @@
-//! A model of link rates that runs the real planner on a testbed workload in virtual time.
+//! A model of links that runs the real leader and the real workers on a testbed workload, in
+//! virtual time and without payload.
 //!
-//! Every machine has an upload and a download rate, and every message the same latency. Receivers
-//! execute their assignments in blocks of whole cells, within the same windows as the real worker,
-//! and relays forward a block as soon as they have it. Partial relays are exact to the byte, and
-//! proofs are estimated. The model has no TCP, disk or worker CPU, so a real run is slower.
+//! Pulls, responses, handshakes and session messages all wait in the queues of the links that they
+//! cross. Responses have the size of their real proofs. The model has no disk or worker CPU.
 
-mod bound;
 mod dataset;
 mod events;
-mod leader;
+mod messages;
 mod network;
 mod peers;
-mod pull;
-mod receiver;
+mod scheduler;
 mod seal;
+mod source;
 mod statistics;
+mod store;
 #[cfg(test)]
 mod tests;
+mod worker;
 mod workload;
 
-use std::sync::Arc;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-pub use bound::Bound;
 use cep_core::catalog::SealError;
-use cep_layout::{LayoutError, RangeSet};
+use cep_layout::LayoutError;
 use cep_messages::session::CallError;
-use cep_planner::Settings;
 pub use dataset::Dataset;
-use events::{Event, EventQueue};
-use leader::Leader;
-use peers::{Host, Peer, Role};
-use pull::Granularity;
-use rayon::prelude::*;
+pub use events::EventQueue;
+use messages::Message;
+use network::{Network, Route};
+use peers::{Host, Peer};
+pub use scheduler::{
+    ELECTION_TIME, Scheduler, SchedulerOptions, SchedulerUsage, SessionInput, SessionOutput,
+};
+use seal::VERSION;
 use statistics::Statistics;
-pub use statistics::{CallTimes, SentBytes, Summary};
-pub use workload::{Fault, FaultAction, Node, Workload};
+pub use statistics::Summary;
+pub use workload::{Fault, FaultAction, Node, Rack, Workload};
 
-/// A run ends at this multiple of the bound, after the last fault.
-const TIME_LIMIT_OVER_BOUND: f64 = 20.0;
-/// The interval at which holders report their upload counters.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A run ends at this multiple of the floor, after the last fault.
+const TIME_LIMIT_OVER_FLOOR: u32 = 20;
+/// The time from the start of a worker's process until it registers.
+const STARTUP_TIME: Duration = Duration::from_millis(50);
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+
+/// The index of one incarnation of a holder, worker or stage.
+type PeerIndex = usize;
+/// The index of a machine: the workload's holders, and then its workers.
+pub type HostIndex = usize;
 
 /// The parameters of a run that the workload does not specify.
 #[derive(Clone)]
 pub struct Options {
-    /// The one-way delay of every message.
+    /// The one-way delay of every message, besides its time in queues.
     pub latency: Duration,
-    /// Whether a worker stops relaying as soon as it has its last byte.
-    pub exits_on_completion: bool,
+    /// How long a worker relays after it has completed.
+    pub linger: Duration,
+    /// Whether each peer tells the leader its rack.
+    pub has_locations: bool,
     /// Ends the run at this virtual time, even if workers are incomplete.
     pub time_limit: Duration,
-    pub settings: Settings,
-    /// Returns the CPU time of this thread. A constant makes the run deterministic.
-    pub read_cpu_time: fn() -> Duration,
+    pub scheduler: SchedulerOptions,
 }
 
 impl Default for Options {
     fn default() -> Self {
         Self {
             latency: Duration::from_micros(500),
-            exits_on_completion: false,
+            linger: Duration::ZERO,
+            has_locations: true,
             time_limit: Duration::MAX,
-            settings: Settings::default(),
-            read_cpu_time: || Duration::ZERO,
+            scheduler: SchedulerOptions::default(),
         }
     }
 }
@@ -75,6 +82,8 @@ pub enum WorkloadError {
     InvalidSelection { worker: String, cause: LayoutError },
     #[error("fault target {0:?} is neither a node nor \"leader\"")]
     UnknownTarget(String),
+    #[error("a node has the rack {0:?}, which is not in `racks`")]
+    UnknownRack(String),
     #[error(transparent)]
     Layout(#[from] LayoutError),
     #[error("cannot seal the holders' extents: {0}")]
@@ -83,87 +92,86 @@ pub enum WorkloadError {
     Catalog(#[from] CallError),
 }
 
+enum Event {
+    HostStart(HostIndex),
+    HostStop(HostIndex),
+    /// The workload's fault with this index begins.
+    Fault(usize),
+    Election,
+    /// A message reaches its next link, or its destination.
+    Transit(Box<(Route, Message)>),
+    /// The leader has finished the call that produced a message.
+    Departure(Box<Message>),
+    SchedulerTimer,
+    SessionTick(PeerIndex),
+    WorkerTimer(PeerIndex),
+    DeferralTimer(PeerIndex),
+    SendTimer(HostIndex),
+    /// The links' counters are read for the timeline.
+    Sample,
+}
+
+/// Returns the address of the range server of `host`.
+fn get_address(host: HostIndex) -> SocketAddr {
+    let address = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + host as u32);
+    (address, 7000).into()
+}
+
+/// Returns the host whose range server has `address`.
+pub fn find_host(address: SocketAddr) -> HostIndex {
+    let IpAddr::V4(address) = address.ip() else {
+        unreachable!("no host has the address {address}")
+    };
+    (address.to_bits() - FIRST_ADDRESS.to_bits()) as HostIndex
+}
+
 /// Runs `workload` on its sealed `dataset` until every worker is complete.
 pub fn simulate(
     workload: &Workload,
     dataset: &Dataset,
-    bound: Bound,
     options: &Options,
 ) -> Result<Summary, WorkloadError> {
+    let hosts = workload
+        .iter_nodes()
+        .zip(dataset.list_registrations(workload)?);
     let mut simulation = Simulation {
         workload,
         dataset,
         options,
-        granularity: Granularity::choose(workload),
-        holdings: dataset.list_holdings(workload.holders.len()),
         queue: EventQueue::default(),
-        hosts: build_hosts(workload, dataset)?,
+        network: Network::new(workload, options.latency)?,
+        hosts: hosts.map(|(node, role)| Host::new(node, role)).collect(),
         peers: Vec::new(),
-        term: 0,
-        leader: None,
+        scheduler: Scheduler::new(dataset, options.scheduler.clone()),
+        scheduler_timer: None,
         incomplete_count: workload.workers.len(),
-        statistics: Statistics::new(&bound),
+        statistics: Statistics::default(),
     };
     let last_fault_at = simulation.schedule_workload()?;
-    let time_limit =
-        last_fault_at + Duration::from_secs_f64(TIME_LIMIT_OVER_BOUND * bound.get_max_s().max(1.0));
-    while simulation.incomplete_count > 0
-        && simulation.queue.now() < time_limit.min(options.time_limit)
-    {
+    let floor = Duration::from_secs_f64(workload.get_floor_s().max(1.0));
+    let time_limit = options
+        .time_limit
+        .min(last_fault_at + floor * TIME_LIMIT_OVER_FLOOR);
+    while simulation.incomplete_count > 0 && simulation.queue.now() < time_limit {
         let event = simulation
             .queue
             .pop()
-            .expect("a heartbeat is always scheduled");
+            .expect("a sample is always scheduled");
         simulation.handle_event(event);
     }
-    Ok(simulation.summarize(bound))
-}
-
-fn build_hosts<'a>(
-    workload: &'a Workload,
-    dataset: &Dataset,
-) -> Result<Vec<Host<'a>>, WorkloadError> {
-    let build_role = |worker: &Node| match dataset.build_selection(&worker.extent) {
-        Ok(selection) => Ok(Role::Worker {
-            selection: Arc::new(selection),
-        }),
-        Err(cause) => Err(WorkloadError::InvalidSelection {
-            worker: worker.id.clone(),
-            cause,
-        }),
-    };
-    let roles: Vec<_> = workload
-        .workers
-        .par_iter()
-        .map(build_role)
-        .collect::<Result<_, _>>()?;
-    let holders = workload.holders.iter().map(|holder| (holder, Role::Holder));
-    let hosts = holders
-        .chain(workload.workers.iter().zip(roles))
-        .map(|(node, role)| Host {
-            node,
-            role,
-            links: Default::default(),
-            peer: None,
-            completed_at: None,
-            is_excluded: false,
-        });
-    Ok(hosts.collect())
+    Ok(simulation.summarize())
 }
 
 struct Simulation<'a> {
     workload: &'a Workload,
     dataset: &'a Dataset,
     options: &'a Options,
-    granularity: Granularity,
-    /// The segments of each holder.
-    holdings: Vec<RangeSet>,
-    queue: EventQueue,
+    queue: EventQueue<Event>,
+    network: Network,
     hosts: Vec<Host<'a>>,
     peers: Vec<Peer>,
-    term: u64,
-    /// Absent during an election.
-    leader: Option<Leader>,
+    scheduler: Scheduler,
+    scheduler_timer: Option<Duration>,
     incomplete_count: usize,
     statistics: Statistics,
 }
@@ -172,62 +180,123 @@ impl Simulation<'_> {
     /// Schedules the starts and faults, and returns the time of the last fault.
     fn schedule_workload(&mut self) -> Result<Duration, WorkloadError> {
         self.elect_leader();
-        self.queue
-            .schedule_after(HEARTBEAT_INTERVAL, Event::HolderHeartbeat);
-        for (index, host) in self.hosts.iter().enumerate() {
+        self.record_sample();
+        (0..self.workload.holders.len()).for_each(|holder| self.start_host(holder));
+        for (index, worker) in (self.workload.holders.len()..).zip(&self.workload.workers) {
             self.queue
-                .schedule_at(host.node.start, Event::HostStart(index));
+                .schedule_at(worker.start + STARTUP_TIME, Event::HostStart(index));
         }
         for (index, fault) in self.workload.faults.iter().enumerate() {
-            if fault.target != "leader"
-                && self.hosts.iter().all(|host| host.node.id != fault.target)
-            {
+            if fault.target != "leader" && self.workload.find_host(&fault.target).is_none() {
                 return Err(WorkloadError::UnknownTarget(fault.target.clone()));
             }
             self.queue.schedule_at(fault.at, Event::Fault(index));
         }
-        Ok(self
-            .workload
-            .faults
-            .iter()
-            .map(|fault| fault.at)
-            .max()
-            .unwrap_or_default())
+        let times = self.workload.faults.iter().map(|fault| fault.at);
+        Ok(times.max().unwrap_or_default())
+    }
+
+    /// Returns the end of the pause or partition that delays `event`, or a past time.
+    fn get_resume_time(&self, event: &Event) -> Duration {
+        match *event {
+            Event::Transit(ref transit) if transit.0.is_complete() => {
+                let hosts = transit.0.source.into_iter().chain(transit.0.destination);
+                let times = hosts.map(|host| self.hosts[host].silent_until);
+                times.max().unwrap_or_default()
+            }
+            Event::SessionTick(peer) | Event::WorkerTimer(peer) | Event::DeferralTimer(peer) => {
+                self.hosts[self.peers[peer].host].paused_until
+            }
+            Event::SendTimer(host) => self.hosts[host].paused_until,
+            _ => Duration::ZERO,
+        }
     }
 
     fn handle_event(&mut self, event: Event) {
+        let resume_at = self.get_resume_time(&event);
         match event {
+            _ if resume_at > self.queue.now() => self.queue.schedule_at(resume_at, event),
             Event::HostStart(host) => self.start_host(host),
+            Event::HostStop(host) => self.stop_host(host),
             Event::Fault(index) => self.start_fault(index),
-            Event::SourceFailure(source) => self.handle_source_failure(source),
-            Event::LeaderElected => self.elect_leader(),
-            Event::LeaderMessage { term, input } => self.handle_leader_message(term, input),
-            Event::LeaderWake => self.run_leader(),
-            Event::Command { term, peer, output } => self.handle_command(term, peer, output),
-            Event::HolderHeartbeat => {
-                self.report_upload_loads();
-                self.queue
-                    .schedule_after(HEARTBEAT_INTERVAL, Event::HolderHeartbeat);
-            }
-            Event::ReceiverWake(peer) => {
-                if self
-                    .queue
-                    .expire_timer(&mut self.peers[peer].receiver.wake_timer)
-                {
-                    self.run_receiver(peer);
+            Event::Election => self.elect_leader(),
+            Event::Transit(transit) if transit.0.is_complete() => self.deliver_message(transit.1),
+            Event::Transit(transit) => self.forward_message(transit),
+            Event::Departure(message) => self.send_message(*message),
+            Event::SchedulerTimer => self.handle_scheduler_timer(),
+            Event::SessionTick(peer) | Event::WorkerTimer(peer) if !self.peers[peer].is_alive => {}
+            Event::SessionTick(peer) => self.handle_session_tick(peer),
+            Event::WorkerTimer(peer) => self.handle_worker_timer(peer),
+            Event::DeferralTimer(relay) => {
+                let timer = &mut self.peers[relay].get_receiver().deferral_timer;
+                if self.queue.expire_timer(timer) {
+                    self.resume_deferred_pulls(relay, None);
                 }
             }
-            Event::PullArrival(pull) => self.handle_pull(pull),
-            Event::DeferralTimeout(relay) => {
+            Event::SendTimer(host) => {
                 if self
                     .queue
-                    .expire_timer(&mut self.peers[relay].deferral_timer)
+                    .expire_timer(&mut self.hosts[host].send_queue.timer)
                 {
-                    self.expire_deferred_pulls(relay);
+                    self.run_send_queue(host);
                 }
             }
-            Event::UploadIdle(host) => self.start_next_upload(host),
-            Event::Delivery(response) => self.handle_delivery(response),
+            Event::Sample => self.record_sample(),
+        }
+    }
+
+    fn send_message(&mut self, message: Message) {
+        let (source, destination) = match message {
+            Message::ToLeader(_, peer, _) => (Some(peer), None),
+            Message::FromLeader(_, peer, _) => (None, Some(peer)),
+            Message::ToSource(link, _) => (Some(link.receiver), Some(link.server)),
+            Message::FromSource(link, _) => (Some(link.server), Some(link.receiver)),
+        };
+        let [source, destination] = [source, destination].map(|i| Some(self.peers[i?].host));
+        let route = Route::new(source, destination, message.count_wire_bytes());
+        self.forward_message(Box::new((route, message)));
+    }
+
+    fn forward_message(&mut self, mut transit: Box<(Route, Message)>) {
+        let delay = self.network.advance_route(self.queue.now(), &mut transit.0);
+        self.queue.schedule_after(delay, Event::Transit(transit));
+    }
+
+    fn deliver_message(&mut self, message: Message) {
+        let term = self.scheduler.get_term();
+        match message {
+            Message::ToLeader(sent_term, peer, input) if term == Some(sent_term) => {
+                self.scheduler.push_input(peer, input);
+                self.set_scheduler_timer();
+            }
+            Message::FromLeader(sent_term, peer, output)
+                if term == Some(sent_term) && self.peers[peer].is_alive =>
+            {
+                self.handle_session_output(peer, output);
+            }
+            Message::ToLeader(..) | Message::FromLeader(..) => {}
+            Message::ToSource(connection, request) => self.handle_request(connection, request),
+            Message::FromSource(connection, response) => self.handle_response(connection, response),
+        }
+    }
+
+    fn handle_scheduler_timer(&mut self) {
+        let is_due = self.queue.expire_timer(&mut self.scheduler_timer);
+        let Some(term) = self.scheduler.get_term().filter(|_| is_due) else {
+            return;
+        };
+        self.scheduler.run_step(self.queue.now());
+        while let Some((time, peer, output)) = self.scheduler.poll_output() {
+            let message = Box::new(Message::FromLeader(term, peer, output));
+            self.queue.schedule_at(time, Event::Departure(message));
+        }
+        self.set_scheduler_timer();
+    }
+
+    fn set_scheduler_timer(&mut self) {
+        if let Some(time) = self.scheduler.poll_timeout() {
+            self.queue
+                .set_timer(&mut self.scheduler_timer, time, Event::SchedulerTimer);
         }
     }
 }

@@ -1,197 +1,140 @@
-//! The path of a pull: the relay's wait for its own data, the source's upload link, and the
-//! receiver's download link.
-//!
-//! An upload link sends one response at a time, by priority and then by rank. A
-//! response occupies the download link for its own transmission time, and arrives when both links
-//! have carried it. Since every receiver keeps a bounded window, that shares both links fairly.
+//! The links of hosts and racks. Like the testbed's, each is a token bucket with a FIFO queue.
 
-use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use cep_core::worker::{MAX_DEFERRAL, UNASSIGNED_GRACE};
-use cep_layout::RangeSet;
-use cep_messages::dispatch::{Rank, UploadLoad};
+use super::{HostIndex, Workload, WorkloadError};
 
-use super::Simulation;
-use super::events::{Event, HostIndex, PeerIndex};
-use super::pull::{Outcome, Pull, Response};
+const FRAME_BYTES: f64 = 9000.0;
+/// The size of a bucket: this time at the link's rate, and at least this many frames.
+const BURST_S: f64 = 0.005;
+const MIN_BURST_FRAME_COUNT: f64 = 2.0;
 
-/// The certificates and keys of a TLS handshake in one direction.
-const HANDSHAKE_BYTES: u64 = 2000;
-/// The round trips of a TCP and a TLS handshake, and the longest time for which each waits behind
-/// the payload in the receiver's download queue.
-const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 2;
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
-
-/// The two links of one machine.
-#[derive(Default)]
-pub(super) struct Links {
-    /// The pulls that are ready to be served, by priority, rank and arrival.
-    upload_queue: BTreeMap<(u8, Rank, u64), Pull>,
-    arrival_count: u64,
-    is_uploading: bool,
-    upload_busy_time: Duration,
-    sent_bytes: u64,
-    download_idle_at: Duration,
+/// One direction of the link of a host or a rack.
+pub(super) struct Link {
+    pub bytes_per_s: f64,
+    burst: Duration,
+    /// The time at which the bucket is full again.
+    full_at: Duration,
+    pub carried_bytes: u64,
 }
 
-impl Links {
-    pub fn get_upload_load(&self) -> UploadLoad {
-        UploadLoad {
-            sent_bytes: self.sent_bytes,
-            busy_ms: self.upload_busy_time.as_millis() as u64,
+impl Link {
+    fn new(rate: NonZeroU64) -> Self {
+        let bytes_per_s = rate.get() as f64;
+        let burst_s = BURST_S.max(MIN_BURST_FRAME_COUNT * FRAME_BYTES / bytes_per_s);
+        Self {
+            bytes_per_s,
+            burst: Duration::from_secs_f64(burst_s),
+            full_at: Duration::ZERO,
+            carried_bytes: 0,
         }
+    }
+
+    pub fn get_duration(&self, byte_count: u64) -> Duration {
+        Duration::from_nanos((byte_count as f64 * 1e9 / self.bytes_per_s) as u64)
+    }
+
+    /// Returns the time that the queue needs to drain.
+    pub fn get_delay(&self, now: Duration) -> Duration {
+        self.full_at.saturating_sub(now + self.burst)
+    }
+
+    /// Queues `byte_count` bytes, and returns the time until the last of them has left.
+    fn enqueue(&mut self, now: Duration, byte_count: u64) -> Duration {
+        self.full_at = self.full_at.max(now) + self.get_duration(byte_count);
+        self.carried_bytes += byte_count;
+        self.get_delay(now)
     }
 }
 
-/// A pull that waits for data that its relay has yet to receive.
-pub(super) struct DeferredPull {
-    pull: Pull,
-    arrived_at: Duration,
+pub(super) struct Duplex {
+    pub up: Link,
+    pub down: Link,
 }
 
-impl Simulation<'_> {
-    pub(super) fn send_pull(&mut self, pull: Pull) {
-        let mut delay = self.options.latency;
-        if pull.is_first_on_connection {
-            self.statistics.connection_count += 1;
-            let links = &self.hosts[self.peers[pull.receiver].host].links;
-            let queue_delay = links.download_idle_at.saturating_sub(self.queue.now());
-            let round_trip = 2 * self.options.latency + queue_delay.min(MAX_QUEUE_DELAY);
-            delay += HANDSHAKE_ROUND_TRIP_COUNT * round_trip;
+/// The progress of a message through the network. An endpoint of `None` is the scheduler.
+pub(super) struct Route {
+    pub source: Option<HostIndex>,
+    pub destination: Option<HostIndex>,
+    byte_count: u64,
+    /// The links that are behind it, of the source's, two racks' and the destination's.
+    hop_count: u8,
+}
+
+impl Route {
+    const MAX_HOP_COUNT: u8 = 4;
+
+    pub fn new(source: Option<HostIndex>, destination: Option<HostIndex>, byte_count: u64) -> Self {
+        Self {
+            source,
+            destination,
+            byte_count,
+            hop_count: 0,
         }
-        self.queue.schedule_after(delay, Event::PullArrival(pull));
     }
 
-    pub(super) fn handle_pull(&mut self, pull: Pull) {
-        let (now, source) = (self.queue.now(), &mut self.peers[pull.source]);
-        if let Some(failure_at) = source.failure_detected_at {
-            return self.refuse_pull(&pull, Outcome::Failed, failure_at);
-        }
-        if source.receiver.holds_cells(&pull.cells) {
-            return self.enqueue_pull(pull);
-        }
-        let (id, receiver, relay) = (pull.id, pull.receiver, pull.source);
-        source.deferred_pulls.push(DeferredPull {
-            pull,
-            arrived_at: now,
-        });
-        let timeout_at = now + self.granularity.scale_timeout(UNASSIGNED_GRACE);
-        self.queue.set_timer(
-            &mut source.deferral_timer,
-            timeout_at,
-            Event::DeferralTimeout(relay),
-        );
-        self.peers[receiver].receiver.handle_deferral(id);
-        self.run_receiver(receiver);
+    pub fn is_complete(&self) -> bool {
+        self.hop_count == Self::MAX_HOP_COUNT
     }
+}
 
-    /// Serves the deferred pulls that a delivery of `cells` has made ready.
-    pub(super) fn resume_deferred_pulls(&mut self, relay: PeerIndex, cells: &RangeSet) {
-        let bounds = cells.bounds().unwrap_or_default();
-        let peer = &mut self.peers[relay];
-        let is_ready = |DeferredPull { pull, .. }: &mut DeferredPull| {
-            pull.cells.overlaps(&bounds) && peer.receiver.holds_cells(&pull.cells)
+pub(super) struct Network {
+    pub hosts: Vec<Duplex>,
+    pub racks: Vec<Duplex>,
+    host_racks: Vec<Option<usize>>,
+    latency: Duration,
+}
+
+impl Network {
+    pub fn new(workload: &Workload, latency: Duration) -> Result<Self, WorkloadError> {
+        let create_duplex = |up, down| Duplex {
+            up: Link::new(up),
+            down: Link::new(down),
         };
-        let ready: Vec<_> = peer.deferred_pulls.extract_if(.., is_ready).collect();
-        ready
-            .into_iter()
-            .for_each(|deferred| self.enqueue_pull(deferred.pull));
-    }
-
-    /// Ends the deferred pulls that have waited too long.
-    pub(super) fn expire_deferred_pulls(&mut self, relay: PeerIndex) {
-        let now = self.queue.now();
-        let grace = self.granularity.scale_timeout(UNASSIGNED_GRACE);
-        let max_wait = self.granularity.scale_timeout(MAX_DEFERRAL);
-        let peer = &mut self.peers[relay];
-        let is_expired = |DeferredPull { pull, arrived_at }: &mut DeferredPull| {
-            let wait = now - *arrived_at;
-            wait >= max_wait || wait >= grace && !peer.receiver.is_receiving(pull.rank, &pull.cells)
+        let find_rack = |id: &String| {
+            let index = workload.racks.iter().position(|rack| rack.id == *id);
+            index.ok_or_else(|| WorkloadError::UnknownRack(id.clone()))
         };
-        let expired: Vec<_> = peer.deferred_pulls.extract_if(.., is_expired).collect();
-        if !peer.deferred_pulls.is_empty() {
-            self.queue.set_timer(
-                &mut peer.deferral_timer,
-                now + grace / 4,
-                Event::DeferralTimeout(relay),
-            );
-        }
-        for deferred in expired {
-            self.refuse_pull(&deferred.pull, Outcome::Unready, now);
+        Ok(Self {
+            hosts: (workload.iter_nodes())
+                .map(|node| create_duplex(node.upload_bytes_per_s, node.download_bytes_per_s))
+                .collect(),
+            racks: (workload.racks.iter())
+                .map(|rack| create_duplex(rack.upload_bytes_per_s, rack.download_bytes_per_s))
+                .collect(),
+            host_racks: (workload.iter_nodes())
+                .map(|node| node.rack.as_ref().map(find_rack).transpose())
+                .collect::<Result<_, _>>()?,
+            latency,
+        })
+    }
+
+    /// Moves a message until it has to wait. Returns the time until it arrives if `route` is then
+    /// complete, and otherwise until it must be moved again.
+    pub fn advance_route(&mut self, now: Duration, route: &mut Route) -> Duration {
+        loop {
+            let link = self.find_next_link(route);
+            let delay = link.map_or(Duration::ZERO, |link| link.enqueue(now, route.byte_count));
+            route.hop_count += 1;
+            if route.is_complete() {
+                return delay + self.latency;
+            } else if !delay.is_zero() {
+                return delay;
+            }
         }
     }
 
-    fn refuse_pull(&mut self, pull: &Pull, outcome: Outcome, earliest: Duration) {
-        self.statistics.refused_pull_count += 1;
-        let response = Response {
-            id: pull.id,
-            receiver: pull.receiver,
-            cells: pull.cells.clone(),
-            outcome,
-            wire_bytes: 0,
-        };
-        let time = earliest.max(self.queue.now() + self.options.latency);
-        self.queue.schedule_at(time, Event::Delivery(response));
-    }
-
-    fn enqueue_pull(&mut self, pull: Pull) {
-        let host = self.peers[pull.source].host;
-        let links = &mut self.hosts[host].links;
-        links.arrival_count += 1;
-        links
-            .upload_queue
-            .insert((pull.priority, pull.rank, links.arrival_count), pull);
-        if !links.is_uploading {
-            self.start_next_upload(host);
+    fn find_next_link(&mut self, route: &Route) -> Option<&mut Link> {
+        let [source_rack, destination_rack] =
+            [route.source, route.destination].map(|host| self.host_racks[host?]);
+        match route.hop_count {
+            _ if route.source == route.destination => None,
+            0 => Some(&mut self.hosts[route.source?].up),
+            1 | 2 if source_rack == destination_rack => None,
+            1 => Some(&mut self.racks[source_rack?].up),
+            2 => Some(&mut self.racks[destination_rack?].down),
+            _ => Some(&mut self.hosts[route.destination?].down),
         }
-    }
-
-    pub(super) fn start_next_upload(&mut self, host: HostIndex) {
-        let links = &mut self.hosts[host].links;
-        let mut pulls = std::iter::from_fn(|| Some(links.upload_queue.pop_first()?.1));
-        let pull = pulls.find(|pull| {
-            self.peers[pull.source].is_alive() && self.peers[pull.receiver].is_alive()
-        });
-        links.is_uploading = pull.is_some();
-        if let Some(pull) = pull {
-            self.transmit(&pull);
-        }
-    }
-
-    fn transmit(&mut self, pull: &Pull) {
-        let (now, source) = (self.queue.now(), &self.peers[pull.source]);
-        let (outcome, mut wire_bytes) = pull.serve(&source.extent);
-        wire_bytes += HANDSHAKE_BYTES * u64::from(pull.is_first_on_connection);
-        self.statistics.record_upload(now, &source.role, wire_bytes);
-        let get_duration =
-            |rate: NonZeroU64| Duration::from_secs_f64(wire_bytes as f64 / rate.get() as f64);
-
-        let sender = &mut self.hosts[source.host];
-        let upload_time = get_duration(sender.node.upload_bytes_per_s);
-        sender.links.sent_bytes += wire_bytes;
-        if !sender.links.upload_queue.is_empty() {
-            sender.links.upload_busy_time += upload_time;
-        }
-        self.queue
-            .schedule_after(upload_time, Event::UploadIdle(source.host));
-
-        let receiver = &mut self.hosts[self.peers[pull.receiver].host];
-        let first_byte_at = now + self.options.latency;
-        let idle_at = receiver.links.download_idle_at.max(first_byte_at)
-            + get_duration(receiver.node.download_bytes_per_s);
-        receiver.links.download_idle_at = idle_at;
-        let response = Response {
-            id: pull.id,
-            receiver: pull.receiver,
-            cells: pull.cells.clone(),
-            outcome,
-            wire_bytes,
-        };
-        self.queue.schedule_at(
-            idle_at.max(first_byte_at + upload_time),
-            Event::Delivery(response),
-        );
     }
 }

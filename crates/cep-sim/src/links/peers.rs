@@ -1,348 +1,289 @@
-//! Holders, workers and stages: their start, their reaction to events, and their death.
+//! Holders, workers and stages: their start, their sessions with the leader, and their end.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::leader::LEASE_TIMEOUT;
-use cep_core::worker::{MIN_STALL_TIMEOUT, ReportKind};
-use cep_layout::{CellId, Extent, RangeSet, Selection};
+use cep_layout::{PeerId, Selection};
 use cep_messages::dispatch::StageCommand;
-use cep_planner::Output;
+use cep_messages::session::{HolderReport, Notice, Registration, Report, StageRegistration};
 
-use super::events::{Event, HostIndex, PeerIndex};
-use super::leader::LeaderInput;
-use super::network::{DeferredPull, Links};
-use super::pull::Response;
-use super::receiver::{Coverage, PullContext, Receiver};
-use super::{Dataset, FaultAction, Node, Simulation};
+use super::messages::{Connection, Message, Response};
+use super::scheduler::{ELECTION_TIME, SessionInput, SessionOutput};
+use super::source::SendQueue;
+use super::worker::Receiver;
+use super::{Event, FaultAction, HostIndex, Node, PeerIndex, Simulation, VERSION, get_address};
 
-/// The time from the failure of a leader until the peers have found the next one.
-const ELECTION_TIME: Duration = Duration::from_secs(1);
+/// The interval at which holders report their load, and all sessions renew their leases.
+const HOLDER_TICK_INTERVAL: Duration = Duration::from_millis(250);
+const RECEIVER_TICK_INTERVAL: Duration = Duration::from_secs(2);
+/// The time for which a worker relays after its last byte, while it syncs and reports the outcome.
+const EXIT_DELAY: Duration = Duration::from_millis(30);
 
 /// One machine of the workload.
 pub(super) struct Host<'a> {
     pub node: &'a Node,
-    pub role: Role,
-    pub links: Links,
+    pub registration: Registration,
     /// The latest incarnation of its process.
-    pub peer: Option<PeerIndex>,
+    pub process: Option<PeerIndex>,
+    pub stages: BTreeMap<u64, PeerIndex>,
+    pub send_queue: SendQueue,
+    /// The end of a pause or a partition, which delays its messages.
+    pub silent_until: Duration,
+    /// The end of a pause, which also delays its timers.
+    pub paused_until: Duration,
     pub completed_at: Option<Duration>,
     /// Whether a permanent fault has ended its request.
     pub is_excluded: bool,
 }
 
-#[derive(Clone)]
-pub(super) enum Role {
-    Holder,
-    Worker {
-        selection: Arc<Selection>,
-    },
-    Stage {
-        selection: Arc<Selection>,
-        holder: PeerIndex,
-        stage_id: u64,
-    },
-}
-
-impl Role {
-    fn get_selected_cells(&self, dataset: &Dataset) -> RangeSet {
-        match self {
-            Self::Holder => RangeSet::new(),
-            Self::Worker { selection } | Self::Stage { selection, .. } => {
-                dataset.manifest.get_selected_cells(selection)
-            }
+impl<'a> Host<'a> {
+    pub fn new(node: &'a Node, registration: Registration) -> Self {
+        Self {
+            node,
+            registration,
+            process: None,
+            stages: BTreeMap::new(),
+            send_queue: SendQueue::default(),
+            silent_until: Duration::ZERO,
+            paused_until: Duration::ZERO,
+            completed_at: None,
+            is_excluded: false,
         }
+    }
+
+    pub fn get_process(&self) -> PeerIndex {
+        self.process.expect("a source has started")
     }
 }
 
 /// One incarnation of a holder, worker or stage.
 pub(super) struct Peer {
     pub host: HostIndex,
-    pub role: Role,
-    /// The flat offsets that it stores or requests.
-    pub extent: Extent,
-    pub receiver: Receiver,
-    /// The term of the leader to which it may report, or 0 while its snapshot is unread.
-    pub session_term: u64,
-    pub deferred_pulls: Vec<DeferredPull>,
-    pub deferral_timer: Option<Duration>,
-    /// Set once it is dead: the time at which its receivers notice.
-    pub failure_detected_at: Option<Duration>,
+    registration: Registration,
+    /// Absent for a holder.
+    pub receiver: Option<Box<Receiver>>,
+    pub id: Option<PeerId>,
+    is_attached: bool,
+    pub is_alive: bool,
 }
 
 impl Peer {
-    pub fn is_alive(&self) -> bool {
-        self.failure_detected_at.is_none()
+    pub fn is_holder(&self) -> bool {
+        self.receiver.is_none()
     }
 
-    pub fn get_address(&self) -> SocketAddr {
-        const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
-        (
-            Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.host as u32),
-            7000,
-        )
-            .into()
+    pub fn get_receiver(&mut self) -> &mut Receiver {
+        self.receiver.as_mut().expect("the peer is not a holder")
+    }
+
+    fn detach(&mut self) {
+        self.is_attached = false;
+        if let Some(receiver) = &mut self.receiver {
+            receiver.worker.handle_detached();
+        }
     }
 }
 
 impl Simulation<'_> {
     /// Starts the process of `host`, with the data of its previous incarnation.
     pub(super) fn start_host(&mut self, host: HostIndex) {
-        let Host {
-            node, role, peer, ..
-        } = &self.hosts[host];
-        if peer.is_some_and(|peer| self.peers[peer].is_alive()) {
+        let previous = self.hosts[host].process.map(|i| &mut self.peers[i]);
+        if previous.as_ref().is_some_and(|peer| peer.is_alive) || self.hosts[host].is_excluded {
             return;
         }
-        let coverage = peer.map(|peer| self.peers[peer].receiver.coverage().clone());
-        self.hosts[host].peer =
-            Some(self.start_peer(host, role.clone(), node.extent.clone(), coverage));
+        let receiver = previous.and_then(|peer| peer.receiver.as_mut());
+        let store = receiver.map(|receiver| std::mem::take(&mut receiver.store));
+        let registration = self.hosts[host].registration.clone();
+        let receiver = match &registration {
+            Registration::Worker(worker) => {
+                let (now, selection) = (self.queue.now(), worker.selection.clone());
+                Some(Receiver::new(
+                    now,
+                    self.dataset,
+                    selection,
+                    store.unwrap_or_default(),
+                ))
+            }
+            _ => None,
+        };
+        self.hosts[host].send_queue = SendQueue::default();
+        self.hosts[host].process = Some(self.start_peer(host, registration, receiver));
+    }
+
+    fn start_stage(&mut self, holder: PeerIndex, stage_id: u64, selection: Arc<Selection>) {
+        let (now, host) = (self.queue.now(), self.peers[holder].host);
+        let receiver = Receiver::new(now, self.dataset, selection.clone(), Default::default());
+        let registration = Registration::Stage(StageRegistration {
+            holder: self.peers[holder].id.expect("the holder is attached"),
+            stage_id,
+            version: VERSION,
+            selection,
+            address: get_address(host),
+        });
+        let stage = self.start_peer(host, registration, Some(receiver));
+        self.hosts[host].stages.insert(stage_id, stage);
     }
 
     fn start_peer(
         &mut self,
         host: HostIndex,
-        role: Role,
-        extent: Extent,
-        coverage: Option<Coverage>,
+        registration: Registration,
+        receiver: Option<Receiver>,
     ) -> PeerIndex {
-        let coverage = coverage
-            .unwrap_or_else(|| Coverage::from_missing(&role.get_selected_cells(self.dataset)));
         let index = self.peers.len();
         self.peers.push(Peer {
             host,
-            role,
-            extent,
-            receiver: Receiver::new(self.queue.now(), coverage),
-            session_term: 0,
-            deferred_pulls: Vec::new(),
-            deferral_timer: None,
-            failure_detected_at: None,
+            registration,
+            receiver: receiver.map(Box::new),
+            id: None,
+            is_attached: false,
+            is_alive: true,
         });
-        self.send_to_leader(LeaderInput::Register(index));
+        self.handle_session_tick(index);
         index
     }
 
-    pub(super) fn handle_command(&mut self, term: u64, index: PeerIndex, output: Output) {
-        if !self.peers[index].is_alive() || term != self.term {
-            return;
-        }
-        match output {
-            Output::Worker(command) => {
-                self.peers[index].receiver.handle_command(command);
-                self.run_receiver(index);
-            }
-            Output::Holder(StageCommand::Start {
-                stage_id,
-                selection,
-                ..
-            }) => {
-                let extent = self.dataset.flatten_selection(&selection);
-                let extent = extent.expect("the planner stages only bytes of the dataset");
-                let role = Role::Stage {
-                    selection: Arc::new(selection),
-                    holder: index,
-                    stage_id,
-                };
-                self.start_peer(self.peers[index].host, role, extent, None);
-            }
-            Output::Holder(StageCommand::Stop {
-                stage_id: stopped_id,
-            }) => {
-                let is_stopped = |peer: &Peer| match peer.role {
-                    Role::Stage {
-                        holder, stage_id, ..
-                    } => (holder, stage_id) == (index, stopped_id),
-                    _ => false,
-                };
-                self.stop_peers(is_stopped, Duration::ZERO);
-            }
-        }
-    }
-
-    fn split_receiver(&mut self, index: PeerIndex) -> (&mut Receiver, PullContext<'_>) {
-        let Peer {
-            receiver, extent, ..
-        } = &mut self.peers[index];
-        let context = PullContext {
-            now: self.queue.now(),
-            peer: index,
-            extent,
-            dataset: self.dataset,
-            granularity: self.granularity,
-            round_trip: 2 * self.options.latency,
-        };
-        (receiver, context)
-    }
-
-    pub(super) fn handle_delivery(&mut self, response: Response) {
-        let index = response.receiver;
-        if !self.peers[index].is_alive() {
-            return;
-        }
-        let (receiver, context) = self.split_receiver(index);
-        let cells = response.cells.clone();
-        receiver.handle_response(&context, response);
-        self.run_receiver(index);
+    /// Renews the session's lease, or registers if there is no session.
+    pub(super) fn handle_session_tick(&mut self, index: PeerIndex) {
         let peer = &self.peers[index];
-        let host = peer.host;
-        let is_complete = matches!(peer.role, Role::Worker { .. }) && peer.receiver.is_complete();
-        if !peer.deferred_pulls.is_empty() {
-            self.resume_deferred_pulls(index, &cells);
+        let (interval, report) = if peer.is_holder() {
+            let load = self.hosts[peer.host].send_queue.get_load(self.queue.now());
+            let report = Report::Holder(HolderReport::UploadLoad(load));
+            (HOLDER_TICK_INTERVAL, report)
+        } else {
+            (RECEIVER_TICK_INTERVAL, Report::Heartbeat)
+        };
+        if peer.is_attached {
+            self.send_report(index, report);
+        } else {
+            self.register_peer(index);
         }
-        if is_complete && self.hosts[host].completed_at.is_none() {
+        self.queue
+            .schedule_after(interval, Event::SessionTick(index));
+    }
+
+    fn register_peer(&mut self, index: PeerIndex) {
+        let peer = &self.peers[index];
+        let node = self.hosts[peer.host].node;
+        let location = node.rack.as_ref().filter(|_| self.options.has_locations);
+        let location = location.and_then(|rack| rack.parse().ok());
+        let arguments = (peer.registration.clone(), location.unwrap_or_default());
+        self.send_to_leader(index, SessionInput::Register(Box::new(arguments)));
+    }
+
+    pub(super) fn send_report(&mut self, index: PeerIndex, report: Report) {
+        self.send_to_leader(index, SessionInput::Report(report));
+    }
+
+    fn send_to_leader(&mut self, index: PeerIndex, input: SessionInput) {
+        if let Some(term) = self.scheduler.get_term() {
+            self.send_message(Message::ToLeader(term, index, input));
+        }
+    }
+
+    pub(super) fn handle_session_output(&mut self, index: PeerIndex, output: SessionOutput) {
+        let (now, peer) = (self.queue.now(), &mut self.peers[index]);
+        match output {
+            SessionOutput::Attached(id) => {
+                (peer.id, peer.is_attached) = (Some(id), true);
+                let Some(receiver) = &mut peer.receiver else {
+                    let reports = self.dataset.list_holder_reports(peer.host);
+                    return reports.into_iter().for_each(|r| self.send_report(index, r));
+                };
+                receiver.worker.handle_attached();
+                self.run_worker(index);
+            }
+            SessionOutput::Notice(Notice::Worker(command)) => {
+                peer.get_receiver().worker.handle_command(now, command);
+                self.run_worker(index);
+            }
+            SessionOutput::Notice(Notice::Holder(command)) => {
+                let (StageCommand::Start { stage_id, .. } | StageCommand::Stop { stage_id }) =
+                    command;
+                if let Some(stage) = self.hosts[peer.host].stages.remove(&stage_id) {
+                    self.stop_peer(stage);
+                }
+                if let StageCommand::Start { selection, .. } = command {
+                    self.start_stage(index, stage_id, Arc::new(selection));
+                }
+            }
+            SessionOutput::Notice(Notice::Closed(_)) if peer.is_attached => {
+                peer.detach();
+                self.register_peer(index);
+            }
+            SessionOutput::Notice(_) => {}
+        }
+    }
+
+    pub(super) fn handle_completion(&mut self, index: PeerIndex) {
+        let host = self.peers[index].host;
+        if self.hosts[host].process == Some(index) && self.hosts[host].completed_at.is_none() {
             self.hosts[host].completed_at = Some(self.queue.now());
             self.incomplete_count -= 1;
-            if self.options.exits_on_completion {
-                self.stop_peers(|peer| peer.host == host, Duration::ZERO);
-            }
+            let delay = EXIT_DELAY + self.options.linger;
+            self.queue.schedule_after(delay, Event::HostStop(host));
         }
     }
 
-    /// Sends the pulls and the report that are due, and sets the receiver's timer.
-    pub(super) fn run_receiver(&mut self, index: PeerIndex) {
-        if !self.peers[index].is_alive() {
-            return;
-        }
-        let mut pulls = Vec::new();
-        let (receiver, context) = self.split_receiver(index);
-        let pull_at = receiver.issue_pulls(&context, &mut pulls);
-        receiver.end_assignments(context.dataset.manifest.cell_shift());
-        pulls.into_iter().for_each(|pull| self.send_pull(pull));
-        let report_at = self.send_due_reports(index);
-        if let Some(time) = pull_at.into_iter().chain(report_at).min() {
-            self.wake_receiver_at(index, time);
+    fn stop_peer(&mut self, index: PeerIndex) {
+        if std::mem::take(&mut self.peers[index].is_alive) {
+            self.send_to_leader(index, SessionInput::Close);
         }
     }
 
-    /// Returns the time of the next report.
-    fn send_due_reports(&mut self, index: PeerIndex) -> Option<Duration> {
-        let now = self.queue.now();
-        let upload = self.hosts[self.peers[index].host].links.get_upload_load();
-        while self.leader.is_some() && self.peers[index].session_term == self.term {
-            let peer = &mut self.peers[index];
-            let input = match peer.receiver.get_next_report(upload)? {
-                (_, time) if time > now => return Some(time),
-                (ReportKind::Snapshot, _) => {
-                    peer.session_term = 0;
-                    LeaderInput::Snapshot(index)
-                }
-                (ReportKind::Progress, _) => {
-                    LeaderInput::Report(index, peer.receiver.take_progress(now, upload))
-                }
-            };
-            self.send_to_leader(input);
+    /// Ends the process of `host`, and resets the connections to it.
+    pub(super) fn stop_host(&mut self, host: HostIndex) {
+        let stages = std::mem::take(&mut self.hosts[host].stages).into_values();
+        let peers = stages.chain(self.hosts[host].process);
+        peers.for_each(|index| self.stop_peer(index));
+        let receivers = self.peers.iter().filter(|peer| peer.is_alive);
+        let connections: Vec<_> = receivers
+            .filter_map(|peer| peer.receiver.as_ref()?.find_connection(get_address(host)))
+            .collect();
+        for connection in connections {
+            self.send_message(Message::FromSource(connection, Response::Reset));
         }
-        None
     }
 
-    pub(super) fn wake_receiver_at(&mut self, index: PeerIndex, time: Duration) {
-        let timer = &mut self.peers[index].receiver.wake_timer;
-        self.queue
-            .set_timer(timer, time, Event::ReceiverWake(index));
+    /// Returns whether the receiver's end of `connection` still exists.
+    pub(super) fn is_open(&self, connection: Connection) -> bool {
+        let address = get_address(self.peers[connection.server].host);
+        let peer = &self.peers[connection.receiver];
+        let receiver = peer.receiver.as_ref().filter(|_| peer.is_alive);
+        receiver.and_then(|receiver| receiver.find_connection(address)) == Some(connection)
     }
 
-    /// Sends the holders' upload counters, and wakes the relays whose load may have changed.
-    pub(super) fn report_upload_loads(&mut self) {
+    /// Starts a new term, in which every live peer registers.
+    pub(super) fn elect_leader(&mut self) {
+        self.scheduler.elect_leader(self.queue.now());
         for index in 0..self.peers.len() {
-            let peer = &self.peers[index];
-            match peer.role {
-                _ if !peer.is_alive() || peer.session_term != self.term => {}
-                Role::Holder => {
-                    let load = self.hosts[peer.host].links.get_upload_load();
-                    self.send_to_leader(LeaderInput::UploadLoad(index, load));
-                }
-                _ if peer.receiver.wake_timer.is_none() => self.run_receiver(index),
-                _ => {}
+            if self.peers[index].is_alive {
+                self.register_peer(index);
             }
         }
     }
 
     pub(super) fn start_fault(&mut self, index: usize) {
-        let fault = &self.workload.faults[index];
-        let duration = fault
-            .duration_s
-            .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-        let Some(host) = self
-            .hosts
-            .iter()
-            .position(|host| host.node.id == fault.target)
-        else {
-            if self.leader.take().is_some() {
-                self.queue
-                    .schedule_after(ELECTION_TIME, Event::LeaderElected);
-            }
-            return;
+        let (now, fault) = (self.queue.now(), &self.workload.faults[index]);
+        let Some(index) = self.workload.find_host(&fault.target) else {
+            self.scheduler.kill_leader();
+            self.peers.iter_mut().for_each(Peer::detach);
+            return self.queue.schedule_after(ELECTION_TIME, Event::Election);
         };
-        let silence = match fault.action {
-            FaultAction::Kill => Duration::ZERO,
-            FaultAction::Pause | FaultAction::Partition => duration.unwrap_or(Duration::MAX),
-        };
-        self.stop_peers(|peer| peer.host == host, silence);
-        let Host {
-            role,
-            completed_at,
-            is_excluded,
-            ..
-        } = &mut self.hosts[host];
-        if let Some(duration) = duration {
-            self.queue.schedule_after(duration, Event::HostStart(host));
-        } else if matches!(role, Role::Worker { .. }) && completed_at.is_none() && !*is_excluded {
-            *is_excluded = true;
+        let host = &mut self.hosts[index];
+        let end = now.saturating_add(fault.get_duration());
+        let is_waiting = index >= self.workload.holders.len() && host.completed_at.is_none();
+        if fault.duration_s.is_none() && is_waiting && !host.is_excluded {
+            host.is_excluded = true;
             self.incomplete_count -= 1;
         }
-    }
-
-    /// Ends the matching peers. Others notice after `silence`, or sooner by their timeouts.
-    fn stop_peers(&mut self, is_stopped: impl Fn(&Peer) -> bool, silence: Duration) {
-        for index in 0..self.peers.len() {
-            let peer = &mut self.peers[index];
-            if peer.is_alive() && is_stopped(peer) {
-                let detected_at =
-                    self.queue.now() + 2 * self.options.latency + silence.min(MIN_STALL_TIMEOUT);
-                peer.failure_detected_at = Some(detected_at);
-                peer.deferred_pulls.clear();
-                self.queue
-                    .schedule_at(detected_at, Event::SourceFailure(index));
-                let delay = self.options.latency + silence.min(LEASE_TIMEOUT);
-                self.send_to_leader_after(delay, LeaderInput::Remove(index));
-            }
-        }
-    }
-
-    pub(super) fn handle_source_failure(&mut self, source: PeerIndex) {
-        for index in 0..self.peers.len() {
-            let (receiver, context) = self.split_receiver(index);
-            if receiver.handle_source_failure(&context, source) {
-                self.run_receiver(index);
-            }
-        }
-    }
-
-    /// Starts timing the reassignment of the cells that `source` was to send.
-    pub(super) fn record_orphans(&mut self, now: Duration, source: PeerIndex) {
-        let manifest = &self.dataset.manifest;
-        let has_live_holder = |cell: u64| {
-            let holders = self
-                .dataset
-                .placement
-                .get_holders(manifest.find_cell_segment(cell as CellId));
-            let mut peers = holders
-                .iter()
-                .filter_map(|node| self.hosts[node.0 as usize].peer);
-            peers.any(|peer| self.peers[peer].is_alive())
-        };
-        let receivers = self
-            .peers
-            .iter()
-            .enumerate()
-            .filter(|(_, peer)| peer.is_alive());
-        for (index, peer) in receivers {
-            for cells in peer.receiver.list_orphaned_cells(source) {
-                if cells.iter().flatten().any(has_live_holder) {
-                    self.statistics.record_orphan(now, index, cells);
-                }
+        match fault.action {
+            FaultAction::Partition => host.silent_until = end,
+            FaultAction::Pause => (host.silent_until, host.paused_until) = (end, end),
+            FaultAction::Kill => {
+                self.stop_host(index);
+                self.queue.schedule_at(end, Event::HostStart(index));
             }
         }
     }

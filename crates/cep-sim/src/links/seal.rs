@@ -1,9 +1,11 @@
 //! Seals the holders' parts through the real catalog, with a constant root in place of hashing.
 
-use cep_core::catalog::{Assembly, Catalog, Inventory, SealedVersion};
+use cep_core::catalog::{Assembly, Inventory};
+use cep_core::state::ClusterState;
 use cep_layout::{Hash, MAX_MANIFEST_PIECE_BYTES, VersionId, VersionName};
 use cep_messages::catalog::{CatalogCommand, SealOptions};
 use cep_messages::encode;
+use cep_messages::log::Command;
 use cep_messages::publication::TaskId;
 
 use super::WorkloadError;
@@ -13,10 +15,10 @@ const OPEN_INDEX: u64 = 1;
 pub(super) const VERSION: VersionId = VersionId(OPEN_INDEX);
 pub(super) const ROOT: Hash = [0; 32];
 
-/// Returns the sealed version and the size of its log entries.
+/// Returns the state with the sealed version, and the number and the size of its log entries.
 pub(super) fn seal_version(
     inventories: Vec<Inventory>,
-) -> Result<(SealedVersion, u64), WorkloadError> {
+) -> Result<(ClusterState, u64, u64), WorkloadError> {
     let assembly = Assembly::new(inventories, SealOptions::default())?;
     let answers: Vec<_> = assembly
         .iter_queries()
@@ -44,11 +46,11 @@ pub(super) fn seal_version(
         revision: OPEN_INDEX,
         digest,
     };
-    let (mut catalog, mut log_bytes) = (Catalog::default(), 0);
-    for (log_index, command) in (OPEN_INDEX..).zip([open].into_iter().chain(chunks).chain([commit]))
-    {
+    let (mut state, mut log_index, mut log_bytes) = (ClusterState::default(), OPEN_INDEX - 1, 0);
+    for command in [open].into_iter().chain(chunks).chain([commit]) {
+        log_index += 1;
         log_bytes += encode(&command).len() as u64;
-        catalog.apply(log_index, command)?;
+        state.apply(log_index, Command::Catalog(command))?;
     }
-    Ok((catalog.require_sealed(version)?.clone(), log_bytes))
+    Ok((state, log_index, log_bytes))
 }

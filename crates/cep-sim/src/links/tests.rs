@@ -1,4 +1,4 @@
-//! Runs in virtual time with a constant CPU clock, so every result is deterministic.
+//! Runs in virtual time without CPU time, so every result is deterministic.
 
 use serde_json::{Value, json};
 
@@ -29,41 +29,16 @@ fn build_workload(holders: &[Value], workers: &[Value], faults: Value) -> Worklo
 
 fn run(workload: &Workload, file_starts: Vec<u64>) -> Summary {
     let dataset = Dataset::seal(workload, file_starts).unwrap();
-    let bound = Bound::compute(workload, &dataset);
-    let summary = simulate(workload, &dataset, bound, &Options::default()).unwrap();
-    let SentBytes {
-        holders,
-        stages,
-        workers,
-    } = summary.sent_bytes;
-    assert_eq!(summary.incomplete_count, 0, "{summary:?}");
-    assert!(summary.ratio >= 1.0, "{summary:?}");
-    assert!(
-        holders + stages + workers >= summary.requested_bytes,
-        "{summary:?}"
-    );
+    let summary = simulate(workload, &dataset, &Options::default()).unwrap();
+    assert!(summary.floor_ratio >= Some(1.0), "{summary:?}");
     summary
-}
-
-#[test]
-fn bound_has_download_upload_and_first_copy_terms() {
-    let holders = [json!([[0, 8 * MB]]), json!([[6 * MB, 2 * MB]])];
-    let workers = [
-        json!([[0, 3 * MB]]),
-        json!([[2 * MB, 3 * MB]]),
-        json!([[7 * MB, MB]]),
-    ];
-    let workload = build_workload(&holders, &workers, json!([]));
-    let bound = Bound::compute(&workload, &Dataset::seal(&workload, vec![0]).unwrap());
-    assert_eq!((bound.download_s, bound.upload_s), (3.0, 1.4));
-    assert!((bound.get_max_s() - 5.0).abs() < 1e-3, "{bound:?}");
 }
 
 #[test]
 fn one_transfer_runs_at_the_link_rate() {
     let whole = [json!([[0, 8 * MB]])];
     let summary = run(&build_workload(&whole, &whole, json!([])), vec![0]);
-    assert!(summary.ratio < 1.1, "{summary:?}");
+    assert!(summary.floor_ratio < Some(1.1), "{summary:?}");
 }
 
 #[test]
@@ -74,20 +49,34 @@ fn workers_relay_a_shared_range() {
         vec![0],
     );
     assert!(
-        summary.sent_bytes.workers > 10 * summary.sent_bytes.holders,
+        summary.worker_sent_bytes > 10 * summary.holder_sent_bytes,
         "{summary:?}"
     );
 }
 
 #[test]
-fn workers_of_a_hot_range_reuse_their_connections() {
-    let workers = vec![json!([[77, 7 * MB]]); 200];
-    let summary = run(
-        &build_workload(&[json!([[0, 8 * MB]])], &workers, json!([])),
-        vec![0],
-    );
-    // Without the pause between connections there are about 70.
-    assert!(summary.connections_per_worker < 45.0, "{summary:?}");
+fn a_rack_link_limits_only_the_traffic_between_racks() {
+    let whole = [json!([[0, 8 * MB]])];
+    let mut workload = build_workload(&whole, &whole, json!([]));
+    let rack = json!({"id": "r0", "upload_bytes_per_s": MB, "download_bytes_per_s": MB / 2});
+    workload.racks.push(serde_json::from_value(rack).unwrap());
+    workload.workers[0].rack = Some("r0".to_owned());
+    let summary = run(&workload, vec![0]);
+    assert!(summary.floor_ratio > Some(2.0), "{summary:?}");
+    assert!(summary.rack_received_bytes > 8 * MB, "{summary:?}");
+    workload.holders[0].rack = Some("r0".to_owned());
+    let summary = run(&workload, vec![0]);
+    assert!(summary.floor_ratio < Some(1.1), "{summary:?}");
+    assert!(summary.rack_received_bytes < MB / 10, "{summary:?}");
+}
+
+#[test]
+fn a_worker_that_has_exited_does_not_relay() {
+    let whole = json!([[0, 2 * MB]]);
+    let mut workload = build_workload(&[json!([[0, 8 * MB]])], &[whole.clone(), whole], json!([]));
+    workload.workers[1].start = Duration::from_secs(5);
+    let summary = run(&workload, vec![0]);
+    assert!(summary.holder_sent_bytes > 4 * MB, "{summary:?}");
 }
 
 #[test]
@@ -110,6 +99,6 @@ fn strided_requests_complete_across_files_strided_holders_and_faults() {
         &build_workload(&holders, &workers, faults),
         vec![0, 3 * MB + 1, 5 * MB],
     );
-    assert_eq!(summary.requested_bytes, 11 * 6000 * 550);
-    assert!(summary.rebuild_ms.is_some());
+    assert_eq!(summary.completion_s.len(), 11);
+    assert!(summary.worker_received_bytes > 11 * 6000 * 550);
 }

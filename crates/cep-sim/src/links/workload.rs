@@ -1,10 +1,13 @@
 //! The testbed's workload file. Extents are offsets in one flat dataset.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use cep_layout::{Extent, Pattern};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
+
+use super::HostIndex;
 
 /// Holders, workers and faults, as `bench/testbed/generate.py` writes them.
 #[derive(Clone, Debug, Deserialize)]
@@ -15,14 +18,50 @@ pub struct Workload {
     pub workers: Vec<Node>,
     #[serde(default)]
     pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub racks: Vec<Rack>,
+    /// `bench/testbed/compare.py` adds it to its workload files.
+    floor: Option<Floor>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Floor {
+    bound_s: f64,
+}
+
+impl Workload {
+    /// Iterates in the order of [`HostIndex`].
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.holders.iter().chain(&self.workers)
+    }
+
+    pub fn find_host(&self, id: &str) -> Option<HostIndex> {
+        self.iter_nodes().position(|node| node.id == id)
+    }
+
+    /// Returns the floor if the file has one, and otherwise the end of the slowest download.
+    pub(super) fn get_floor_s(&self) -> f64 {
+        let workers = self.workers.iter();
+        let ends = workers.map(|worker| worker.start.as_secs_f64() + worker.get_download_s());
+        let floor = self.floor.as_ref();
+        floor.map_or_else(|| ends.fold(0.0, f64::max), |floor| floor.bound_s)
+    }
+}
+
+/// The link between a rack and the core.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Rack {
+    pub id: String,
+    pub upload_bytes_per_s: NonZeroU64,
+    pub download_bytes_per_s: NonZeroU64,
 }
 
 /// A holder and the bytes that it stores, or a worker and the bytes that it requests.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Node {
     pub id: String,
-    pub upload_bytes_per_s: std::num::NonZeroU64,
-    pub download_bytes_per_s: std::num::NonZeroU64,
+    pub upload_bytes_per_s: NonZeroU64,
+    pub download_bytes_per_s: NonZeroU64,
     #[serde(default, rename = "start_s", deserialize_with = "deserialize_seconds")]
     pub start: Duration,
     #[serde(
@@ -31,6 +70,7 @@ pub struct Node {
         deserialize_with = "deserialize_extent"
     )]
     pub extent: Extent,
+    pub rack: Option<String>,
 }
 
 impl Node {
@@ -49,6 +89,14 @@ pub struct Fault {
     pub target: String,
     /// The time until the target returns. Without one, the fault is permanent.
     pub duration_s: Option<f64>,
+}
+
+impl Fault {
+    /// Returns [`Duration::MAX`] for a permanent fault.
+    pub fn get_duration(&self) -> Duration {
+        let duration = self.duration_s.map(Duration::try_from_secs_f64);
+        duration.and_then(Result::ok).unwrap_or(Duration::MAX)
+    }
 }
 
 /// A killed node resets its connections. A paused or partitioned one is only silent.

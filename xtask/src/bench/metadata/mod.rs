@@ -1,29 +1,31 @@
-//! `bench metadata`: the real catalog and planner at full size, without payload.
+//! `bench metadata`: the real catalog and leader at full size, without payload.
 //!
 //! Every case runs in its own process, so that its peak memory is its own. That peak includes the
-//! model's workers and links, and therefore overstates the scheduler's.
+//! generated load, and therefore overstates the scheduler's.
 
+mod load;
 mod naive;
 mod workloads;
 
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::ensure;
-use cep_sim::links::{Bound, Dataset, simulate};
+use cep_sim::links::Dataset;
 use clap::ValueEnum;
 use serde_json::{Value, json};
 use workloads::Variant;
 
-use super::schedule::ModelArguments;
+use super::schedule::PlannerArguments;
 use crate::usage::{read_peak_rss_bytes, read_thread_cpu_time};
+
+const DEFAULT_TIME_LIMIT: Duration = Duration::from_secs(45);
 
 /// A variant, a size, and how it is run.
 type Case = (Variant, f64, Scope);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Scope {
-    Complete,
-    /// Until after the faults, since these cases take long to complete.
     Faults,
     SealOnly,
     Naive,
@@ -31,14 +33,14 @@ enum Scope {
 
 /// The cases of the headline figures, and those that `--all` adds.
 const HEADLINE_CASES: [Case; 2] = [
-    (Variant::Mixed, 1.0, Scope::Complete),
+    (Variant::Mixed, 1.0, Scope::Faults),
     (Variant::Files, 1.0, Scope::SealOnly),
 ];
 const FURTHER_CASES: [Case; 10] = [
     (Variant::Files, 1.0, Scope::Faults),
     (Variant::Basins, 1.0, Scope::Faults),
     (Variant::Irregular, 1.0, Scope::Faults),
-    (Variant::Mixed, 0.1, Scope::Complete),
+    (Variant::Mixed, 0.1, Scope::Faults),
     (Variant::Mixed, 4.0, Scope::Faults),
     (Variant::Mixed, 0.1, Scope::Naive),
     (Variant::Mixed, 1.0, Scope::Naive),
@@ -64,8 +66,11 @@ pub struct Arguments {
     /// The seed of the workloads.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// End the run at this virtual time. The default, 45 s, includes all faults.
+    #[arg(long, value_parser = cep_layout::parse_duration)]
+    time_limit: Option<Duration>,
     #[command(flatten)]
-    model: ModelArguments,
+    planner: PlannerArguments,
 }
 
 pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
@@ -82,20 +87,17 @@ fn run_case(variant: Variant, arguments: &Arguments) -> anyhow::Result<Value> {
     let mut result = if arguments.naive {
         naive::measure_interval_map(&workload)?
     } else {
-        let options = arguments.model.build_options()?;
+        let options = arguments.planner.build_options(true)?;
         let start = read_thread_cpu_time();
         let dataset = Dataset::seal(&workload, file_starts)?;
         let seal_s = (read_thread_cpu_time() - start).as_secs_f64();
-        let bound = Bound {
-            upload_s: 0.0,
-            ..Bound::from_links(&workload)
-        };
-        let summary = simulate(&workload, &dataset, bound, &options)?;
-        let mut result = serde_json::to_value(summary)?;
+        let time_limit = arguments.time_limit.unwrap_or(DEFAULT_TIME_LIMIT);
+        let measurements = load::measure_leader(&workload, &dataset, options, time_limit)?;
+        let mut result = serde_json::to_value(measurements)?;
         result["seal_s"] = seal_s.into();
         result["seal_log_bytes"] = dataset.log_bytes.into();
-        result["file_count"] = dataset.manifest.file_count().into();
-        result["cell_count"] = dataset.manifest.cell_count().into();
+        result["file_count"] = dataset.version.manifest.file_count().into();
+        result["cell_count"] = dataset.version.manifest.cell_count().into();
         result
     };
     result["name"] = get_variant_name(variant).into();
@@ -109,9 +111,8 @@ fn run_cases(arguments: &Arguments) -> anyhow::Result<Value> {
     let spawn_case = |&(variant, size, scope): &Case| {
         let scope_arguments: &[&str] = match scope {
             Scope::Naive => &["--naive"],
-            _ if arguments.model.time_limit.is_some() => &[],
-            Scope::Complete => &[],
-            Scope::Faults => &["--time-limit", "45s"],
+            _ if arguments.time_limit.is_some() => &[],
+            Scope::Faults => &[],
             Scope::SealOnly => &["--time-limit", "1ms"],
         };
         Command::new(std::env::current_exe()?)
@@ -133,7 +134,6 @@ fn run_cases(arguments: &Arguments) -> anyhow::Result<Value> {
     let further_cases = FURTHER_CASES.iter().filter(|_| arguments.all);
     let cases: Vec<_> = HEADLINE_CASES.iter().chain(further_cases).collect();
     let children: Vec<_> = cases.iter().copied().map(spawn_case).collect();
-    eprintln!("simulating 120 TB takes several minutes");
     let outputs: Vec<_> = children
         .into_iter()
         .map(|child| child?.wait_with_output())
@@ -151,15 +151,11 @@ fn run_cases(arguments: &Arguments) -> anyhow::Result<Value> {
         results.push(result);
     }
     let (mixed, files) = (&results[0], &results[1]);
-    // A run that reached its time limit has no makespan.
-    let is_complete = mixed["incomplete_count"] == 0;
     Ok(json!({
         "max_stall_ms": mixed["max_stall_ms"],
         "reassign_ms": mixed["reassign_ms"],
         "peak_rss_bytes": mixed["peak_rss_bytes"],
         "rebuild_ms": mixed["rebuild_ms"],
-        "ratio": is_complete.then_some(&mixed["ratio"]),
-        "p99_wait_over_download": is_complete.then_some(&mixed["p99_wait_over_download"]),
         "seal_file_count": files["file_count"],
         "seal_s": files["seal_s"],
         "seal_log_bytes": files["seal_log_bytes"],

@@ -1,0 +1,298 @@
+//! The scheduler's thread: the real leader over a replicated state that commits at once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use cep_core::leader::{
+    self, Attachment, ConnectionId, Leader, MAX_BATCH_EVENTS, PlannerSettings, StepBudget,
+};
+use cep_core::state::ClusterState;
+use cep_layout::{Location, PeerId};
+use cep_messages::dispatch::{WorkerCommand, WorkerReport};
+use cep_messages::log::{Applied, Command, RequestCommand};
+use cep_messages::session::{CallError, InstanceId, Notice, Registration, Reply, Report};
+use serde::Serialize;
+
+use super::Dataset;
+
+/// The time from the failure of a leader until the peers have found the next one.
+pub const ELECTION_TIME: Duration = Duration::from_secs(1);
+/// The virtual time of a step, so that the clock advances even if no CPU time is charged.
+const MIN_STEP_TIME: Duration = Duration::from_micros(10);
+/// The name in every credential.
+const OWNER: &str = "model";
+
+/// A message of a session to the leader.
+pub enum SessionInput {
+    Register(Box<(Registration, Location)>),
+    Report(Report),
+    Close,
+}
+
+/// A message of the leader to a session.
+pub enum SessionOutput {
+    Attached(PeerId),
+    Notice(Notice),
+}
+
+/// The planner's policy, and how its CPU time is measured.
+#[derive(Clone)]
+pub struct SchedulerOptions {
+    pub settings: PlannerSettings,
+    /// Returns the CPU time of this thread.
+    pub read_cpu_time: fn() -> Duration,
+    /// Whether that time delays the leader's commands, which makes a run nondeterministic.
+    pub charges_cpu_time: bool,
+}
+
+impl Default for SchedulerOptions {
+    fn default() -> Self {
+        Self {
+            settings: PlannerSettings::default(),
+            read_cpu_time: Duration::default,
+            charges_cpu_time: false,
+        }
+    }
+}
+
+/// The work of the leaders of a run.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SchedulerUsage {
+    pub report_count: u64,
+    pub command_count: u64,
+    pub assignment_count: u64,
+    pub planner_cpu_s: f64,
+    /// The longest call of the leader.
+    pub max_stall_ms: f64,
+    pub planner_calls: BTreeMap<&'static str, CallTimes>,
+}
+
+/// The CPU time of the calls of one method of the leader.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct CallTimes {
+    pub count: u64,
+    pub total_ms: f64,
+    pub max_ms: f64,
+}
+
+/// Sessions are identified by an index of the caller's choice, one per incarnation.
+pub struct Scheduler {
+    options: SchedulerOptions,
+    state: ClusterState,
+    log_index: u64,
+    term: u64,
+    /// Absent during an election.
+    leader: Option<Leader>,
+    inbox: VecDeque<(usize, SessionInput)>,
+    /// The closed sessions, which the leader learns of before its next step.
+    closures: Vec<usize>,
+    /// The rest of the last batch's steps.
+    budget: Option<StepBudget>,
+    has_work: bool,
+    /// The end of the leader's last call.
+    busy_until: Duration,
+    outputs: VecDeque<(Duration, usize, SessionOutput)>,
+    pub usage: SchedulerUsage,
+}
+
+impl Scheduler {
+    /// Returns a scheduler without a leader.
+    pub fn new(dataset: &Dataset, options: SchedulerOptions) -> Self {
+        Self {
+            options,
+            state: dataset.state.clone(),
+            log_index: dataset.log_index,
+            term: 0,
+            leader: None,
+            inbox: VecDeque::new(),
+            closures: Vec::new(),
+            budget: None,
+            has_work: false,
+            busy_until: Duration::ZERO,
+            outputs: VecDeque::new(),
+            usage: SchedulerUsage::default(),
+        }
+    }
+
+    /// Returns the term of the leader, or `None` during an election.
+    pub fn get_term(&self) -> Option<u64> {
+        self.leader.as_ref().map(|_| self.term)
+    }
+
+    pub fn elect_leader(&mut self, now: Duration) {
+        self.term += 1;
+        let settings = self.options.settings.clone();
+        self.leader = Some(Leader::with_settings(now, self.term, settings));
+    }
+
+    pub fn kill_leader(&mut self) {
+        (self.leader, self.budget) = (None, None);
+        self.inbox.clear();
+        self.closures.clear();
+    }
+
+    /// Queues a message for the current leader.
+    pub fn push_input(&mut self, session: usize, input: SessionInput) {
+        if matches!(input, SessionInput::Close) {
+            self.closures.push(session);
+        }
+        self.inbox.push_back((session, input));
+    }
+
+    /// Returns whether the leader has unread messages or unfinished work.
+    pub fn is_busy(&self) -> bool {
+        self.has_work || self.budget.is_some() || !self.inbox.is_empty()
+    }
+
+    /// Returns when to call [`Self::run_step`], or `None` during an election.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let timeout = self.leader.as_ref()?.poll_timeout();
+        Some(if self.is_busy() {
+            self.busy_until
+        } else {
+            timeout.max(self.busy_until)
+        })
+    }
+
+    /// Returns the next message, with the time at which it is sent and its session.
+    pub fn poll_output(&mut self) -> Option<(Duration, usize, SessionOutput)> {
+        self.outputs.pop_front()
+    }
+
+    /// Runs one step of the leader, after a batch of messages if the last one has no step left.
+    pub fn run_step(&mut self, now: Duration) {
+        let Some(mut leader) = self.leader.take() else {
+            return;
+        };
+        self.busy_until = self.busy_until.max(now) + MIN_STEP_TIME;
+        for session in std::mem::take(&mut self.closures) {
+            self.measure_call("handle_early_disconnect", |_, now| {
+                leader.handle_early_disconnect(now, ConnectionId(session as u64));
+            });
+        }
+        let budget = self.budget.take();
+        let mut budget = budget.unwrap_or_else(|| self.apply_batch(&mut leader));
+        if budget.take_step(leader.has_orphans()) {
+            self.has_work = self.measure_call("run_step", |_, now| leader.run_step(now));
+            self.budget = self.has_work.then_some(budget);
+            self.collect_outputs(&mut leader);
+        }
+        self.leader = Some(leader);
+    }
+
+    fn apply_batch(&mut self, leader: &mut Leader) -> StepBudget {
+        self.measure_call("synchronize", |state, now| leader.synchronize(now, state));
+        let batch_length = self.inbox.len().min(MAX_BATCH_EVENTS);
+        for (session, input) in self.inbox.drain(..batch_length).collect::<Vec<_>>() {
+            let connection = ConnectionId(session as u64);
+            match input {
+                SessionInput::Register(arguments) => self.attach(leader, session, *arguments),
+                SessionInput::Close => self.measure_call("handle_disconnect", |_, now| {
+                    leader.handle_disconnect(now, connection);
+                }),
+                SessionInput::Report(report) => {
+                    self.usage.report_count += u64::from(matches!(report, Report::Worker(_)));
+                    let name = match report {
+                        Report::Worker(WorkerReport::Snapshot(_)) => "handle_report (snapshot)",
+                        _ => "handle_report",
+                    };
+                    self.measure_call(name, |_, now| leader.handle_report(now, connection, report));
+                }
+            }
+        }
+        StepBudget::new(batch_length)
+    }
+
+    fn attach(
+        &mut self,
+        leader: &mut Leader,
+        session: usize,
+        (registration, location): (Registration, Location),
+    ) {
+        let connection = ConnectionId(session as u64);
+        let reply = self.commit_registration(session, registration, location);
+        let reply = reply.and_then(|attachment| {
+            self.measure_call("handle_attach", |state, now| {
+                leader.handle_attach(now, state, connection, OWNER, attachment)
+            })
+        });
+        self.collect_outputs(leader);
+        let output = match reply {
+            Ok(Reply::Acknowledged { peer }) => SessionOutput::Attached(peer),
+            // The holder of a stage has not attached yet.
+            Err(CallError::Retry(_)) => return,
+            reply => panic!("the leader has answered session {session} with {reply:?}"),
+        };
+        self.outputs.push_back((self.busy_until, session, output));
+    }
+
+    fn commit_registration(
+        &mut self,
+        session: usize,
+        registration: Registration,
+        _location: Location,
+    ) -> Result<Attachment, CallError> {
+        let (owner, instance) = (OWNER.to_owned(), InstanceId(session as u64));
+        let command = match &registration {
+            Registration::Stage(stage) => return Ok(Attachment::Stage(stage.clone())),
+            Registration::Holder(holder) => Command::RegisterNode {
+                owner,
+                instance,
+                registration: holder.clone(),
+            },
+            Registration::Worker(worker) => Command::Request {
+                time: self.busy_until.as_secs(),
+                command: RequestCommand::Register {
+                    owner,
+                    instance,
+                    registration: worker.clone(),
+                    requested_bytes: 0,
+                },
+            },
+        };
+        self.log_index += 1;
+        match self.state.apply(self.log_index, command)? {
+            Applied::Registered(peer) => Ok(Attachment::Registered {
+                subject: registration.get_subject(),
+                peer,
+            }),
+            applied => unreachable!("a registration was applied as {applied:?}"),
+        }
+    }
+
+    fn collect_outputs(&mut self, leader: &mut Leader) {
+        while let Some(output) = leader.poll_output() {
+            let leader::Output::Notice(ConnectionId(session), notice) = output else {
+                continue;
+            };
+            if let Notice::Worker(WorkerCommand::Assign { assignments, .. }) = &notice {
+                self.usage.command_count += 1;
+                self.usage.assignment_count += assignments.len() as u64;
+            }
+            let output = SessionOutput::Notice(notice);
+            self.outputs
+                .push_back((self.busy_until, session as usize, output));
+        }
+    }
+
+    fn measure_call<T>(
+        &mut self,
+        name: &'static str,
+        call: impl FnOnce(&ClusterState, Duration) -> T,
+    ) -> T {
+        let start = (self.options.read_cpu_time)();
+        let result = call(&self.state, self.busy_until);
+        let cpu_time = (self.options.read_cpu_time)().saturating_sub(start);
+        if self.options.charges_cpu_time {
+            self.busy_until += cpu_time;
+        }
+        let milliseconds = cpu_time.as_secs_f64() * 1e3;
+        let times = self.usage.planner_calls.entry(name).or_default();
+        times.count += 1;
+        times.total_ms += milliseconds;
+        times.max_ms = times.max_ms.max(milliseconds);
+        self.usage.planner_cpu_s += cpu_time.as_secs_f64();
+        self.usage.max_stall_ms = self.usage.max_stall_ms.max(milliseconds);
+        result
+    }
+}

@@ -1,0 +1,263 @@
+//! The range server: a relay's wait for its own data, and the send queue of a process.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cep_core::worker::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
+use cep_layout::{NodeId, RangeSet};
+use cep_messages::dispatch::{Rank, UploadLoad};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, ProbeReply, Pull};
+
+use super::messages::{Connection, HANDSHAKE_BYTES, Message, Request, Response};
+use super::store::count_payload_bytes;
+use super::{Event, HostIndex, PeerIndex, Simulation};
+
+/// The backlog that the device may hold, as time at the link's rate, and at least.
+const BACKLOG_DURATION: Duration = Duration::from_millis(8);
+const MIN_BACKLOG_BYTES: u64 = 12 << 10;
+/// A holder announces a deferral once its queue has not been empty for this long.
+const BUSY_THRESHOLD: Duration = Duration::from_millis(5);
+/// The time for which the average of the device's delay is valid.
+const DELAY_LIFETIME: Duration = Duration::from_millis(300);
+/// The interval at which a relay examines all deferred pulls, besides those that a delivery affects.
+const DEFERRAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A pull that has not been answered.
+struct PendingPull {
+    connection: Connection,
+    pull: Pull,
+    /// The worker or stage that serves it, or `None` for a holder's files.
+    relay: Option<PeerIndex>,
+    arrived_at: Duration,
+}
+
+/// A pull that waits for data that its relay has yet to receive.
+pub(super) struct DeferredPull {
+    pending: PendingPull,
+    unassigned_since: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct SendQueue {
+    /// By priority, rank and arrival.
+    pulls: BTreeMap<(u8, Option<Rank>, u64), PendingPull>,
+    arrival_count: u64,
+    pub timer: Option<Duration>,
+    sent_bytes: u64,
+    busy_since: Option<Duration>,
+    busy_time: Duration,
+    /// The moving average of the device's delay, and the time of its last sample.
+    device_delay: (Duration, Duration),
+}
+
+impl SendQueue {
+    pub fn get_load(&self, now: Duration) -> UploadLoad {
+        UploadLoad {
+            sent_bytes: self.sent_bytes,
+            busy_ms: (self.busy_time + self.get_busy_duration(now)).as_millis() as u64,
+        }
+    }
+
+    pub fn get_device_delay(&self, now: Duration) -> Duration {
+        let (delay, sampled_at) = self.device_delay;
+        delay * u32::from(now < sampled_at + DELAY_LIFETIME)
+    }
+
+    fn get_busy_duration(&self, now: Duration) -> Duration {
+        now - self.busy_since.unwrap_or(now)
+    }
+}
+
+impl DeferredPull {
+    /// Returns whether it has waited long enough, given its current `state`.
+    fn update_state(&mut self, now: Duration, state: RelayState) -> bool {
+        self.unassigned_since =
+            (state == RelayState::Unassigned).then(|| self.unassigned_since.unwrap_or(now));
+        state == RelayState::Ready
+            || now >= self.pending.arrived_at + MAX_DEFERRAL
+            || now >= self.unassigned_since.unwrap_or(now) + UNASSIGNED_GRACE
+    }
+}
+
+fn is_overlapping(left: &Pull, right: &Pull) -> bool {
+    left.blocks.iter().any(|block| {
+        let bounds = block.leaves.bounds().unwrap_or_default();
+        let mut others = right.blocks.iter();
+        others.any(|other| other.segment == block.segment && other.leaves.overlaps(&bounds))
+    })
+}
+
+impl Simulation<'_> {
+    pub(super) fn handle_request(&mut self, connection: Connection, request: Request) {
+        let server = &self.peers[connection.server];
+        let response = match request {
+            _ if !server.is_alive => Response::Reset,
+            Request::Handshake(index) if index + 1 == HANDSHAKE_BYTES.len() => return,
+            Request::Handshake(index) => Response::Handshake(index + 1),
+            Request::Probe => Response::ProbeReply(ProbeReply {
+                node: server.is_holder().then_some(NodeId(server.host as u64)),
+                is_readable: true,
+            }),
+            Request::Pull(pull) => match self.accept_pull(connection, pull) {
+                Some(id) => Response::Deferred(id),
+                None => return,
+            },
+        };
+        self.send_message(Message::FromSource(connection, response));
+    }
+
+    /// Returns the ID of `pull` if its receiver must be told of a deferral.
+    fn accept_pull(&mut self, connection: Connection, pull: Pull) -> Option<u64> {
+        let (now, id, server) = (self.queue.now(), pull.id, &self.peers[connection.server]);
+        let host = server.host;
+        let mut stages = self.hosts[host].stages.values().copied();
+        let relay = stages
+            .find(|&stage| pull.source.is_some() && self.peers[stage].id == pull.source)
+            .or((!server.is_holder()).then_some(connection.server));
+        let pending = PendingPull {
+            connection,
+            pull,
+            relay,
+            arrived_at: now,
+        };
+        let state = self.get_relay_state(&pending, &pending.pull.blocks);
+        if let Some(relay) = relay.filter(|_| state != RelayState::Ready) {
+            let receiver = self.peers[relay].get_receiver();
+            receiver.deferred_pulls.push(DeferredPull {
+                pending,
+                unassigned_since: (state == RelayState::Unassigned).then_some(now),
+            });
+            let (timer, time) = (&mut receiver.deferral_timer, now + DEFERRAL_CHECK_INTERVAL);
+            self.queue
+                .set_timer(timer, time, Event::DeferralTimer(relay));
+            return Some(id);
+        }
+        self.enqueue_pull(pending);
+        let send_queue = &self.hosts[host].send_queue;
+        let is_long_wait = relay.is_some() || send_queue.get_busy_duration(now) >= BUSY_THRESHOLD;
+        (!send_queue.pulls.is_empty() && is_long_wait).then_some(id)
+    }
+
+    fn get_relay_state(&self, pending: &PendingPull, blocks: &[BlockRequest]) -> RelayState {
+        let receiver = pending.relay.and_then(|i| self.peers[i].receiver.as_ref());
+        match (receiver, pending.pull.rank) {
+            (Some(receiver), Some(rank)) => receiver.worker.get_relay_state(rank, blocks),
+            _ => RelayState::Ready,
+        }
+    }
+
+    /// Examines the deferred pulls of `relay` that overlap `delivered`, or else all of them.
+    pub(super) fn resume_deferred_pulls(&mut self, relay: PeerIndex, delivered: Option<&Pull>) {
+        let now = self.queue.now();
+        let mut pulls = std::mem::take(&mut self.peers[relay].get_receiver().deferred_pulls);
+        let is_due = |deferred: &mut DeferredPull| {
+            let pending = &deferred.pending;
+            delivered.is_none_or(|delivered| is_overlapping(delivered, &pending.pull))
+                && deferred.update_state(now, self.get_relay_state(pending, &pending.pull.blocks))
+        };
+        for deferred in pulls.extract_if(.., is_due).collect::<Vec<_>>() {
+            self.enqueue_pull(deferred.pending);
+        }
+        let receiver = self.peers[relay].get_receiver();
+        if !pulls.is_empty() {
+            let (timer, time) = (&mut receiver.deferral_timer, now + DEFERRAL_CHECK_INTERVAL);
+            self.queue
+                .set_timer(timer, time, Event::DeferralTimer(relay));
+        }
+        receiver.deferred_pulls = pulls;
+    }
+
+    fn enqueue_pull(&mut self, pending: PendingPull) {
+        let host = self.peers[pending.connection.server].host;
+        let send_queue = &mut self.hosts[host].send_queue;
+        send_queue.arrival_count += 1;
+        let Pull { priority, rank, .. } = pending.pull;
+        let key = (priority, rank, send_queue.arrival_count);
+        send_queue.pulls.insert(key, pending);
+        if send_queue.timer.is_none() {
+            self.run_send_queue(host);
+        }
+    }
+
+    /// Sends responses until the device's queue is full.
+    pub(super) fn run_send_queue(&mut self, host: HostIndex) {
+        let now = self.queue.now();
+        loop {
+            let (send_queue, link) = (
+                &mut self.hosts[host].send_queue,
+                &self.network.hosts[host].up,
+            );
+            let Some(first) = send_queue.pulls.first_entry() else {
+                send_queue.busy_time += send_queue.get_busy_duration(now);
+                send_queue.busy_since = None;
+                return;
+            };
+            let delay = link.get_delay(now);
+            send_queue.device_delay = ((send_queue.device_delay.0 * 7 + delay) / 8, now);
+            let limit = BACKLOG_DURATION.max(link.get_duration(MIN_BACKLOG_BYTES));
+            if delay >= limit {
+                send_queue.busy_since.get_or_insert(now);
+                let (timer, time) = (&mut send_queue.timer, now + delay - limit * 3 / 4);
+                return self.queue.set_timer(timer, time, Event::SendTimer(host));
+            }
+            let pending = first.remove();
+            if self.peers[pending.connection.server].is_alive && self.is_open(pending.connection) {
+                self.send_blocks(host, pending);
+            }
+        }
+    }
+
+    fn send_blocks(&mut self, host: HostIndex, pending: PendingPull) {
+        let receiver = self.peers[pending.connection.receiver].receiver.as_ref();
+        let layout = &receiver.expect("only a receiver pulls").layout;
+        let blocks = &pending.pull.blocks;
+        let outcomes: Vec<_> = (blocks.iter())
+            .map(|block| self.read_block(host, &pending, block))
+            .collect();
+        let byte_counts = blocks.iter().zip(&outcomes).filter_map(|(block, outcome)| {
+            let served = Some(outcome.get_served(block)).filter(|served| !served.is_empty())?;
+            let segment = layout.get_segment(block.segment)?;
+            Some(count_payload_bytes(segment, block, served))
+        });
+        let payload_bytes = byte_counts.sum();
+        self.hosts[host].send_queue.sent_bytes += payload_bytes;
+        self.statistics.pull_count += 1;
+        self.statistics.empty_pull_count += u64::from(payload_bytes == 0);
+        if pending
+            .relay
+            .is_some_and(|i| i != pending.connection.server)
+        {
+            self.statistics.stage_sent_bytes += payload_bytes;
+        }
+        let response = Response::Blocks {
+            pull: pending.pull,
+            outcomes,
+            payload_bytes,
+            source_wait: self.queue.now() - pending.arrived_at,
+        };
+        self.send_message(Message::FromSource(pending.connection, response));
+    }
+
+    fn read_block(
+        &self,
+        host: HostIndex,
+        pending: &PendingPull,
+        block: &BlockRequest,
+    ) -> BlockOutcome {
+        let served = match pending.relay.and_then(|i| self.peers[i].receiver.as_ref()) {
+            Some(receiver) => receiver.store.intersect_block(block),
+            None if self.dataset.holdings[host].contains(block.segment.into()) => {
+                return BlockOutcome::Complete;
+            }
+            None => RangeSet::new(),
+        };
+        if served == block.leaves {
+            return BlockOutcome::Complete;
+        }
+        let reason = match self.get_relay_state(pending, std::slice::from_ref(block)) {
+            RelayState::Ready => Absence::NotHeld,
+            _ => Absence::Unready,
+        };
+        BlockOutcome::Partial { served, reason }
+    }
+}
