@@ -37,13 +37,18 @@ pub(super) fn read_index<T: DeserializeOwned>(path: &Path) -> Result<T, HolderEr
     let content = fs::read(path).context("read", path)?;
     record_progress();
     let body = parse_record(&content).and_then(<[u8]>::split_first);
+    // The checksum matches, so a file that does not decode is not damaged and must be kept.
+    let describe_foreign_file = || {
+        HolderError::Invalid(format!(
+            "{path:?} was not written by a node; is it in a scheduler's data directory?"
+        ))
+    };
     match body.ok_or_else(|| HolderError::DamagedIndex(path.to_owned()))? {
-        // The checksum matches, so a file that does not decode is not damaged and must be kept.
-        (&FORMAT_VERSION, encoding) => cep_messages::decode(encoding).map_err(|_| {
-            HolderError::Invalid(format!(
-                "{path:?} was not written by a node; is it in a scheduler's data directory?"
-            ))
-        }),
+        // The first record of a scheduler's file has only a version number, whatever its value.
+        (_, []) => Err(describe_foreign_file()),
+        (&FORMAT_VERSION, encoding) => {
+            cep_messages::decode(encoding).map_err(|_| describe_foreign_file())
+        }
         (&actual, _) => Err(HolderError::UnsupportedFormat {
             path: path.to_owned(),
             actual,
