@@ -63,6 +63,20 @@ impl ClusterState {
     ) -> CommandResult {
         self.requests.advance_time(time);
         match command {
+            RequestCommand::RegisterWithSelection {
+                owner,
+                instance,
+                registration,
+                requested_bytes,
+            } => {
+                let command = RequestCommand::Register {
+                    owner,
+                    instance,
+                    registration: (&registration).into(),
+                    requested_bytes,
+                };
+                return self.apply_request(log_index, time, command);
+            }
             RequestCommand::Register {
                 owner,
                 instance,

@@ -20,6 +20,7 @@ use crate::state::ClusterState;
 /// The version has one file of two segments. Node 1 holds both, and node 2 holds the second.
 pub const VERSION: VersionId = VersionId(1);
 pub const SEGMENT_BYTES: u64 = 1 << 20;
+pub const WHOLE_FILE: std::ops::Range<u64> = 0..2 * SEGMENT_BYTES;
 pub const OWNER: &str = "alice";
 
 pub struct StateFixture {
@@ -88,7 +89,7 @@ impl StateFixture {
 
     /// Registers `request` for the whole file, as [`OWNER`].
     pub fn register(&mut self, request: u64, instance: u64) -> Result<PeerId, CallError> {
-        self.register_extent(OWNER, request, instance, (0..2 * SEGMENT_BYTES).into())
+        self.register_extent(OWNER, request, instance, WHOLE_FILE.into())
     }
 
     pub fn register_extent(
@@ -98,12 +99,7 @@ impl StateFixture {
         instance: u64,
         extent: Extent,
     ) -> Result<PeerId, CallError> {
-        let registration = WorkerRegistration {
-            request: RequestId(request),
-            version: VERSION,
-            selection: Arc::new(Selection::new([SelectionItem::new(0, Some(extent))]).unwrap()),
-            address: None,
-        };
+        let registration = (&create_worker_registration(request, extent)).into();
         let (owner, instance) = (owner.to_owned(), InstanceId(instance));
         let command = RequestCommand::Register {
             owner,
@@ -149,6 +145,16 @@ impl StateFixture {
             .requests
             .get(RequestId(request))
             .map(|record| record.state)
+    }
+}
+
+/// Returns the registration of a worker that selects `extent` of the only file.
+pub fn create_worker_registration(request: u64, extent: Extent) -> WorkerRegistration {
+    WorkerRegistration {
+        request: RequestId(request),
+        version: VERSION,
+        selection: Arc::new(Selection::new([SelectionItem::new(0, Some(extent))]).unwrap()),
+        address: None,
     }
 }
 

@@ -1,6 +1,6 @@
 //! Commands in the replicated log, and their results.
 
-use cep_layout::{NodeId, PeerId, RequestId};
+use cep_layout::{NodeId, PeerId, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CatalogCommand, CatalogReply};
@@ -31,8 +31,8 @@ pub enum Command {
 /// A change to the request table. `owner` is the name in the caller's credential.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RequestCommand {
-    /// Creates or reopens a request with a new incarnation.
-    Register {
+    /// [`Self::Register`] as logs of format 1 have it. It is applied, and never proposed.
+    RegisterWithSelection {
         owner: String,
         instance: InstanceId,
         registration: WorkerRegistration,
@@ -52,6 +52,39 @@ pub enum RequestCommand {
     },
     /// Ends each request whose active incarnation is the given one.
     Abandon { requests: Vec<(RequestId, PeerId)> },
+    /// Creates or reopens a request with a new incarnation.
+    Register {
+        owner: String,
+        instance: InstanceId,
+        registration: StoredRegistration,
+        requested_bytes: u64,
+    },
+}
+
+/// What the replicas keep of a [`WorkerRegistration`], whatever the size of its selection.
+///
+/// Only the planner needs the selection, and only while the worker is attached. The worker
+/// therefore sends it to each leader, which compares it with `selection_hash`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredRegistration {
+    pub request: RequestId,
+    pub version: VersionId,
+    /// The BLAKE3 hash of the encoded selection.
+    pub selection_hash: [u8; 32],
+    /// The length of the encoded selection.
+    pub selection_bytes: u64,
+}
+
+impl From<&WorkerRegistration> for StoredRegistration {
+    fn from(registration: &WorkerRegistration) -> Self {
+        let selection = crate::encode(&registration.selection);
+        Self {
+            request: registration.request,
+            version: registration.version,
+            selection_hash: blake3::hash(&selection).into(),
+            selection_bytes: selection.len() as u64,
+        }
+    }
 }
 
 /// The result of a successful [`Command`].

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId};
+use cep_layout::{Location, NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminCall, AdminReply};
@@ -72,12 +72,16 @@ pub enum Call {
     Register {
         instance: InstanceId,
         registration: Registration,
+        location: Location,
     },
     /// Attaches the session of an existing incarnation, without a log write. Fails with
-    /// [`CallError::NotFound`] if `peer` is no longer the incarnation of `subject`.
+    /// [`CallError::NotFound`] if `peer` is no longer the incarnation of the registration's subject.
+    ///
+    /// The replicated state has neither the location nor a worker's selection and address.
     Reattach {
-        subject: Subject,
         peer: PeerId,
+        registration: Registration,
+        location: Location,
     },
     /// Commits the outcome of the incarnation `peer`. Its session continues, for relaying.
     Finish {

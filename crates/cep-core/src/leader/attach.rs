@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cep_layout::{NodeId, PeerId, RequestId, VersionId};
+use cep_layout::{Location, NodeId, PeerId, VersionId};
 use cep_messages::admin::RequestState;
-use cep_messages::session::{CallError, CloseReason, Reply, StageRegistration, Subject};
+use cep_messages::log::StoredRegistration;
+use cep_messages::session::{
+    CallError, CloseReason, Registration, Reply, StageRegistration, Subject, WorkerRegistration,
+};
 
 use super::{ConnectionId, FIRST_STATUS_DELAY, HolderSession, Leader, Session, SessionKind};
 use crate::nodes::NodeRecord;
@@ -17,12 +20,51 @@ const STAGE_PEER_BIT: u64 = 1 << 63;
 /// The session that a peer asks for.
 #[derive(Clone, Debug)]
 pub enum Attachment {
-    /// An incarnation in the request table or the node table.
-    Registered {
-        subject: Subject,
+    Worker(WorkerAttachment),
+    /// An incarnation in the node table.
+    Holder {
+        node: NodeId,
         peer: PeerId,
+        location: Location,
     },
+    /// A stage has the location of its holder.
     Stage(StageRegistration),
+}
+
+/// An incarnation in the request table.
+#[derive(Clone, Debug)]
+pub struct WorkerAttachment {
+    peer: PeerId,
+    registration: WorkerRegistration,
+    /// Derived from `registration` in advance, so that the leader's thread hashes no selection.
+    stored: StoredRegistration,
+    location: Location,
+}
+
+impl Attachment {
+    /// Returns the attachment of the committed incarnation `peer`. It hashes a worker's selection.
+    pub fn from_incarnation(
+        peer: PeerId,
+        registration: Registration,
+        location: Location,
+    ) -> Result<Self, CallError> {
+        match registration {
+            Registration::Worker(registration) => Ok(Self::Worker(WorkerAttachment {
+                peer,
+                stored: (&registration).into(),
+                registration,
+                location,
+            })),
+            Registration::Holder(holder) => Ok(Self::Holder {
+                node: holder.node,
+                peer,
+                location,
+            }),
+            Registration::Stage(_) => Err(CallError::NotFound(
+                "a stage must register with each leader".into(),
+            )),
+        }
+    }
 }
 
 impl Leader {
@@ -40,14 +82,15 @@ impl Leader {
     ) -> Result<Reply, CallError> {
         self.synchronize(now, state);
         match attachment {
-            Attachment::Registered {
-                subject: Subject::Request(request),
+            Attachment::Worker(worker) => {
+                self.attach_worker(now, state, connection, caller, worker)
+            }
+            Attachment::Holder {
+                node,
                 peer,
-            } => self.attach_worker(now, state, connection, caller, request, peer),
-            Attachment::Registered {
-                subject: Subject::Node(node),
-                peer,
+                location,
             } => {
+                let _ = location;
                 let address = find_node(state, node, peer, caller)?.address;
                 let holder = HolderSession {
                     node,
@@ -66,12 +109,6 @@ impl Leader {
                 self.planner.add_holder(now, peer, node, address);
                 Ok(Reply::Acknowledged { peer })
             }
-            Attachment::Registered {
-                subject: Subject::Stage { .. },
-                ..
-            } => Err(CallError::NotFound(
-                "a stage must register with each leader".into(),
-            )),
             Attachment::Stage(stage) => self.attach_stage(now, state, connection, caller, stage),
         }
     }
@@ -82,9 +119,16 @@ impl Leader {
         state: &ClusterState,
         connection: ConnectionId,
         caller: &str,
-        request: RequestId,
-        peer: PeerId,
+        attachment: WorkerAttachment,
     ) -> Result<Reply, CallError> {
+        let WorkerAttachment {
+            peer,
+            registration: worker,
+            stored,
+            location,
+        } = attachment;
+        let _ = location;
+        let request = worker.request;
         let record = state.requests.get(request);
         record.map_or(Ok(()), |record| record.check_owner(caller))?;
         let record = record
@@ -95,16 +139,11 @@ impl Leader {
         if record.state == RequestState::Cancelled {
             return Ok(Reply::Cancelled);
         }
-        let worker = &record.registration;
+        record.check_registration(&stored)?;
         let kind = create_receiver(state, worker.version)?;
         self.insert_session(now, connection, Subject::Request(request), peer, kind);
-        self.planner.add_worker(
-            now,
-            peer,
-            worker.address,
-            worker.version,
-            worker.selection.clone(),
-        );
+        self.planner
+            .add_worker(now, peer, worker.address, worker.version, worker.selection);
         Ok(Reply::Acknowledged { peer })
     }
 

@@ -1,16 +1,24 @@
 //! Sessions, leases and abandonment under one leader.
 
-use cep_layout::{RangeSet, RequestId};
+use cep_layout::{Extent, Location, RangeSet, RequestId};
 use cep_messages::admin::{Bottleneck, RequestState};
 use cep_messages::dispatch::{Snapshot, WorkerCommand};
 use cep_messages::log::Command;
-use cep_messages::session::{CallError, Reply};
+use cep_messages::session::{CallError, Registration, Reply};
 
 use super::*;
-use crate::state_fixture::{OWNER, StateFixture, VERSION, create_holdings};
+use crate::state_fixture::{
+    OWNER, StateFixture, VERSION, WHOLE_FILE, create_holdings, create_worker_registration,
+};
 
 const STEP: Duration = Duration::from_millis(100);
 const WORKER: ConnectionId = ConnectionId(7);
+
+/// Returns the attachment of request 7 with the selection `extent`.
+fn create_worker_attachment(peer: PeerId, extent: Extent) -> Attachment {
+    let registration = Registration::Worker(create_worker_registration(7, extent));
+    Attachment::from_incarnation(peer, registration, Location::default()).unwrap()
+}
 
 /// A leader with holders 1 and 2 and request 7, each on the connection of its number.
 struct Scenario {
@@ -53,7 +61,15 @@ impl Scenario {
         peer: PeerId,
     ) -> Result<Reply, CallError> {
         self.live_connections.insert(connection);
-        let attachment = Attachment::Registered { subject, peer };
+        let location = Location::default();
+        let attachment = match subject {
+            Subject::Node(node) => Attachment::Holder {
+                node,
+                peer,
+                location,
+            },
+            _ => create_worker_attachment(peer, WHOLE_FILE.into()),
+        };
         self.leader.handle_attach(
             self.now,
             &self.fixture.state,
@@ -358,4 +374,15 @@ fn only_a_request_without_a_session_is_abandoned() {
         scenario.fixture.get_request_state(7),
         Some(RequestState::Active)
     );
+}
+
+#[test]
+fn reattachment_with_another_selection_is_refused() {
+    let mut scenario = Scenario::new();
+    let attachment = create_worker_attachment(scenario.worker_peer, (0..1).into());
+    let state = &scenario.fixture.state;
+    let result = scenario
+        .leader
+        .handle_attach(scenario.now, state, WORKER, OWNER, attachment);
+    assert!(matches!(result, Err(CallError::Invalid(_))));
 }

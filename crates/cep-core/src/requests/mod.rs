@@ -5,6 +5,7 @@
 //! a request that has been reopened. Ended records are kept for [`RETENTION_SECONDS`], or until
 //! their space is needed. Active records are never dropped.
 
+pub(crate) mod format_1;
 #[cfg(test)]
 mod tests;
 
@@ -13,15 +14,16 @@ use std::ops::Bound;
 
 use cep_layout::{PeerId, RequestId, Selection, VersionId};
 use cep_messages::admin::RequestState;
-use cep_messages::log::UnixSeconds;
-use cep_messages::session::{CallError, InstanceId, Outcome, WorkerRegistration};
+use cep_messages::log::{StoredRegistration, UnixSeconds};
+use cep_messages::session::{CallError, InstanceId, Outcome};
 use serde::{Deserialize, Serialize};
 
 /// The most records, active or ended.
 pub const MAX_REQUESTS: usize = 100_000;
 /// The largest encoded selection of one request.
 pub const MAX_SELECTION_BYTES: u64 = 8 << 20;
-/// The largest sum of the encoded selections of all records.
+/// The largest sum of the encoded selections of all records. It bounds the leader's memory for
+/// the attached requests.
 pub const MAX_TOTAL_SELECTION_BYTES: u64 = 1 << 30;
 /// How long the record of an ended request is kept.
 pub const RETENTION_SECONDS: u64 = 24 * 60 * 60;
@@ -29,8 +31,7 @@ pub const RETENTION_SECONDS: u64 = 24 * 60 * 60;
 /// The latest incarnation of a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestRecord {
-    /// Kept after the end, because the worker may reattach in order to relay.
-    pub registration: WorkerRegistration,
+    pub registration: StoredRegistration,
     /// `NAME@VERSION`, which outlives the version.
     pub version_name: String,
     pub requested_bytes: u64,
@@ -40,7 +41,6 @@ pub struct RequestRecord {
     pub registered_at: UnixSeconds,
     pub ended_at: Option<UnixSeconds>,
     instance: InstanceId,
-    selection_bytes: u64,
 }
 
 impl RequestRecord {
@@ -52,6 +52,17 @@ impl RequestRecord {
         Err(CallError::Denied(format!(
             "request {} belongs to {:?}, not to {caller:?}",
             self.registration.request, self.owner
+        )))
+    }
+
+    /// Refuses a registration with another version or selection than this record's.
+    pub fn check_registration(&self, registration: &StoredRegistration) -> Result<(), CallError> {
+        if self.registration == *registration {
+            return Ok(());
+        }
+        Err(CallError::Invalid(format!(
+            "request {} exists with another version or selection",
+            registration.request
         )))
     }
 
@@ -120,26 +131,19 @@ impl RequestTable {
         peer: PeerId,
         owner: String,
         instance: InstanceId,
-        registration: WorkerRegistration,
+        registration: StoredRegistration,
         version_name: String,
         requested_bytes: u64,
     ) -> Result<PeerId, CallError> {
         let request = registration.request;
         if let Some(record) = self.records.get(&request) {
             record.check_owner(&owner)?;
-            let previous = &record.registration;
-            if (previous.version, &previous.selection)
-                != (registration.version, &registration.selection)
-            {
-                return Err(CallError::Invalid(format!(
-                    "request {request} exists with another version or selection"
-                )));
-            }
+            record.check_registration(&registration)?;
             if record.instance == instance && record.state != RequestState::Abandoned {
                 return Ok(record.peer);
             }
         }
-        let selection_bytes = measure_selection(&registration.selection)?;
+        let selection_bytes = registration.selection_bytes;
         if self
             .get(request)
             .is_none_or(|record| record.ended_at.is_some())
@@ -159,7 +163,6 @@ impl RequestTable {
             registered_at: self.time,
             ended_at: None,
             instance,
-            selection_bytes,
         };
         self.records.insert(request, record);
         self.evict_ended();
@@ -272,7 +275,7 @@ impl RequestTable {
         ));
         if record.ended_at.is_none() {
             record.ended_at = Some(self.time);
-            self.active_selection_bytes -= record.selection_bytes;
+            self.active_selection_bytes -= record.registration.selection_bytes;
             self.ended.insert((self.time, request));
         }
     }
@@ -281,16 +284,16 @@ impl RequestTable {
         let Some(record) = self.records.remove(&request) else {
             return;
         };
-        self.total_selection_bytes -= record.selection_bytes;
+        self.total_selection_bytes -= record.registration.selection_bytes;
         match record.ended_at {
             Some(ended_at) => drop(self.ended.remove(&(ended_at, request))),
-            None => self.active_selection_bytes -= record.selection_bytes,
+            None => self.active_selection_bytes -= record.registration.selection_bytes,
         }
     }
 }
 
-/// Returns the encoded size of the selection, or an error above [`MAX_SELECTION_BYTES`].
-pub fn measure_selection(selection: &Selection) -> Result<u64, CallError> {
+/// Refuses a selection whose encoding exceeds [`MAX_SELECTION_BYTES`].
+pub fn check_selection_size(selection: &Selection) -> Result<(), CallError> {
     let selection_bytes = cep_messages::encode(selection).len() as u64;
     if selection_bytes > MAX_SELECTION_BYTES {
         return Err(CallError::Invalid(format!(
@@ -298,5 +301,5 @@ pub fn measure_selection(selection: &Selection) -> Result<u64, CallError> {
              {MAX_SELECTION_BYTES}; use strides, or split it into several requests"
         )));
     }
-    Ok(selection_bytes)
+    Ok(())
 }

@@ -1,10 +1,11 @@
 //! Incarnations, outcomes, retention and limits of the request table.
 
+use cep_layout::{Extent, RangeSet};
 use cep_messages::log::{CommandResult, RequestCommand};
 
 use super::*;
 use crate::state::ClusterState;
-use crate::state_fixture::{OWNER, StateFixture};
+use crate::state_fixture::{OWNER, StateFixture, WHOLE_FILE, create_worker_registration};
 
 fn finish_request(
     fixture: &mut StateFixture,
@@ -174,4 +175,41 @@ fn full_table_evicts_an_ended_request_or_refuses_a_new_one() {
     fixture.register(u64::MAX, 1).unwrap();
     assert_eq!(fixture.get_request_state(5), None);
     assert_eq!(fixture.state.requests.iter_active().count(), MAX_REQUESTS);
+}
+
+#[test]
+fn size_of_the_state_is_independent_of_the_selections() {
+    let measure_state = |run_count: u64| {
+        let runs =
+            (0..run_count).map(|index| index * 16 + index * index % 7..index * 16 + 8 + index % 5);
+        let extent = Extent::from(&runs.collect::<RangeSet>());
+        let mut fixture = StateFixture::new();
+        fixture
+            .register_extent(OWNER, 7, 1, extent.clone())
+            .unwrap();
+        fixture.register_extent(OWNER, 8, 1, extent).unwrap();
+        fixture.cancel(None, 8).unwrap();
+        let selection_bytes = fixture.state.requests.active_selection_bytes;
+        (selection_bytes, cep_messages::encode(&fixture.state).len())
+    };
+    let ((_, small_state_bytes), (selection_bytes, state_bytes)) =
+        (measure_state(1), measure_state(10_000));
+    assert!(selection_bytes > 10_000);
+    // Only the variable-length integers that count the selections' bytes grow.
+    assert!(state_bytes <= small_state_bytes + 8, "{state_bytes}");
+}
+
+#[test]
+fn registration_in_a_log_of_format_1_is_the_same_request() {
+    let mut fixture = StateFixture::new();
+    let command = RequestCommand::RegisterWithSelection {
+        owner: OWNER.into(),
+        instance: InstanceId(1),
+        registration: create_worker_registration(7, WHOLE_FILE.into()),
+        requested_bytes: 1,
+    };
+    assert_eq!(cep_messages::encode(&command)[0], 0, "the variant index");
+    fixture.apply_request(command).unwrap();
+    let peer = PeerId(fixture.log_index);
+    assert_eq!(fixture.register(7, 1), Ok(peer));
 }

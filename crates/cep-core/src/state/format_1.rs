@@ -4,7 +4,7 @@ use serde::Deserialize;
 
 use crate::catalog::CatalogV1;
 use crate::nodes::NodeTable;
-use crate::requests::RequestTable;
+use crate::requests::format_1::RequestTableV1;
 use crate::state::ClusterState;
 
 /// [`ClusterState`] in format version 1.
@@ -12,7 +12,7 @@ use crate::state::ClusterState;
 pub struct ClusterStateV1 {
     catalog: CatalogV1,
     nodes: NodeTable,
-    requests: RequestTable,
+    requests: RequestTableV1,
 }
 
 impl From<ClusterStateV1> for ClusterState {
@@ -20,7 +20,7 @@ impl From<ClusterStateV1> for ClusterState {
         Self {
             catalog: state.catalog.into(),
             nodes: state.nodes,
-            requests: state.requests,
+            requests: state.requests.into(),
         }
     }
 }

@@ -14,6 +14,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_layout::Location;
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Reply};
 use cep_transport::{Config, Endpoint};
@@ -43,6 +44,8 @@ pub struct SchedulerClient {
     view: watch::Receiver<LeaderView>,
     /// The rest of a [`LEADER_TIMEOUT`] that all calls share, or `None` if each has its own.
     shared_budget: Option<WaitBudget>,
+    /// What a session tells each leader about this host.
+    location: Location,
 }
 
 /// The time that may still be spent on waiting for a leader.
@@ -90,7 +93,13 @@ impl SchedulerClient {
             view: discovery::start_discovery(addresses.clone()),
             addresses,
             shared_budget: None,
+            location: Location::default(),
         }
+    }
+
+    /// Returns a handle whose sessions state `location`.
+    pub fn with_location(self, location: Location) -> Self {
+        Self { location, ..self }
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

@@ -72,10 +72,8 @@ impl Session {
         let task = SessionTask {
             client: client.clone(),
             subject,
-            register: Call::Register {
-                instance: InstanceId(rand::random()),
-                registration,
-            },
+            instance: InstanceId(rand::random()),
+            registration,
             can_reattach: false,
             incarnation: incarnation.clone(),
             events: sender,
@@ -150,7 +148,8 @@ async fn commit_outcome(
 struct SessionTask {
     client: SchedulerClient,
     subject: Subject,
-    register: Call,
+    instance: InstanceId,
+    registration: Registration,
     /// Whether the incarnation is believed to be in the log.
     can_reattach: bool,
     incarnation: watch::Sender<Incarnation>,
@@ -166,7 +165,7 @@ impl SessionTask {
     }
 
     async fn follow_leaders(&mut self) -> Result<std::convert::Infallible, SessionEnd> {
-        check_call_size(&self.register).map_err(SessionEnd::Rejected)?;
+        check_call_size(&self.build_attach_call()).map_err(SessionEnd::Rejected)?;
         let client = self.client.clone();
         loop {
             // Once acknowledged, a peer outlasts a rejection: a transfer can finish without a leader.
@@ -228,17 +227,26 @@ impl SessionTask {
         )))
     }
 
-    fn request_attachment(&self, leader: &LeaderLink) {
-        let call = match self.incarnation.borrow().peer {
+    fn build_attach_call(&self) -> Call {
+        let (registration, location) = (self.registration.clone(), self.client.location.clone());
+        match self.incarnation.borrow().peer {
             Some(peer) if self.can_reattach => Call::Reattach {
-                subject: self.subject,
                 peer,
+                registration,
+                location,
             },
-            _ => self.register.clone(),
-        };
+            _ => Call::Register {
+                instance: self.instance,
+                registration,
+                location,
+            },
+        }
+    }
+
+    fn request_attachment(&self, leader: &LeaderLink) {
         leader.link.send(ToScheduler::Call {
             id: ATTACH_CALL_ID,
-            call,
+            call: self.build_attach_call(),
         });
     }
 

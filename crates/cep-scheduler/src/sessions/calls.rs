@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use cep_core::leader::Attachment;
-use cep_core::requests::measure_selection;
+use cep_core::requests::check_selection_size;
 use cep_core::state::ClusterState;
-use cep_layout::{Selection, VersionId};
+use cep_layout::{Location, Selection, VersionId};
 use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{Call, CallError, CallId, InstanceId, Registration, Reply, Subject};
 use cep_transport::{Identity, Role};
@@ -28,13 +28,19 @@ impl Sessions {
             Call::Register {
                 instance,
                 registration,
+                location,
             } => {
                 authorize_session(identity, registration.get_subject())?;
-                self.register(identity, instance, registration).await?
+                self.register(identity, instance, registration, location)
+                    .await?
             }
-            Call::Reattach { subject, peer } => {
-                authorize_session(identity, subject)?;
-                Attachment::Registered { subject, peer }
+            Call::Reattach {
+                peer,
+                registration,
+                location,
+            } => {
+                authorize_session(identity, registration.get_subject())?;
+                Attachment::from_incarnation(peer, registration, location)?
             }
             Call::Finish {
                 request,
@@ -78,12 +84,13 @@ impl Sessions {
         identity: &Identity,
         instance: InstanceId,
         registration: Registration,
+        location: Location,
     ) -> Result<Attachment, CallError> {
         if !self.0.raft.get_leadership().is_serving {
             return Err(describe_not_serving());
         }
-        let (subject, owner) = (registration.get_subject(), identity.name.clone());
-        let applied = match registration {
+        let owner = identity.name.clone();
+        let applied = match &registration {
             Registration::Worker(registration) => {
                 let requested_bytes = self
                     .check_selection(registration.version, &registration.selection)
@@ -91,7 +98,7 @@ impl Sessions {
                 let command = RequestCommand::Register {
                     owner,
                     instance,
-                    registration,
+                    registration: registration.into(),
                     requested_bytes,
                 };
                 propose_request_command(&self.0.raft, command).await?
@@ -102,18 +109,18 @@ impl Sessions {
                     .propose(Command::RegisterNode {
                         owner,
                         instance,
-                        registration,
+                        registration: registration.clone(),
                     })
                     .await?
             }
             Registration::Stage(stage) => {
                 self.check_selection(stage.version, &stage.selection)
                     .await?;
-                return Ok(Attachment::Stage(stage));
+                return Ok(Attachment::Stage(stage.clone()));
             }
         };
         match applied {
-            Applied::Registered(peer) => Ok(Attachment::Registered { subject, peer }),
+            Applied::Registered(peer) => Attachment::from_incarnation(peer, registration, location),
             other => unreachable!("a registration was applied as {other:?}"),
         }
     }
@@ -124,7 +131,7 @@ impl Sessions {
         version: VersionId,
         selection: &Selection,
     ) -> Result<u64, CallError> {
-        measure_selection(selection)?;
+        check_selection_size(selection)?;
         let get_manifest = |state: &ClusterState| {
             state
                 .catalog

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cep_core::catalog::SealedContent;
 use cep_core::leader::{self, Attachment, Leader, Output};
 use cep_core::state::ClusterState;
-use cep_layout::{VersionId, VersionName};
+use cep_layout::{Location, VersionId, VersionName};
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
 use cep_messages::publication::TaskId;
@@ -274,8 +274,13 @@ impl World {
             Call::Register {
                 instance,
                 registration,
-            } => self.register(term_index, instance, registration)?,
-            Call::Reattach { subject, peer } => Attachment::Registered { subject, peer },
+                location,
+            } => self.register(term_index, instance, registration, location)?,
+            Call::Reattach {
+                peer,
+                registration,
+                location,
+            } => Attachment::from_incarnation(peer, registration, location)?,
             Call::Finish {
                 request,
                 peer,
@@ -303,26 +308,26 @@ impl World {
         term_index: usize,
         instance: InstanceId,
         registration: Registration,
+        location: Location,
     ) -> Result<Attachment, CallError> {
         let owner = OWNER.to_owned();
-        let subject = registration.get_subject();
-        let applied = match registration {
+        let applied = match &registration {
             Registration::Stage(stage) => {
-                return Ok(Attachment::Stage(stage));
+                return Ok(Attachment::Stage(stage.clone()));
             }
             Registration::Holder(registration) => self.commit(
                 term_index,
                 Command::RegisterNode {
                     owner,
                     instance,
-                    registration,
+                    registration: registration.clone(),
                 },
             )?,
             Registration::Worker(registration) => {
                 let command = RequestCommand::Register {
                     owner,
                     instance,
-                    registration,
+                    registration: registration.into(),
                     requested_bytes: 0,
                 };
                 self.commit_request_command(term_index, command)?
@@ -331,7 +336,7 @@ impl World {
         let Applied::Registered(peer) = applied else {
             unreachable!("a registration was applied as {applied:?}")
         };
-        Ok(Attachment::Registered { subject, peer })
+        Attachment::from_incarnation(peer, registration, location)
     }
 
     fn attach(

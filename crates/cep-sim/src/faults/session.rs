@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_layout::PeerId;
+use cep_layout::{Location, PeerId};
 use cep_messages::session::{
     Call, CallError, CallId, CloseReason, FromScheduler, HEARTBEAT_INTERVAL, InstanceId, Notice,
     Outcome, Registration, Reply, Report, Subject, ToScheduler,
@@ -139,12 +139,14 @@ impl World {
         let session = &self.sessions[&process];
         let call = match session.peer {
             Some(peer) if session.can_reattach => Call::Reattach {
-                subject: session.registration.get_subject(),
                 peer,
+                registration: session.registration.clone(),
+                location: Location::default(),
             },
             _ => Call::Register {
                 instance: InstanceId(process as u64),
                 registration: session.registration.clone(),
+                location: Location::default(),
             },
         };
         self.send_to_leader(

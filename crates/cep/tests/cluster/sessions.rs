@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use cep_layout::{NodeId, PeerId, RequestId, Selection, SelectionItem, VersionId, VersionName};
+use cep_layout::{
+    Location, NodeId, PeerId, RequestId, Selection, SelectionItem, VersionId, VersionName,
+};
 use cep_messages::admin::{AdminCall, RequestState};
 use cep_messages::catalog::{CatalogCall, PublishRequest, SealOptions};
 use cep_messages::publication::{PublicationId, TaskId, TaskOutput};
 use cep_messages::session::{
     Call, HolderRegistration, InstanceId, MAX_FRAME_BYTES, Outcome, Registration,
-    StageRegistration, Subject, ToScheduler, WorkerRegistration,
+    StageRegistration, ToScheduler, WorkerRegistration,
 };
 use cep_peer::{ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
 use cep_transport::credentials::{DEFAULT_VALIDITY, get_config_path, issue_credential};
@@ -91,7 +93,25 @@ impl Fixture {
         let register = |registration| Call::Register {
             instance: InstanceId(1),
             registration,
+            location: Location::default(),
         };
+        let reattach = |registration| Call::Reattach {
+            peer: holder,
+            registration,
+            location: Location::default(),
+        };
+        let holder_registration = Registration::Holder(HolderRegistration {
+            node,
+            name: "node".into(),
+            address,
+        });
+        let stage_registration = Registration::Stage(StageRegistration {
+            holder,
+            stage_id,
+            version,
+            selection,
+            address,
+        });
         let publisher_calls = [
             CatalogCall::Publish(PublishRequest {
                 name: name.clone(),
@@ -108,26 +128,10 @@ impl Fixture {
         ]
         .map(Call::Catalog);
         let node_calls = [
-            register(Registration::Holder(HolderRegistration {
-                node,
-                name: "node".into(),
-                address,
-            })),
-            register(Registration::Stage(StageRegistration {
-                holder,
-                stage_id,
-                version,
-                selection,
-                address,
-            })),
-            Call::Reattach {
-                subject: Subject::Node(node),
-                peer: holder,
-            },
-            Call::Reattach {
-                subject: Subject::Stage { holder, stage_id },
-                peer: holder,
-            },
+            register(holder_registration.clone()),
+            register(stage_registration.clone()),
+            reattach(holder_registration),
+            reattach(stage_registration),
             Call::Catalog(CatalogCall::PollTasks {
                 node,
                 running: Vec::new(),
@@ -227,10 +231,12 @@ async fn no_role_takes_over_the_request_of_another_name() {
             Call::Register {
                 instance: InstanceId(1),
                 registration: fixture.create_registration(FILE_BYTES),
+                location: Location::default(),
             },
             Call::Reattach {
-                subject: Subject::Request(REQUEST),
                 peer,
+                registration: fixture.create_registration(FILE_BYTES),
+                location: Location::default(),
             },
             Call::Finish {
                 request: REQUEST,
