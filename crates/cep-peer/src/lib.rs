@@ -15,13 +15,13 @@ mod stall;
 mod transfer;
 
 pub use cep_core::worker::{UnavailableExtent, UnavailableReason};
-pub use cep_layout::{NamedPattern, Pattern, VersionInfo, VersionName};
+pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 pub use cep_store::holder::PublicationSource;
 pub use cep_transport::Config;
 pub use client::{ByteSelection, Client, ClientError, Read, ReadStatistics};
 pub use error::{Error, ErrorKind};
-pub use options::PeerOptions;
+pub use options::{PeerOptions, PeerSettings, parse_rate};
 pub use publish::{PublishOptions, PublishSummary};
 pub use scheduler_client::{
     ClusterStatus, LEADER_TIMEOUT, ReplicaEntry, SchedulerClient, Session, SessionEnd,

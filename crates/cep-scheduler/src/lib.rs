@@ -52,7 +52,7 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
         || node.get_address().to_owned(),
         |address| address.to_string(),
     );
-    let listener = listener::bind_address(&address).await;
+    let listener = listener::bind_address(&address);
     tracing::info!(name = options.name, address, "starting the scheduler");
     let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
     let sessions = Sessions::start(node.get_handle(), options.planner_settings.clone())

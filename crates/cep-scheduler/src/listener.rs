@@ -3,12 +3,15 @@
 use std::{
     convert::Infallible,
     io,
-    net::SocketAddr,
+    net::{Ipv6Addr, SocketAddr},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use cep_transport::{Connection, Endpoint, Error, HANDSHAKE_TIMEOUT, Service};
+use cep_transport::{
+    Connection, Endpoint, Error, HANDSHAKE_TIMEOUT, Service, is_loopback_text,
+    resolve_local_address,
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -32,17 +35,20 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Listens on `address`, which is `HOST:PORT`.
 ///
-/// A host name other than `localhost` means every interface, since many systems resolve their own
-/// name to a loopback address.
-pub(crate) async fn bind_address(address: &str) -> io::Result<TcpListener> {
-    let mut resolved_addresses = tokio::net::lookup_host(address).await?;
-    let mut resolved = resolved_addresses
-        .next()
-        .ok_or(io::ErrorKind::AddrNotAvailable)?;
-    if address.parse::<SocketAddr>().is_err() && !address.starts_with("localhost:") {
-        resolved = cep_transport::get_wildcard_address(resolved);
-    }
-    cep_transport::bind_listener(resolved)
+/// A host name other than `localhost` means every interface, and is not resolved: it may not
+/// resolve yet, many systems resolve their own name to a loopback address, and other hosts may
+/// resolve it to the other address family.
+pub(crate) fn bind_address(address: &str) -> io::Result<TcpListener> {
+    let port = address
+        .rsplit_once(':')
+        .and_then(|(_, port)| port.parse().ok());
+    let address = match port {
+        Some(port) if address.parse::<SocketAddr>().is_err() && !is_loopback_text(address) => {
+            (Ipv6Addr::UNSPECIFIED, port).into()
+        }
+        _ => resolve_local_address(address).map_err(io::Error::other)?,
+    };
+    cep_transport::bind_listener(address)
 }
 
 /// Accepts connections, and passes those of the session service to `serve_session`.

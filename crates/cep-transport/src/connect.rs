@@ -35,12 +35,12 @@ pub(crate) async fn connect_socket(name: impl ToSocketAddrs) -> io::Result<TcpSt
 }
 
 /// Alternates between IPv4 and IPv6, and otherwise keeps the resolver's order.
+///
+/// IPv4 comes first: a peer advertises the local address of its connection to the scheduler, and
+/// workers without IPv6, as in most containers, must reach it.
 fn interleave_families(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
-    let first_family = addresses.first().map(SocketAddr::is_ipv4);
-    let (preferred, others): (Vec<_>, Vec<_>) = addresses
-        .into_iter()
-        .partition(|address| Some(address.is_ipv4()) == first_family);
-    preferred.into_iter().interleave(others).collect()
+    let (ipv4, ipv6): (Vec<_>, Vec<_>) = addresses.into_iter().partition(SocketAddr::is_ipv4);
+    ipv4.into_iter().interleave(ipv6).collect()
 }
 
 #[cfg(test)]
@@ -86,8 +86,8 @@ mod tests {
     fn families_alternate() {
         let parse = |texts: [&str; 3]| texts.map(|text| text.parse().unwrap()).to_vec();
         assert_eq!(
-            interleave_families(parse(["[::1]:1", "[::1]:2", "127.0.0.1:3"])),
-            parse(["[::1]:1", "127.0.0.1:3", "[::1]:2"])
+            interleave_families(parse(["[::1]:1", "127.0.0.1:2", "127.0.0.1:3"])),
+            parse(["127.0.0.1:2", "[::1]:1", "127.0.0.1:3"])
         );
     }
 }

@@ -14,6 +14,7 @@ mod frame;
 mod heartbeat;
 mod identity;
 mod listener;
+mod local_address;
 mod ping;
 mod rate_limiter;
 mod read_ahead;
@@ -27,7 +28,11 @@ pub use error::Error;
 pub use frame::{FrameReader, FrameWriter};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
 pub use identity::{Identity, Role};
-pub use listener::{bind_listener, get_descriptor_limit, get_wildcard_address};
+pub use listener::{bind_listener, get_descriptor_limit};
+pub use local_address::{
+    AddressError, find_reachable_ip, is_loopback_text, resolve_local_address,
+    resolve_server_address,
+};
 pub use ping::{answer_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;

@@ -10,10 +10,21 @@ use tokio::net::{TcpListener, TcpSocket};
 const LISTEN_BACKLOG: u32 = 32_768;
 
 /// Listens on `address` with `SO_REUSEADDR` and the longest accept queue that the kernel allows.
+///
+/// `[::]` accepts IPv4 too, whatever `net.ipv6.bindv6only` says, and on a kernel without IPv6.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        SocketAddr::V6(_) => match TcpSocket::new_v6() {
+            Err(_) if address.ip().is_unspecified() => {
+                return bind_listener((Ipv4Addr::UNSPECIFIED, address.port()).into());
+            }
+            result => {
+                let socket = result?;
+                rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+                socket
+            }
+        },
     };
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -21,7 +32,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Returns the address with the port and family of `address` that stands for every interface.
-pub fn get_wildcard_address(address: SocketAddr) -> SocketAddr {
+pub(crate) fn get_wildcard_address(address: SocketAddr) -> SocketAddr {
     let ip: IpAddr = match address {
         SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
         SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),

@@ -2,13 +2,12 @@
 
 use std::ffi::OsString;
 use std::io::Read;
-use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_layout::{MAX_SELECTION_FILE_BYTES, NamedPattern, parse_size};
-use cep_peer::{PeerOptions, SchedulerClient};
+use cep_layout::{MAX_SELECTION_FILE_BYTES, NamedPattern};
+use cep_peer::{PeerOptions, PeerSettings, SchedulerClient};
 use cep_transport::Config;
 
 use crate::exit::build_invalid_error;
@@ -54,53 +53,52 @@ impl ConfigArguments {
     }
 }
 
-/// The network options of `cep node` and `cep get`.
+/// The network options of `cep node` and `cep get`. [`PeerSettings`] reads their variables.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Peer options")]
 pub struct PeerArguments {
-    /// Serve other peers at IP or IP:PORT [default: a free port]
-    #[arg(long, env = "CEP_LISTEN", value_name = "ADDRESS", value_parser = parse_address)]
-    listen: Option<SocketAddr>,
-    /// Tell other peers to connect to IP or IP:PORT [default: the local address of the connection
-    /// to the scheduler]
-    #[arg(long, env = "CEP_ADVERTISE", value_name = "ADDRESS", value_parser = parse_address)]
-    advertise: Option<SocketAddr>,
-    /// Send at most RATE bytes per second, for example 50MB
-    #[arg(long, env = "CEP_UPLOAD_LIMIT", value_name = "RATE", value_parser = parse_rate)]
-    upload_limit: Option<u64>,
-    /// Receive at most RATE bytes per second
-    #[arg(long, env = "CEP_DOWNLOAD_LIMIT", value_name = "RATE", value_parser = parse_rate)]
-    download_limit: Option<u64>,
+    /// Serve other peers at this IP address, host name, interface or subnet, optionally with :PORT
+    /// [env: CEP_LISTEN] [default: a free port]
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<String>,
+    /// Tell other peers to connect to this address, for example ib0 or 10.1.0.0/16
+    /// [env: CEP_ADVERTISE] [default: the local address of the connection to the scheduler]
+    #[arg(long, value_name = "ADDRESS")]
+    advertise: Option<String>,
+    /// Send at most RATE bytes per second, for example 50MB [env: CEP_UPLOAD_LIMIT]
+    #[arg(long, value_name = "RATE")]
+    upload_limit: Option<String>,
+    /// Receive at most RATE bytes per second [env: CEP_DOWNLOAD_LIMIT]
+    #[arg(long, value_name = "RATE")]
+    download_limit: Option<String>,
+    /// This host's position in the network, outermost label first, for example site/rack
+    /// [env: CEP_LOCATION]
+    #[arg(long, value_name = "LABEL/LABEL...")]
+    location: Option<String>,
 }
 
 impl PeerArguments {
-    pub fn to_options(&self) -> PeerOptions {
-        PeerOptions {
-            listen: self.listen,
-            advertise: self.advertise,
-            upload_limit: self.upload_limit,
-            download_limit: self.download_limit,
-        }
-    }
-}
-
-/// Parses `IP:PORT`, or `IP` with port 0, or `HOST:PORT` by resolving the host.
-pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
-    if let Ok(host) = text.parse::<IpAddr>() {
-        return Ok(SocketAddr::new(host, 0));
-    }
-    let mut addresses = std::net::ToSocketAddrs::to_socket_addrs(text)
-        .map_err(|error| format!("expected IP, IP:PORT or HOST:PORT: {error}"))?;
-    addresses
-        .next()
-        .ok_or_else(|| format!("{text} resolves to no address"))
-}
-
-/// Parses a positive size per second, such as `50MB` or `50MB/s`.
-pub fn parse_rate(text: &str) -> Result<u64, String> {
-    match parse_size(text.strip_suffix("/s").unwrap_or(text)) {
-        Ok(0) => Err("a rate must be at least 1 byte per second".to_owned()),
-        result => result.map_err(|error| error.to_string()),
+    /// Returns the options, with those that are absent taken from the environment.
+    pub fn resolve_options(&self) -> Result<PeerOptions, cep_peer::Error> {
+        let settings = PeerSettings {
+            listen: self.listen.clone(),
+            advertise: self.advertise.clone(),
+            no_relay: None,
+            upload_limit: self.upload_limit.clone(),
+            download_limit: self.download_limit.clone(),
+            location: self.location.clone(),
+        };
+        let options = settings.resolve()?;
+        // A port in the environment is shared by every process of a job.
+        let port_source = if options.listen.is_some() {
+            &self.listen
+        } else {
+            &self.advertise
+        };
+        Ok(PeerOptions {
+            requires_port: port_source.is_some(),
+            ..options
+        })
     }
 }
 
@@ -158,22 +156,5 @@ mod tests {
         for text in ["", "-1", "nan", "inf", "1e18", "500000y", "soon"] {
             assert!(parse_duration(text).is_err(), "{text}");
         }
-    }
-
-    #[test]
-    fn rates_are_positive_sizes() {
-        assert_eq!(parse_rate("2MB"), Ok(2_000_000));
-        assert_eq!(parse_rate("2MiB/s"), Ok(2 << 20));
-        assert!(parse_rate("0").is_err());
-    }
-
-    #[test]
-    fn address_without_port_selects_port_zero() {
-        assert_eq!(parse_address("::1"), Ok("[::1]:0".parse().unwrap()));
-        assert_eq!(
-            parse_address("127.0.0.1:70"),
-            Ok("127.0.0.1:70".parse().unwrap())
-        );
-        assert!(parse_address("127.0.0.1:70000").is_err());
     }
 }

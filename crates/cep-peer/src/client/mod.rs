@@ -70,8 +70,13 @@ struct ClientState {
 
 impl Client {
     /// Starts to connect to the cluster of `config`. Must be called within a tokio runtime.
+    ///
+    /// Its options are [`PeerOptions::from_environment`].
     pub fn new(config: Config) -> Result<Self, ClientError> {
-        Self::with_peer_options(config, PeerOptions::default())
+        Self::with_peer_options(
+            config,
+            PeerOptions::from_environment().map_err(Error::invalid)?,
+        )
     }
 
     /// Like [`Self::new`]. `peer` applies to each scheduled request, which relays while it runs.
@@ -180,7 +185,6 @@ impl Client {
             query,
             destination,
             peer: self.0.peer.clone(),
-            is_relay: true,
         };
         let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
         while !matches!(transfer.next_event().await, TransferEvent::Finished(_)) {}

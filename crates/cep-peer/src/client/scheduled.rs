@@ -209,7 +209,6 @@ impl Submitter {
             query: build_query(version.clone(), &reads),
             destination: Destination::Memory,
             peer: self.peer.clone(),
-            is_relay: true,
         };
         self.statistics.lock().scheduled_request_count += 1;
         let mut transfer = Transfer::start_with(&self.scheduler, request, prior_wait);

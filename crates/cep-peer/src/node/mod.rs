@@ -4,7 +4,7 @@ mod fetcher;
 mod session;
 mod tasks;
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -16,7 +16,8 @@ use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
 use tokio::net::TcpListener;
 
-use crate::server::{RangeServer, bind_listener};
+use crate::server::RangeServer;
+use crate::server::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
 use crate::stage::Stages;
 use crate::{Error, ErrorKind, PeerOptions, SchedulerClient};
 use tasks::TaskRunner;
@@ -46,14 +47,16 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let directory = NodeDirectory::new(&options.data_directory);
     let store = open_store(directory.clone()).await?;
-    let (node, listener) = establish_identity(&directory, options.peer.listen)?;
+    let (NodeIdentity { node, port }, listener) = establish_identity(&directory, &options.peer)?;
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
-    let server = RangeServer::start(endpoint.clone(), listener, &options.peer)?;
+    let server = RangeServer::start(endpoint.clone(), listener, &options.peer);
     server.set_holder(node, store.clone());
     let _monitor = start_monitor(store.clone())?;
 
-    let client = SchedulerClient::with_endpoint(config, endpoint.clone());
-    let address = wait_for_address(&client, &server).await?;
+    let client = SchedulerClient::with_endpoint(config, endpoint.clone())
+        .with_location(options.peer.location.clone());
+    let ip = wait_for_advertised_ip(&client, &options.peer).await?;
+    let address = SocketAddr::new(ip, get_advertised_port(&options.peer, port));
     let name = options
         .name
         .unwrap_or_else(|| get_default_name(&options.data_directory));
@@ -90,27 +93,23 @@ async fn open_store(directory: NodeDirectory) -> Result<Arc<HolderStore>, Error>
     Ok(Arc::new(store.await.map_err(Error::other)??))
 }
 
-/// Returns the node's stored or new ID, and listens on its previous port if `listen` names none.
+/// Returns the node's stored or new ID, and listens on its previous port if `options` name none.
 ///
 /// Workers keep the addresses of holders, and use them when there is no leader.
 fn establish_identity(
     directory: &NodeDirectory,
-    listen: Option<SocketAddr>,
-) -> Result<(NodeId, TcpListener), Error> {
+    options: &PeerOptions,
+) -> Result<(NodeIdentity, TcpListener), Error> {
     let stored = directory.read_identity()?;
-    let address = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
-    let previous = stored.filter(|_| address.port() == 0);
-    let previous =
-        previous.and_then(|stored| bind_listener((address.ip(), stored.port).into()).ok());
-    let listener = previous.map_or_else(|| bind_listener(address), Ok)?;
+    let (listener, port) = bind_node_listener(options, stored.map(|stored| stored.port))?;
     let identity = NodeIdentity {
         node: stored.map_or_else(|| NodeId(rand::random()), |stored| stored.node),
-        port: listener.local_addr().map_err(Error::other)?.port(),
+        port,
     };
     if stored != Some(identity) {
         directory.write_identity(identity)?;
     }
-    Ok((identity.node, listener))
+    Ok((identity, listener))
 }
 
 /// Starts the thread that looks for changed files. It ends when the result is dropped.
@@ -134,14 +133,14 @@ fn start_monitor(store: Arc<HolderStore>) -> Result<mpsc::Sender<()>, Error> {
 }
 
 /// Returns the address to advertise, however long the schedulers take to elect a leader.
-async fn wait_for_address(
+async fn wait_for_advertised_ip(
     client: &SchedulerClient,
-    server: &RangeServer,
-) -> Result<SocketAddr, Error> {
+    options: &PeerOptions,
+) -> Result<IpAddr, Error> {
     loop {
-        match client.get_local_ip().await {
+        match find_advertised_ip(client, options).await {
             Err(error) if error.kind() == ErrorKind::Retry => tracing::warn!("{error}"),
-            result => return Ok(server.get_advertised_address(result?)),
+            result => return result,
         }
     }
 }

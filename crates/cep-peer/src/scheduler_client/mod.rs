@@ -17,7 +17,7 @@ use std::time::Duration;
 use cep_layout::Location;
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Reply};
-use cep_transport::{Config, Endpoint};
+use cep_transport::{Config, Endpoint, SchedulerAddress};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -100,6 +100,10 @@ impl SchedulerClient {
     /// Returns a handle whose sessions state `location`.
     pub fn with_location(self, location: Location) -> Self {
         Self { location, ..self }
+    }
+
+    pub(crate) fn get_schedulers(&self) -> &[SchedulerAddress] {
+        self.addresses.configured()
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

@@ -1,5 +1,6 @@
 //! The range server that holders and workers share: it answers pulls with blocks and proofs.
 
+pub mod address;
 mod connection;
 mod contention;
 mod disk;
@@ -10,7 +11,6 @@ mod send_queue;
 mod socket;
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::PeerOptions;
 use crate::pull::Receiver;
-use crate::{Error, PeerOptions};
 use contention::Contention;
 use disk::DiskSource;
 use send_queue::SendQueue;
@@ -33,8 +33,6 @@ use send_queue::SendQueue;
 #[derive(Clone)]
 pub struct RangeServer {
     state: Arc<ServerState>,
-    local_address: SocketAddr,
-    advertise: Option<SocketAddr>,
     _listener_task: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -76,22 +74,9 @@ impl ServerState {
     }
 }
 
-/// Listens on `address`, with an error that names it.
-pub fn bind_listener(address: SocketAddr) -> Result<TcpListener, Error> {
-    cep_transport::bind_listener(address)
-        .map_err(|error| Error::failed(format_args!("listen on {address}"), error))
-}
-
 impl RangeServer {
     /// Starts to serve on the current runtime. It has no data until a holder or relay is added.
-    pub fn start(
-        endpoint: Endpoint,
-        listener: TcpListener,
-        options: &PeerOptions,
-    ) -> Result<Self, Error> {
-        let local_address = listener
-            .local_addr()
-            .map_err(|error| Error::failed("read the listening address", error))?;
+    pub fn start(endpoint: Endpoint, listener: TcpListener, options: &PeerOptions) -> Self {
         let state = Arc::new(ServerState {
             endpoint,
             holder: OnceLock::new(),
@@ -100,12 +85,10 @@ impl RangeServer {
             send_queue: SendQueue::new(options.upload_limit),
         });
         let task = tokio::spawn(listener::accept_connections(listener, state.clone()));
-        Ok(Self {
+        Self {
             state,
-            local_address,
-            advertise: options.advertise,
             _listener_task: Arc::new(AbortOnDropHandle::new(task)),
-        })
+        }
     }
 
     /// Serves the published files of `source` as `node`. Only the first call has an effect.
@@ -125,22 +108,6 @@ impl RangeServer {
             .relays
             .lock()
             .retain(|_, relay| !Arc::ptr_eq(relay, receiver));
-    }
-
-    /// Returns the address for other peers, given the local address of a scheduler connection.
-    pub fn get_advertised_address(&self, local_ip: IpAddr) -> SocketAddr {
-        let address = self.advertise.unwrap_or(self.local_address);
-        let ip = if address.ip().is_unspecified() {
-            local_ip
-        } else {
-            address.ip()
-        };
-        let port = if address.port() == 0 {
-            self.local_address.port()
-        } else {
-            address.port()
-        };
-        SocketAddr::new(ip, port)
     }
 
     pub fn get_upload_load(&self) -> UploadLoad {

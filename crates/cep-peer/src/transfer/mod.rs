@@ -30,8 +30,6 @@ pub struct GetRequest {
     pub query: Query,
     pub destination: Destination,
     pub peer: PeerOptions,
-    /// Whether the transfer accepts inbound connections and relays to other workers.
-    pub is_relay: bool,
 }
 
 /// What the caller has waited for before it starts a transfer.

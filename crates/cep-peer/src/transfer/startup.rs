@@ -1,6 +1,5 @@
 //! Opens the store, the range server and the session of a transfer.
 
-use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -9,13 +8,13 @@ use cep_layout::{RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
-use cep_transport::Endpoint;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use super::{Attachment, Destination, GetRequest, PriorWait, ResolvedQuery, run_blocking};
 use crate::pull::Receiver;
-use crate::server::{RangeServer, bind_listener};
-use crate::{Error, ErrorKind, PeerOptions, SchedulerClient};
+use crate::server::RangeServer;
+use crate::server::address::{bind_worker_listener, find_advertised_ip};
+use crate::{Error, ErrorKind, SchedulerClient};
 
 /// A request of this size gets more threads than the caller's one. A smaller one is over before
 /// they pay off, and thousands of small workers must fit on one machine.
@@ -65,11 +64,13 @@ pub(super) async fn start(
     );
     receiver.update(|worker, _| declare_resumed_leaves(worker, &store, &layout));
     let (mut server, mut address) = (None, None);
-    if request.is_relay {
-        let local_ip = startup_client.get_local_ip().await?;
-        let relay_server = start_server(&runtime, endpoint, &request.peer, local_ip)?;
+    if !request.peer.no_relay {
+        let advertised_ip = find_advertised_ip(&startup_client, &request.peer).await?;
+        let _guard = runtime.enter();
+        let (listener, advertised_address) = bind_worker_listener(&request.peer, advertised_ip)?;
+        let relay_server = RangeServer::start(endpoint, listener, &request.peer);
         relay_server.add_relay(None, receiver.clone());
-        address = Some(relay_server.get_advertised_address(local_ip));
+        address = Some(advertised_address);
         server = Some(relay_server);
     }
     let registration = Registration::Worker(WorkerRegistration {
@@ -78,6 +79,7 @@ pub(super) async fn start(
         selection: layout.selection().clone(),
         address,
     });
+    let client = client.with_location(request.peer.location.clone());
     let attachment = Attachment::new(client, registration, &query, (receiver, events), server);
     attachment.receiver.update(|worker, _| {
         let addresses = prior_wait.failed_holders.iter();
@@ -189,24 +191,6 @@ async fn verify_offline(
     } else {
         Err(error)
     }
-}
-
-fn start_server(
-    runtime: &Handle,
-    endpoint: Endpoint,
-    options: &PeerOptions,
-    local_ip: IpAddr,
-) -> Result<RangeServer, Error> {
-    let default_address = options.advertise.map_or(
-        SocketAddr::new(local_ip, 0),
-        cep_transport::get_wildcard_address,
-    );
-    let _guard = runtime.enter();
-    RangeServer::start(
-        endpoint,
-        bind_listener(options.listen.unwrap_or(default_address))?,
-        options,
-    )
 }
 
 /// Returns the runtime for the connections of a request of `requested_bytes`.

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use cep_peer::parse_rate;
 use cep_transport::MAX_SCHEDULERS;
 use clap::builder::RangedU64ValueParser;
 
-use crate::arguments::parse_rate;
 use crate::launcher::Launcher;
 use crate::local::{Counts, LocalCluster, MemberKind, StartOptions};
 use crate::terminal::{format_count, print_line};

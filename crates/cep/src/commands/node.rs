@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cep_peer::node::NodeOptions;
+use cep_peer::{Error, ErrorKind};
 
 use crate::arguments::{ConfigArguments, PeerArguments, parse_duration};
 
@@ -25,11 +26,19 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    // A service manager restarts a node whose interface or name appears later, unless it exits with 2.
+    let peer = arguments
+        .peer
+        .resolve_options()
+        .map_err(|error| match error.kind() {
+            ErrorKind::NotFound => Error::retry(error),
+            _ => error,
+        })?;
     let options = NodeOptions {
         data_directory: arguments.data_directory,
         name: arguments.name,
         disk_timeout: arguments.disk_timeout,
-        peer: arguments.peer.to_options(),
+        peer,
     };
     Ok(cep_peer::node::run(&config.load()?, options).await?)
 }

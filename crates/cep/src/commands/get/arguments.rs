@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cep_layout::{NamedPattern, Pattern, VersionName};
-use cep_peer::{Destination, GetRequest, Query};
-use clap::builder::{FalseyValueParser, PathBufValueParser, TypedValueParser};
+use cep_peer::{Destination, GetRequest, PeerOptions, Query};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 
 use crate::arguments::{PeerArguments, parse_duration, read_selection_file};
 
@@ -62,8 +62,8 @@ pub struct Arguments {
     pub batch: BatchArguments,
     #[command(flatten)]
     peer: PeerArguments,
-    /// Accept no inbound connection, and relay nothing
-    #[arg(long, env = "CEP_NO_RELAY", value_parser = FalseyValueParser::new())]
+    /// Accept no inbound connection, and relay nothing [env: CEP_NO_RELAY]
+    #[arg(long)]
     no_relay: bool,
 }
 
@@ -114,8 +114,15 @@ impl Arguments {
         })
     }
 
+    /// Returns the network options, after reading the environment.
+    pub fn resolve_peer_options(&self) -> Result<PeerOptions> {
+        let mut options = self.peer.resolve_options()?;
+        options.no_relay |= self.no_relay;
+        Ok(options)
+    }
+
     /// Returns the transfer of `query` to `path`.
-    pub fn build_request(&self, query: Query, path: PathBuf) -> GetRequest {
+    pub fn build_request(&self, query: Query, path: PathBuf, peer: PeerOptions) -> GetRequest {
         GetRequest {
             query,
             destination: Destination::Path {
@@ -124,8 +131,7 @@ impl Arguments {
                 allow_partial: self.batch.allow_partial,
                 has_index: self.batch.index,
             },
-            peer: self.peer.to_options(),
-            is_relay: !self.no_relay,
+            peer,
         }
     }
 }

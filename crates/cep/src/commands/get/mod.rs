@@ -93,6 +93,7 @@ async fn download(
     reporter: &Reporter,
     transfer: &mut Option<Transfer>,
 ) -> Result<Summary> {
+    let peer = arguments.resolve_peer_options()?;
     let config = config.load()?;
     let query = arguments.load_query().await?;
     if arguments.batch.wait_for_version {
@@ -108,7 +109,7 @@ async fn download(
     let transfer = transfer.insert({
         let runtime = runtime::start_transfer_runtime()?;
         let _guard = runtime.enter();
-        Transfer::start(&config, arguments.build_request(query, output))
+        Transfer::start(&config, arguments.build_request(query, output, peer))
     });
     loop {
         match transfer.next_event().await {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command;
+mod host;
 mod worker;
 
 use std::ops::Range;
@@ -13,6 +14,7 @@ use rand::{RngCore, SeedableRng};
 
 pub use self::cluster::Cluster;
 pub use self::command::{Invocation, Outcome, build_invocation};
+pub use self::host::Host;
 pub use self::worker::Worker;
 
 /// The longest wait for any condition. It only turns a hang into a failure.
