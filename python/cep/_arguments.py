@@ -15,6 +15,14 @@ NativePattern: TypeAlias = tuple[int, int, list[tuple[int, int]]]
 NativeRead: TypeAlias = tuple[str, int, int, list[NativePattern] | None]
 
 CONFIG_VARIABLE = "CEP_CONFIG"
+PEER_OPTION_NAMES = (
+    "listen",
+    "advertise",
+    "no_relay",
+    "upload_limit",
+    "download_limit",
+    "location",
+)
 _MAX_OFFSET = 2**63 - 1
 
 
@@ -26,6 +34,11 @@ def find_config(config: PathArgument | None) -> str:
             f"no cluster is configured: pass config=FILE or set {CONFIG_VARIABLE}"
         )
     return os.path.abspath(os.path.expanduser(path))
+
+
+def format_rate(rate: float | str | None) -> str | None:
+    """Returns `rate`, a number of bytes per second or a text, in the syntax of the command line."""
+    return rate if rate is None or isinstance(rate, str) else f"{rate:.0f}"
 
 
 def split_url(url: PathArgument) -> tuple[str, str]:

@@ -8,6 +8,8 @@ _Pattern: TypeAlias = tuple[int, int, list[tuple[int, int]]]
 _Read: TypeAlias = tuple[str, int, int, list[_Pattern] | None]
 _Seal: TypeAlias = tuple[int, int, str]
 _Entry: TypeAlias = tuple[str, int | None]
+_Text: TypeAlias = str | None
+_PeerSettings: TypeAlias = tuple[_Text, _Text, bool | None, _Text, _Text, _Text]
 
 VERSION: str
 
@@ -26,7 +28,7 @@ class CompletionQueue:
 
 @final
 class Client:
-    def __new__(cls, config_path: _Path) -> Client: ...
+    def __new__(cls, config_path: _Path, settings: _PeerSettings) -> Client: ...
     def get_authority(self) -> bytes: ...
     def publish(
         self,

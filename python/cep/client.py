@@ -16,6 +16,7 @@ from cep._arguments import (
     build_slice_read,
     convert_patterns,
     find_config,
+    format_rate,
     join_url,
     split_url,
 )
@@ -73,15 +74,44 @@ class Client:
     A URL is `cep://NAME@VERSION/path`, where the protocol is optional. Methods release the GIL,
     and `KeyboardInterrupt` cancels them. A client can be shared by threads, pickled and forked.
     An unpickled client uses `config` or else `$CEP_CONFIG`, whichever belongs to its cluster.
+
+    The other arguments are the peer options of `cep get`. Each defaults to its variable, such as
+    `$CEP_ADVERTISE`, in the process that uses the client.
+
+    Args:
+        listen: Where the client relays to other workers. If the port is in use, it takes another.
+        advertise: The address, interface or subnet that other workers connect to.
+        no_relay: Whether to accept no inbound connection.
+        upload_limit: Bytes per second, or a text such as `"50MB"`, for each scheduled request.
+        download_limit: Like `upload_limit`.
+        location: This host's position in the network, such as `"site/rack"`.
     """
 
-    def __init__(self, config: PathArgument | None = None) -> None:
+    def __init__(
+        self,
+        config: PathArgument | None = None,
+        *,
+        listen: str | None = None,
+        advertise: str | None = None,
+        no_relay: bool | None = None,
+        upload_limit: float | str | None = None,
+        download_limit: float | str | None = None,
+        location: str | None = None,
+    ) -> None:
         self.config = find_config(config)
+        self._peer_settings = (
+            listen,
+            advertise,
+            no_relay,
+            format_rate(upload_limit),
+            format_rate(download_limit),
+            location,
+        )
         self.binding = self._create_binding(self.config)
         self._cluster_id = _compute_cluster_id(self.binding)
 
     def _create_binding(self, config: str) -> _native.Client:
-        return _native.Client(config)
+        return _native.Client(config, self._peer_settings)
 
     def __getstate__(self) -> dict[str, object]:
         return {name: value for name, value in vars(self).items() if name != "binding"}

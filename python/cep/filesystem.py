@@ -20,6 +20,7 @@ from fsspec.config import conf as fsspec_settings
 from fsspec.spec import make_instance
 
 from cep._arguments import (
+    PEER_OPTION_NAMES,
     NativeRead,
     PathArgument,
     build_slice_read,
@@ -51,6 +52,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
 
     Args:
         config: The cluster's configuration file. The default is `$CEP_CONFIG`.
+        options: The keyword arguments of `cep.Client`, and those of fsspec.
     """
 
     protocol = "cep"
@@ -64,7 +66,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> None:
         super().__init__(**options)
         if _client_state is None:
-            self.client = Client(config)
+            peer_options = {name: options.get(name) for name in PEER_OPTION_NAMES}
+            self.client = Client(config, **peer_options)
         else:
             self.client = Client.__new__(Client)
             vars(self.client).update(_client_state)

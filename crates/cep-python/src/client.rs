@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 
-use cep_peer::{Config, Destination, PublicationSource, PublishOptions, Query, SealOptions};
+use cep_peer::{
+    Config, Destination, PeerOptions, PublicationSource, PublishOptions, Query, SealOptions,
+};
 use pyo3::prelude::*;
 
 use crate::convert::{
-    PatternFields, ReadFields, build_read, build_unnamed_patterns, convert_entry, convert_results,
-    convert_seal, parse_version,
+    PatternFields, PeerFields, ReadFields, build_peer_settings, build_read, build_unnamed_patterns,
+    convert_entry, convert_results, convert_seal, parse_version,
 };
 use crate::errors::{convert_error, reject_argument};
 use crate::operation::Operation;
@@ -18,6 +20,7 @@ use crate::runtime::{ProcessLocal, get_runtime};
 #[pyclass(frozen, module = "cep._native")]
 pub struct Client {
     config: Config,
+    options: PeerOptions,
     client: Mutex<ProcessLocal<cep_peer::Client>>,
 }
 
@@ -26,7 +29,8 @@ impl Client {
         let mut client = self.client.lock().unwrap_or_else(PoisonError::into_inner);
         client.get_or_create(|| {
             let _guard = get_runtime(py)?.enter();
-            cep_peer::Client::new(self.config.clone()).map_err(|error| convert_error(&error))
+            cep_peer::Client::with_peer_options(self.config.clone(), self.options.clone())
+                .map_err(|error| convert_error(&error))
         })
     }
 }
@@ -34,9 +38,11 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(config_path: PathBuf) -> PyResult<Self> {
+    fn new(py: Python<'_>, config_path: PathBuf, settings: PeerFields) -> PyResult<Self> {
+        let settings = build_peer_settings(settings);
         Ok(Self {
             config: Config::load(config_path).map_err(reject_argument)?,
+            options: py.detach(|| settings.resolve()).map_err(reject_argument)?,
             client: Mutex::new(ProcessLocal::EMPTY),
         })
     }

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use cep_peer::{
-    ByteSelection, ClientError, NamedPattern, PathEntry, Pattern, Read, VersionInfo, VersionName,
+    ByteSelection, ClientError, NamedPattern, PathEntry, Pattern, PeerSettings, Read, VersionInfo,
+    VersionName,
 };
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -16,6 +17,21 @@ pub type PatternFields = (u64, u64, Vec<(u64, u64)>);
 pub type ReadFields = (String, i64, i64, Option<Vec<PatternFields>>);
 /// File count, byte count, and the digest in hexadecimal.
 pub type SealFields = (u32, u64, String);
+/// The fields of [`PeerSettings`] in their order.
+pub type PeerFields = (Text, Text, Option<bool>, Text, Text, Text);
+type Text = Option<String>;
+
+pub fn build_peer_settings(fields: PeerFields) -> PeerSettings {
+    let (listen, advertise, no_relay, upload_limit, download_limit, location) = fields;
+    PeerSettings {
+        listen,
+        advertise,
+        no_relay,
+        upload_limit,
+        download_limit,
+        location,
+    }
+}
 
 pub fn parse_version(text: &str) -> PyResult<VersionName> {
     text.parse().map_err(reject_argument)
