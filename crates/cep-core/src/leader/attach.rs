@@ -90,7 +90,6 @@ impl Leader {
                 peer,
                 location,
             } => {
-                let _ = location;
                 let address = find_node(state, node, peer, caller)?.address;
                 let holder = HolderSession {
                     node,
@@ -105,6 +104,7 @@ impl Leader {
                     Subject::Node(node),
                     peer,
                     SessionKind::Holder(holder),
+                    location,
                 );
                 self.planner.add_holder(now, peer, node, address);
                 Ok(Reply::Acknowledged { peer })
@@ -127,7 +127,6 @@ impl Leader {
             stored,
             location,
         } = attachment;
-        let _ = location;
         let request = worker.request;
         let record = state.requests.get(request);
         record.map_or(Ok(()), |record| record.check_owner(caller))?;
@@ -141,7 +140,14 @@ impl Leader {
         }
         record.check_registration(&stored)?;
         let kind = create_receiver(state, worker.version)?;
-        self.insert_session(now, connection, Subject::Request(request), peer, kind);
+        self.insert_session(
+            now,
+            connection,
+            Subject::Request(request),
+            peer,
+            kind,
+            location,
+        );
         self.planner
             .add_worker(now, peer, worker.address, worker.version, worker.selection);
         Ok(Reply::Acknowledged { peer })
@@ -162,11 +168,13 @@ impl Leader {
             selection,
             ..
         } = stage;
-        let subject = self
+        let holder_session = self
             .by_peer
             .get(&holder)
-            .map(|connection| self.sessions[connection].subject);
-        let Some(Subject::Node(node)) = subject else {
+            .map(|connection| &self.sessions[connection]);
+        let holder_session =
+            holder_session.map(|session| (session.subject, session.location.clone()));
+        let Some((Subject::Node(node), location)) = holder_session else {
             return Err(CallError::Retry(format!(
                 "holder {holder} of stage {stage_id} is not attached"
             )));
@@ -187,6 +195,7 @@ impl Leader {
             Subject::Stage { holder, stage_id },
             peer,
             kind,
+            location,
         );
         self.planner
             .add_stager(now, peer, holder, stage_id, version, selection);
@@ -200,6 +209,7 @@ impl Leader {
         subject: Subject,
         peer: PeerId,
         kind: SessionKind,
+        location: Location,
     ) {
         // Commands for the replaced session must not reach the new one.
         self.collect_planner_outputs();
@@ -215,6 +225,7 @@ impl Leader {
             subject,
             peer,
             kind,
+            location,
             last_heard: now,
             next_heartbeat,
             has_lost_cells: false,

@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, PeerId, VersionId};
+use cep_layout::{Location, NodeId, PeerId, VersionId};
 use cep_messages::dispatch::{Holdings, WorkerReport};
 use cep_messages::log::RequestCommand;
 use cep_messages::session::{CloseReason, HolderReport, Notice, Report, Subject};
@@ -56,6 +56,7 @@ struct Session {
     subject: Subject,
     peer: PeerId,
     kind: SessionKind,
+    location: Location,
     last_heard: Duration,
     next_heartbeat: Duration,
     /// Whether the last status of a receiver had cells without a live holder.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, RequestId, VersionId};
+use cep_layout::{Location, NodeId, RequestId, VersionId};
 use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress};
 use cep_messages::dispatch::Holdings;
 use cep_messages::session::Subject;
@@ -17,6 +17,8 @@ pub struct Observation {
     /// The holders that have a lease and can read.
     pub holders: BTreeMap<NodeId, HolderObservation>,
     pub progress: BTreeMap<RequestId, RequestProgress>,
+    /// The location of each holder, and of each observed request, that has a session.
+    pub locations: BTreeMap<Subject, Location>,
     /// The waiting requests in each of up to [`MAX_MAP_SLICES`] equal runs of a version's cells.
     pub demand: BTreeMap<VersionId, Vec<u32>>,
     pub worker_session_count: u64,
@@ -52,6 +54,7 @@ impl Leader {
                 .iter()
                 .map(|&request| (request, self.get_progress(now, request)))
                 .collect(),
+            locations: self.collect_locations(requests),
             demand: versions.iter().map(get_demand).collect(),
             checksum_failure_count: self.checksum_failure_count,
             ..Observation::default()
@@ -70,6 +73,20 @@ impl Leader {
             }
         }
         observation
+    }
+
+    fn collect_locations(&self, requests: &[RequestId]) -> BTreeMap<Subject, Location> {
+        let holders = self
+            .sessions
+            .values()
+            .filter(|session| matches!(session.subject, Subject::Node(_)));
+        let workers = requests
+            .iter()
+            .filter_map(|&request| self.get_session(Subject::Request(request)));
+        holders
+            .chain(workers)
+            .map(|session| (session.subject, session.location.clone()))
+            .collect()
     }
 
     /// Returns whether `node` has a session.

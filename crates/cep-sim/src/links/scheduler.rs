@@ -230,7 +230,7 @@ impl Scheduler {
         &mut self,
         session: usize,
         registration: Registration,
-        _location: Location,
+        location: Location,
     ) -> Result<Attachment, CallError> {
         let (owner, instance) = (OWNER.to_owned(), InstanceId(session as u64));
         let command = match &registration {
@@ -245,17 +245,14 @@ impl Scheduler {
                 command: RequestCommand::Register {
                     owner,
                     instance,
-                    registration: worker.clone(),
+                    registration: worker.into(),
                     requested_bytes: 0,
                 },
             },
         };
         self.log_index += 1;
         match self.state.apply(self.log_index, command)? {
-            Applied::Registered(peer) => Ok(Attachment::Registered {
-                subject: registration.get_subject(),
-                peer,
-            }),
+            Applied::Registered(peer) => Attachment::from_incarnation(peer, registration, location),
             applied => unreachable!("a registration was applied as {applied:?}"),
         }
     }
