@@ -2,8 +2,9 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use cep_layout::{NodeId, RequestId, VersionId};
+use cep_layout::{CellId, NodeId, RangeSet, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::log::UnixSeconds;
@@ -17,6 +18,10 @@ pub const MAX_OVERVIEW_VERSIONS: usize = 1024;
 pub const MAX_VERSION_MAPS: usize = 8;
 /// The most slices in [`VersionStatus::map`].
 pub const MAX_MAP_SLICES: usize = 256;
+/// The most ranges in [`LostCells::cells`].
+pub const MAX_LOST_RANGES_PER_PAGE: usize = 1 << 16;
+/// For this long, a new leader does not conclude that a node without a session is dead.
+pub const ATTACHMENT_PERIOD: Duration = Duration::from_secs(6);
 
 /// An operator's call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +34,8 @@ pub enum AdminCall {
     CancelRequest(RequestId),
     /// Removes a dead node from the node table. Needs the publisher or scheduler role.
     ForgetNode(NodeId),
+    /// Lists one page of the cells of `version`, from `start`, without an intact copy on a live node.
+    ListLostCells { version: VersionId, start: CellId },
 }
 
 /// The reply to an [`AdminCall`].
@@ -38,6 +45,18 @@ pub enum AdminReply {
     /// The last page has fewer than [`MAX_REQUESTS_PER_PAGE`] entries.
     Requests(Vec<RequestStatus>),
     Done,
+    LostCells(LostCells),
+}
+
+/// The cells whose bytes [`Availability::unavailable_bytes`] counts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LostCells {
+    /// The last page has fewer than [`MAX_LOST_RANGES_PER_PAGE`] ranges.
+    pub cells: RangeSet,
+    /// The version's holders that have no lease, sorted.
+    pub dead_holders: Vec<NodeId>,
+    /// Whether a holder may be about to announce some of `cells`.
+    pub is_provisional: bool,
 }
 
 /// One replica's view of itself and of the cluster.
@@ -130,7 +149,7 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// Returns `alive`, `dead`, or `unknown` on a replica that does not lead.
+    /// Returns `alive`, `dead`, or `unknown` on a follower and during [`ATTACHMENT_PERIOD`].
     pub fn describe_liveness(&self) -> &'static str {
         match self.is_alive {
             Some(true) => "alive",
@@ -176,8 +195,8 @@ pub struct Availability {
 /// Replicas and demand in one slice of a version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MapSlice {
-    /// The file in which the slice starts.
-    pub first_file: String,
+    /// The first file in the slice that has a byte with only `live_replica_count` copies.
+    pub file: String,
     pub byte_count: u64,
     /// The smallest number of live holders of any byte in the slice.
     pub live_replica_count: u32,

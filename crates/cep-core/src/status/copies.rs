@@ -28,8 +28,8 @@ pub(super) fn count_copies<'a>(
     let (mut cell, mut copy_count) = (0, 0);
     for index in 0..slice_count {
         let slice_end = cell_count * (index + 1) / slice_count;
-        let file = manifest.get_segment_file(manifest.find_cell_segment(cell as CellId));
-        let (mut byte_count, mut live_replica_count) = (0, u32::MAX);
+        // The smallest number of copies in the slice, and the first cell that has it.
+        let (mut byte_count, mut minimum) = (0, (u32::MAX, cell));
         while cell < slice_end {
             copy_count += steps
                 .next_if(|&(start, _)| start == cell)
@@ -44,17 +44,28 @@ pub(super) fn count_copies<'a>(
                 _ => {}
             }
             byte_count += run_bytes;
-            live_replica_count = live_replica_count.min(copy_count as u32);
+            minimum = minimum.min((copy_count as u32, cell));
             cell = end;
         }
+        let (live_replica_count, minimum_cell) = minimum;
+        let file = manifest.get_segment_file(manifest.find_cell_segment(minimum_cell as CellId));
         map.extend(demand.map(|demand| MapSlice {
-            first_file: manifest.get_file_name(file).to_owned(),
+            file: manifest.get_file_name(file).to_owned(),
             byte_count,
             live_replica_count,
             waiting_request_count: demand.get(index as usize).copied().unwrap_or(0),
         }));
     }
     (availability, map)
+}
+
+/// Returns the cells that count as a copy in none of `holdings`.
+pub(super) fn find_lost_cells<'a>(
+    manifest: &Manifest,
+    holdings: impl Iterator<Item = &'a Holdings>,
+) -> RangeSet {
+    let intact = holdings.flat_map(|holdings| list_intact_cells(manifest, holdings));
+    RangeSet::from(0..manifest.cell_count().into()).subtract(&intact.collect())
 }
 
 /// Returns the announced cells without damage. Segments that do not exist are ignored.

@@ -10,13 +10,17 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use cep_layout::{Manifest, RequestId, VersionId};
+use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
-    MAX_OVERVIEW_REQUESTS, MAX_OVERVIEW_VERSIONS, MAX_VERSION_MAPS, NodeStatus, Overview,
-    RequestState, RequestStatus, VersionStatus,
+    ATTACHMENT_PERIOD, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
+    MAX_OVERVIEW_VERSIONS, MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, RequestStatus,
+    VersionStatus,
 };
+use cep_messages::dispatch::Holdings;
 
+use crate::catalog::SealedVersion;
 use crate::leader::Observation;
 use crate::requests::RequestRecord;
 use crate::state::ClusterState;
@@ -24,8 +28,8 @@ use crate::state::ClusterState;
 /// The part of the overview that every replica knows.
 pub struct OverviewDraft {
     overview: Overview,
-    /// The manifest of each entry of `overview.versions`.
-    manifests: Vec<Arc<Manifest>>,
+    /// The record of each entry of `overview.versions`.
+    sealed_versions: Vec<SealedVersion>,
 }
 
 impl OverviewDraft {
@@ -46,7 +50,7 @@ impl OverviewDraft {
         });
         let mut nodes: Vec<_> = nodes.collect();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
-        let (versions, manifests) = select_versions(state, &active);
+        let (versions, sealed_versions) = select_versions(state, &active);
         let overview = Overview {
             nodes,
             versions,
@@ -60,7 +64,7 @@ impl OverviewDraft {
         };
         Self {
             overview,
-            manifests,
+            sealed_versions,
         }
     }
 
@@ -81,36 +85,73 @@ impl OverviewDraft {
     }
 
     /// Adds the leader's knowledge, if any, in time proportional to the segments of the versions.
-    pub fn complete(self, observation: Option<Observation>) -> Overview {
+    /// What a leader that has served for only `leader_age` has yet to hear stays unknown.
+    pub fn complete(self, observation: Option<Observation>, leader_age: Duration) -> Overview {
         let Self {
             mut overview,
-            manifests,
+            sealed_versions,
         } = self;
         let Some(observation) = observation else {
             return overview;
         };
+        let is_new_leader = leader_age < ATTACHMENT_PERIOD;
         overview.worker_session_count = Some(observation.worker_session_count);
         overview.checksum_failure_count = Some(observation.checksum_failure_count);
         for node in &mut overview.nodes {
             let holder = observation.holders.get(&node.id);
-            node.is_alive = Some(holder.is_some());
+            node.is_alive = (holder.is_some() || !is_new_leader).then_some(holder.is_some());
             node.load = holder.and_then(|holder| holder.load);
         }
         for request in &mut overview.oldest_requests {
             request.progress = observation.progress.get(&request.id).copied();
         }
-        for (version, manifest) in overview.versions.iter_mut().zip(&manifests) {
-            let holdings = observation
-                .holders
-                .values()
-                .filter_map(|holder| holder.holdings.get(&version.id));
+        for (version, sealed) in overview.versions.iter_mut().zip(&sealed_versions) {
+            if is_new_leader && iter_unannounced(sealed, &observation).next().is_some() {
+                continue;
+            }
+            let holdings = iter_holdings(&observation, version.id);
             let demand = observation.demand.get(&version.id).map(Vec::as_slice);
-            let (availability, map) =
-                copies::count_copies(manifest, holdings.map(Arc::as_ref), demand);
+            let (availability, map) = copies::count_copies(&sealed.manifest, holdings, demand);
             (version.availability, version.map) = (Some(availability), map);
         }
         overview
     }
+}
+
+/// Returns one page, from `start`, of the cells that the overview counts as unavailable.
+pub fn list_lost_cells(
+    sealed: &SealedVersion,
+    start: CellId,
+    observation: &Observation,
+    leader_age: Duration,
+) -> LostCells {
+    let holdings = iter_holdings(observation, sealed.info.id);
+    let cells = copies::find_lost_cells(&sealed.manifest, holdings);
+    let page = cells.iter_within(start.into()..u64::MAX);
+    let (live_holders, dead_holders): (Vec<_>, Vec<_>) = iter_unannounced(sealed, observation)
+        .partition(|node| observation.holders.contains_key(node));
+    LostCells {
+        cells: page.take(MAX_LOST_RANGES_PER_PAGE).collect(),
+        is_provisional: !live_holders.is_empty()
+            || (leader_age < ATTACHMENT_PERIOD && !dead_holders.is_empty()),
+        dead_holders,
+    }
+}
+
+fn iter_holdings(observation: &Observation, version: VersionId) -> impl Iterator<Item = &Holdings> {
+    let holders = observation.holders.values();
+    holders.filter_map(move |holder| holder.holdings.get(&version).map(Arc::as_ref))
+}
+
+/// Iterates in ascending order over the holders of `sealed` that have not announced it.
+fn iter_unannounced(
+    sealed: &SealedVersion,
+    observation: &Observation,
+) -> impl Iterator<Item = NodeId> {
+    sealed.placement.list_holders().into_iter().filter(|node| {
+        let holder = observation.holders.get(node);
+        holder.is_none_or(|holder| !holder.holdings.contains_key(&sealed.info.id))
+    })
 }
 
 /// Returns the row of `record`, without progress.
@@ -131,7 +172,7 @@ pub fn describe_request(record: &RequestRecord) -> RequestStatus {
 fn select_versions(
     state: &ClusterState,
     active: &[&RequestRecord],
-) -> (Vec<VersionStatus>, Vec<Arc<Manifest>>) {
+) -> (Vec<VersionStatus>, Vec<SealedVersion>) {
     let mut counts = BTreeMap::new();
     for record in active {
         *counts.entry(record.registration.version).or_insert(0) += 1;
@@ -154,7 +195,7 @@ fn select_versions(
                 availability: None,
                 map: Vec::new(),
             };
-            (status, sealed.manifest.clone())
+            (status, sealed.clone())
         })
         .unzip()
 }

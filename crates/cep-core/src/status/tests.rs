@@ -1,8 +1,7 @@
 //! The overview of nodes, versions and requests.
 
-use cep_layout::NodeId;
+use cep_layout::{Extent, ManifestBuilder, RangeSet};
 use cep_messages::admin::Availability;
-use cep_messages::dispatch::Holdings;
 
 use super::*;
 use crate::leader::HolderObservation;
@@ -10,9 +9,18 @@ use crate::state_fixture::{SEGMENT_BYTES, StateFixture, VERSION, create_holdings
 
 /// Returns the overview of nodes 1 and 2, of which those in `live_holdings` are alive.
 fn create_overview(live_holdings: Vec<(u64, Holdings)>) -> Overview {
+    create_overview_at(live_holdings, ATTACHMENT_PERIOD)
+}
+
+fn create_overview_at(live_holdings: Vec<(u64, Holdings)>, leader_age: Duration) -> Overview {
     let mut fixture = StateFixture::new();
     fixture.register_node(1, 1);
     fixture.register_node(2, 1);
+    let observation = create_observation(live_holdings);
+    OverviewDraft::new(&fixture.state).complete(Some(observation), leader_age)
+}
+
+fn create_observation(live_holdings: Vec<(u64, Holdings)>) -> Observation {
     let observe_holder = |(node, holdings)| {
         let holdings = [(VERSION, Arc::new(holdings))].into();
         (
@@ -23,12 +31,11 @@ fn create_overview(live_holdings: Vec<(u64, Holdings)>) -> Overview {
             },
         )
     };
-    let observation = Observation {
+    Observation {
         holders: live_holdings.into_iter().map(observe_holder).collect(),
         demand: [(VERSION, vec![5])].into(),
         ..Observation::default()
-    };
-    OverviewDraft::new(&fixture.state).complete(Some(observation))
+    }
 }
 
 #[test]
@@ -92,7 +99,7 @@ fn follower_lists_requests_in_order_of_registration_without_liveness() {
         fixture.register(request, 1).unwrap();
     }
     fixture.cancel(None, 8).unwrap();
-    let overview = OverviewDraft::new(&fixture.state).complete(None);
+    let overview = OverviewDraft::new(&fixture.state).complete(None, Duration::ZERO);
     let requests: Vec<_> = overview
         .oldest_requests
         .iter()
@@ -107,4 +114,62 @@ fn follower_lists_requests_in_order_of_registration_without_liveness() {
         ),
         (None, None)
     );
+}
+
+#[test]
+fn new_leader_reports_absent_nodes_and_their_copies_as_unknown() {
+    let overview = create_overview_at(vec![(2, create_holdings(2))], Duration::ZERO);
+    let liveness: Vec<_> = overview.nodes.iter().map(|node| node.is_alive).collect();
+    assert_eq!(liveness, [None, Some(true)]);
+    assert_eq!(overview.versions[0].availability, None);
+    assert!(overview.versions[0].map.is_empty());
+
+    let all_holdings = vec![(1, create_holdings(1)), (2, create_holdings(2))];
+    let overview = create_overview_at(all_holdings, Duration::ZERO);
+    let availability = overview.versions[0].availability.unwrap();
+    assert_eq!(availability.unavailable_bytes, 0);
+}
+
+#[test]
+fn slice_names_the_lost_file_and_not_its_neighbor() {
+    let mut builder = ManifestBuilder::new();
+    for (name, length) in [("a", 100_020_000), ("b", 40_000), ("c", 100_000_000)] {
+        let segments = [(Extent::from(0..length), [0; 32])];
+        builder.add_file(name, length, segments).unwrap();
+    }
+    let holdings = Holdings {
+        version: VERSION,
+        segments: [0..1, 2..3].into_iter().collect(),
+        damaged_cells: RangeSet::new(),
+    };
+
+    let (_, map) = copies::count_copies(&builder.finish(), [&holdings].into_iter(), Some(&[]));
+
+    assert!(map.iter().any(|slice| slice.live_replica_count == 0));
+    for slice in map {
+        assert_eq!(
+            slice.file == "b",
+            slice.live_replica_count == 0,
+            "{slice:?}"
+        );
+    }
+}
+
+#[test]
+fn lost_cells_are_provisional_while_a_holder_may_announce_them() {
+    let fixture = StateFixture::new();
+    let sealed = fixture.state.catalog.get_sealed(VERSION).unwrap();
+    let mut observation = create_observation(vec![(2, create_holdings(2))]);
+
+    let lost = list_lost_cells(sealed, 3, &observation, ATTACHMENT_PERIOD);
+    let first_segment_end = sealed.manifest.get_segment_cells(0).end;
+    assert_eq!(lost.cells, (3..first_segment_end.into()).into());
+    assert_eq!(
+        (lost.dead_holders, lost.is_provisional),
+        (vec![NodeId(1)], false)
+    );
+    assert!(list_lost_cells(sealed, 0, &observation, Duration::ZERO).is_provisional);
+    let holder = observation.holders.get_mut(&NodeId(2)).unwrap();
+    holder.holdings.clear();
+    assert!(list_lost_cells(sealed, 0, &observation, ATTACHMENT_PERIOD).is_provisional);
 }

@@ -90,7 +90,7 @@ fn render_map(slices: &[MapSlice]) -> Markup {
         div.map role="img" aria-label="Demand and replicas in file order" {
             @for slice in slices {
                 div.slice style={ "flex-grow:" (slice.byte_count) } title={
-                    (slice.first_file) ": " (slice.live_replica_count) " live copies, "
+                    (slice.file) ": " (slice.live_replica_count) " live copies, "
                     (slice.waiting_request_count) " waiting requests"
                 } {
                     div.demand style={
@@ -101,6 +101,7 @@ fn render_map(slices: &[MapSlice]) -> Markup {
             }
         }
         (render_file_labels(slices))
+        (render_lost_files(slices))
         p.legend {
             span.swatch.demand {} "waiting requests (peak " (peak_demand) ")"
             @for (class, text) in REPLICA_LEVELS { span class={ "swatch " (class) } {} (text) }
@@ -111,16 +112,31 @@ fn render_map(slices: &[MapSlice]) -> Markup {
 /// Names the files below their columns, if there are few enough to be readable.
 fn render_file_labels(slices: &[MapSlice]) -> Markup {
     let files: Vec<_> = slices
-        .chunk_by(|left, right| left.first_file == right.first_file)
+        .chunk_by(|left, right| left.file == right.file)
         .collect();
     html! {
         @if files.len() <= MAX_FILE_LABELS {
             div.files {
                 @for file in files {
                     span style={ "flex-grow:" (file.iter().map(|slice| slice.byte_count).sum::<u64>()) } {
-                        (file[0].first_file)
+                        (file[0].file)
                     }
                 }
+            }
+        }
+    }
+}
+
+/// Names some files without a copy. The column of a small file is too narrow for its label.
+fn render_lost_files(slices: &[MapSlice]) -> Markup {
+    let lost_slices = slices.iter().filter(|slice| slice.live_replica_count == 0);
+    let mut files: Vec<_> = lost_slices.map(|slice| &slice.file).collect();
+    files.dedup();
+    html! {
+        @if !files.is_empty() {
+            p.lost {
+                span.alert { "Files that have bytes without a copy include:" }
+                @for file in files.iter().take(MAX_FILE_LABELS) { " " code { (file) } }
             }
         }
     }

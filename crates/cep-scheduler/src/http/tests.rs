@@ -30,7 +30,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
             unavailable_bytes: 7,
         }),
         map: vec![MapSlice {
-            first_file: MARKUP_NAME.to_owned(),
+            file: MARKUP_NAME.to_owned(),
             byte_count: 900,
             live_replica_count: 9,
             waiting_request_count: 0,
@@ -76,6 +76,24 @@ async fn page_escapes_names() {
         3,
         "{response}"
     );
+}
+
+#[test]
+fn page_lists_only_the_files_without_a_copy() {
+    let mut status = build_status(ReplicaState::Leader);
+    let slices = [("a", 1), ("<b>", 0), ("<b>", 0), ("c", 2)];
+    let slices = slices.map(|(file, live_replica_count)| MapSlice {
+        file: file.to_owned(),
+        byte_count: 1,
+        live_replica_count,
+        waiting_request_count: 0,
+    });
+    status.overview.versions[0].map = slices.into();
+
+    let page = page::render_page(&status).into_string();
+
+    let expected = "include:</span> <code>&lt;b&gt;</code></p>";
+    assert!(page.contains(expected), "{page}");
 }
 
 #[tokio::test]

@@ -96,6 +96,11 @@ impl RaftHandle {
         self.0.leadership.borrow().clone()
     }
 
+    /// Returns for how long this replica has been serving, or not serving, in the current term.
+    pub fn get_role_duration(&self) -> Duration {
+        self.0.role_changed_at.lock().elapsed()
+    }
+
     /// Subscribes to [`RaftHandle::get_leadership`].
     pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
         self.0.leadership.subscribe()

@@ -45,6 +45,10 @@ pub(super) async fn publish_changes(replica: &Replica, raft: &Raft) -> Error {
                 ..
             } = &leadership;
             tracing::info!(term, leader, is_serving, "leadership changed");
+            let get_role = |leadership: &Leadership| (leadership.term, leadership.is_serving);
+            if get_role(&replica.leadership.borrow()) != get_role(&leadership) {
+                *replica.role_changed_at.lock() = std::time::Instant::now();
+            }
             replica.leadership.send_replace(leadership);
         }
         if let Ok(Err(_)) = tokio::time::timeout(POLL_INTERVAL, receiver.changed()).await {

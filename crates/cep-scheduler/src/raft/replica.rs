@@ -37,6 +37,8 @@ pub(super) struct Replica {
     /// Set once the recovery rule has produced a bound, so nothing can vote or append before.
     pub raft: SetOnce<Raft>,
     pub leadership: watch::Sender<Leadership>,
+    /// When `leadership` last changed its term or whether this replica serves.
+    pub role_changed_at: parking_lot::Mutex<std::time::Instant>,
     pub applied_index: watch::Sender<u64>,
 }
 
@@ -46,6 +48,7 @@ impl Replica {
             context: Arc::new(context),
             raft: SetOnce::new(),
             leadership: watch::Sender::default(),
+            role_changed_at: std::time::Instant::now().into(),
             applied_index: watch::Sender::default(),
         }
     }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use cep_core::status::{OverviewDraft, describe_request};
-use cep_layout::{NodeId, RequestId};
+use cep_core::status::{OverviewDraft, describe_request, list_lost_cells};
+use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
-    AdminCall, AdminReply, MAX_REQUESTS_PER_PAGE, RequestState, RequestStatus, SchedulerStatus,
+    AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, RequestState, RequestStatus,
+    SchedulerStatus,
 };
 use cep_messages::log::{Command, RequestCommand};
 use cep_messages::session::CallError;
@@ -23,6 +24,7 @@ impl Sessions {
         let _guard = self.0.status_lock.lock().await;
         let draft = self.0.raft.read(OverviewDraft::new);
         let (requests, versions) = draft.list_subjects();
+        let leader_age = self.0.raft.get_role_duration();
         let observe = self
             .0
             .leader
@@ -31,7 +33,8 @@ impl Sessions {
             .await
             .ok()
             .flatten();
-        let overview = tokio::task::spawn_blocking(|| draft.complete(observation)).await;
+        let overview =
+            tokio::task::spawn_blocking(move || draft.complete(observation, leader_age)).await;
         SchedulerStatus {
             replica: self.0.raft.get_status(),
             overview: overview.unwrap_or_default(),
@@ -49,6 +52,10 @@ impl Sessions {
             AdminCall::ListRequests { after } => {
                 self.list_requests(after).await.map(AdminReply::Requests)
             }
+            AdminCall::ListLostCells { version, start } => self
+                .list_lost_cells(version, start)
+                .await
+                .map(AdminReply::LostCells),
             AdminCall::CancelRequest(request) => {
                 let owner = (!is_operator).then(|| identity.name.clone());
                 propose_request_command(&self.0.raft, RequestCommand::Cancel { owner, request })
@@ -63,6 +70,25 @@ impl Sessions {
                 identity.name, identity.role
             ))),
         }
+    }
+
+    async fn list_lost_cells(
+        &self,
+        version: VersionId,
+        start: CellId,
+    ) -> Result<LostCells, CallError> {
+        let raft = &self.0.raft;
+        raft.wait_for_read_barrier().await?;
+        let sealed = raft.read(|state| state.catalog.require_sealed(version).cloned())?;
+        let leader_age = raft.get_role_duration();
+        let observe = self
+            .0
+            .leader
+            .inspect(|leader, now| leader.observe(now, &[], &[]));
+        let observation = observe.await.ok_or_else(describe_not_serving)?;
+        let list = move || list_lost_cells(&sealed, start, &observation, leader_age);
+        let result = tokio::task::spawn_blocking(list).await;
+        result.map_err(|error| CallError::Retry(error.to_string()))
     }
 
     async fn forget_node(&self, node: NodeId) -> Result<(), CallError> {

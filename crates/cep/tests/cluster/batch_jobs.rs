@@ -6,7 +6,9 @@ use std::path::Path;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, assert_content, generate_bytes, get_unavailable_ranges, wait_until};
+use crate::harness::{
+    Cluster, assert_content, generate_bytes, get_unavailable_ranges, wait_for, wait_until,
+};
 
 const FILE_BYTES: usize = 1_000_003;
 
@@ -161,7 +163,7 @@ fn dry_run_and_allow_partial_report_the_ranges_of_a_dead_holder() {
 }
 
 #[test]
-fn dry_run_warns_if_the_live_holder_has_only_a_part_of_a_segment() {
+fn dry_run_reports_the_cells_that_a_partial_replica_lacks() {
     let content = generate_bytes(3, FILE_BYTES);
     let cluster = Cluster::start(2);
     cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
@@ -170,10 +172,70 @@ fn dry_run_warns_if_the_live_holder_has_only_a_part_of_a_segment() {
 
     cluster.kill("node-0");
 
-    wait_until("a warning", || {
-        let outcome = cluster.cep("get ocean@v1 --dry-run").expect_success();
-        outcome.stderr.contains("no intact copy on a live node")
+    wait_until("loss of the lease", || {
+        count_unavailable_bytes(&cluster) > Some(0)
     });
+    let outcome = cluster
+        .cep("get ocean@v1 --dry-run --json")
+        .run()
+        .expect_status(3);
+    // The replica has copied the rest of its last group of 16 KiB.
+    let expected = json!([
+        {"file": "a", "offset": 114_688, "length": FILE_BYTES - 114_688, "reason": "unreachable"}
+    ]);
+    assert_eq!(outcome.parse_last_line()["unavailable"], expected);
+    cluster
+        .cep("get ocean@v1 --dry-run --range 0:114688")
+        .expect_success();
+}
+
+fn count_unavailable_bytes(cluster: &Cluster) -> Option<u64> {
+    cluster.get_status()["versions"][0]["unavailable_bytes"].as_u64()
+}
+
+#[test]
+fn dry_run_reports_a_deleted_file_of_a_live_node() {
+    let content = generate_bytes(3, 40_000);
+    let cluster = Cluster::start(1);
+    for name in ["a", "b", "c"] {
+        cluster.publish_part("ocean@v1", name, 0, &content, 0..content.len());
+    }
+    cluster.cep("seal ocean@v1").expect_success();
+    std::fs::remove_file(cluster.get_path("parts/0/ocean@v1/b.0")).unwrap();
+    wait_until("the loss", || {
+        count_unavailable_bytes(&cluster) == Some(40_000)
+    });
+
+    let outcome = cluster
+        .cep("get ocean@v1 --dry-run --json")
+        .run()
+        .expect_status(3);
+
+    let summary = outcome.parse_last_line();
+    let expected = json!([{"file": "b", "offset": 0, "length": 40_000, "reason": "missing"}]);
+    assert_eq!(
+        (&summary["state"], &summary["unavailable"]),
+        (&json!("unavailable"), &expected)
+    );
+    cluster.cep("get ocean@v1 a c --dry-run").expect_success();
+}
+
+#[test]
+fn new_leader_does_not_report_a_late_node_as_dead() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    cluster.send_signal("node-0", Signal::STOP);
+    let old_leader = cluster.find_leader();
+    cluster.kill(&old_leader);
+
+    let status = wait_for("a new leader", || {
+        Some(cluster.get_status()).filter(|status| status["leader"].is_string())
+    });
+    let dry_run = cluster.cep("get ocean@v1 --dry-run").spawn();
+    cluster.send_signal("node-0", Signal::CONT);
+
+    assert_eq!(status["nodes"][0]["is_alive"], Value::Null, "{status}");
+    assert_eq!(status["versions"][0]["unavailable_bytes"], Value::Null);
+    dry_run.wait().expect_status(0);
 }
 
 fn read_index(cluster: &Cluster) -> Value {

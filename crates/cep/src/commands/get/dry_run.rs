@@ -1,44 +1,39 @@
-//! `cep get --dry-run`: sizes a request and checks its holders' leases, without registering it.
+//! `cep get --dry-run`: sizes a request and asks the leader for its lost bytes, without registering it.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
-use cep_layout::{NodeId, VersionInfo};
-use cep_messages::admin::Overview;
+use cep_layout::{CellId, RequestLayout};
+use cep_messages::admin::{
+    ATTACHMENT_PERIOD, AdminCall, AdminReply, LostCells, MAX_LOST_RANGES_PER_PAGE,
+};
 use cep_peer::{
     Error, ErrorKind, Query, SchedulerClient, Summary, UnavailableExtent, UnavailableRanges,
     UnavailableReason,
 };
 use cep_transport::Config;
+use tokio::time::{Instant, sleep};
 
-use crate::terminal::print_diagnostic;
+/// The interval at which a provisional loss is checked again.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the summary that a transfer of `query` is expected to end with.
 pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Error> {
-    let layout = query.resolve(&SchedulerClient::new(config)?).await?.layout;
-    let overview = fetch_overview(config).await?;
-    let live_nodes = overview
-        .nodes
-        .iter()
-        .filter(|node| node.is_alive == Some(true));
-    let live_nodes: BTreeSet<NodeId> = live_nodes.map(|node| node.id).collect();
-    let lost_segments = layout.segments().iter().filter(|segment| {
-        let mut holders = segment.holders.iter();
-        !holders.any(|holder| live_nodes.contains(holder))
-    });
-    let lost_extents = lost_segments.map(|segment| UnavailableExtent {
-        file: segment.file,
-        bytes: layout.get_selected_extent(segment.id).clone(),
-        reason: UnavailableReason::Unreachable,
-    });
-    let unavailable = UnavailableRanges::new(&layout, lost_extents);
-    let lost_bytes = unavailable.count_bytes();
-    if lost_bytes == 0 {
-        warn_about_incomplete_copies(&overview, layout.version());
-    }
-    let requested_bytes = layout.requested_bytes();
+    let client = SchedulerClient::new(config)?;
+    let layout = query.resolve(&client).await?.layout;
+    let deadline = Instant::now() + ATTACHMENT_PERIOD;
+    let unavailable = loop {
+        let lost = fetch_lost_cells(&client, &layout).await?;
+        let unavailable = select_lost_bytes(&layout, &lost);
+        if unavailable.is_empty() || !lost.is_provisional || Instant::now() >= deadline {
+            break unavailable;
+        }
+        sleep(POLL_INTERVAL).await;
+    };
+    let (lost_bytes, requested_bytes) = (unavailable.count_bytes(), layout.requested_bytes());
     let error = (lost_bytes > 0).then(|| {
-        let message =
-            format!("{lost_bytes} of {requested_bytes} requested bytes have no live holder");
+        let message = format!(
+            "{lost_bytes} of {requested_bytes} requested bytes have no intact copy on a live node"
+        );
         Error::new(ErrorKind::Unavailable, message)
     });
     Ok(Summary {
@@ -49,31 +44,52 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
     })
 }
 
-async fn fetch_overview(config: &Config) -> Result<Overview, Error> {
-    let status = cep_peer::get_cluster_status(config).await?;
-    let (Some(_), Some(overview)) = (status.leader, status.overview) else {
-        return Err(Error::retry(
-            "there is no leader, so the liveness of the nodes is unknown",
-        ));
-    };
-    Ok(overview)
+/// Returns all pages of the lost cells of the version of `layout` as one.
+async fn fetch_lost_cells(
+    client: &SchedulerClient,
+    layout: &RequestLayout,
+) -> Result<LostCells, Error> {
+    let (version, mut lost) = (layout.version().id, LostCells::default());
+    loop {
+        let start = lost.cells.bounds().map_or(0, |cells| cells.end as CellId);
+        let call = AdminCall::ListLostCells { version, start };
+        let AdminReply::LostCells(page) = client.call_admin(call).await? else {
+            return Err(Error::other(
+                "the scheduler's reply is not a list of lost cells",
+            ));
+        };
+        lost = LostCells {
+            cells: lost.cells.union(&page.cells),
+            dead_holders: page.dead_holders,
+            is_provisional: lost.is_provisional || page.is_provisional,
+        };
+        if page.cells.ranges().len() < MAX_LOST_RANGES_PER_PAGE {
+            return Ok(lost);
+        }
+    }
 }
 
-/// A live holder may have only a part of a segment, or a damaged copy. The status has only the
-/// total of such bytes.
-fn warn_about_incomplete_copies(overview: &Overview, version: &VersionInfo) {
-    let status = overview
-        .versions
-        .iter()
-        .find(|status| status.id == version.id);
-    let byte_count = status
-        .and_then(|status| status.availability)
-        .map_or(0, |availability| availability.unavailable_bytes);
-    if byte_count > 0 {
-        print_diagnostic(format_args!(
-            "warning: up to {byte_count} bytes of {} have no intact copy on a live node, and the \
-             request may include some of them",
-            version.name
-        ));
-    }
+/// Returns the bytes of `layout` in the `lost` cells. The leader cannot tell a missing copy from a
+/// corrupt one.
+fn select_lost_bytes(layout: &RequestLayout, lost: &LostCells) -> UnavailableRanges {
+    let extents = layout.segments().iter().flat_map(|segment| {
+        let is_dead = |holder| lost.dead_holders.binary_search(holder).is_ok();
+        let reason = if segment.holders.iter().any(is_dead) {
+            UnavailableReason::Unreachable
+        } else {
+            UnavailableReason::Missing
+        };
+        let grid = segment.get_cell_grid(layout.version().cell_shift);
+        let cells = grid.get_cells();
+        let runs = lost.cells.iter_within(cells.start.into()..cells.end.into());
+        runs.map(move |run| {
+            let offsets = grid.get_offsets(run.start as CellId..run.end as CellId);
+            UnavailableExtent {
+                file: segment.file,
+                bytes: layout.get_selected_extent(segment.id).clip(offsets),
+                reason,
+            }
+        })
+    });
+    UnavailableRanges::new(layout, extents)
 }

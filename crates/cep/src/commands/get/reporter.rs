@@ -124,7 +124,7 @@ impl Reporter {
         match (&summary.error, &self.output) {
             (Some(_), _) => {}
             (None, None) => print_line(format_args!(
-                "The request has {} bytes ({}), all in segments with a live holder.",
+                "The request has {} bytes ({}), all with an intact copy on a live node.",
                 summary.requested_bytes,
                 format_bytes(summary.requested_bytes)
             )),
