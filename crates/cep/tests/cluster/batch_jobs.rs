@@ -296,22 +296,29 @@ fn exceeded_file_size_limit_is_reported_and_a_rerun_completes() {
 #[test]
 fn worker_whose_disk_blocks_prints_progress_and_ends_on_sigterm() {
     let cluster = Cluster::start_with_replicas(1, b"content");
-    // Opening a FIFO without a writer blocks, like any call on a file system that hangs.
-    let script = "mkdir output.cep && mkfifo output.cep/request";
-    cluster.build_script(script).expect_success();
-    let mut worker = cluster.cep("get ocean@v1 --output output --json").spawn();
+    // Before the first write there is nothing to save, so the worker does not wait for the disk.
+    for (name, durable_bytes, expected) in [
+        ("request", 0..=0, "interrupted by SIGTERM"),
+        ("index", 0..=7, "the disk has not completed"),
+    ] {
+        // Opening one end of a FIFO blocks, like any call on a file system that hangs.
+        let script = format!("mkdir {name}.cep && mkfifo {name}.cep/{name}");
+        cluster.build_script(&script).expect_success();
+        let get = format!("get ocean@v1 --output {name} --index --json");
+        let mut worker = cluster.cep(&get).spawn();
 
-    for _ in 0..3 {
-        assert_eq!(worker.wait_for_progress(0), 0);
+        wait_until("the blocked call", || {
+            name == "request" || cluster.get_path(name).exists()
+        });
+        for _ in 0..3 {
+            assert!(durable_bytes.contains(&worker.wait_for_progress(0)));
+        }
+        worker.send_signal(Signal::TERM);
+
+        let outcome = worker.wait();
+        assert_eq!(outcome.status, Some(4), "{outcome}");
+        assert!(outcome.stderr.contains(expected), "{outcome}");
     }
-    worker.send_signal(Signal::TERM);
-
-    let outcome = worker.wait();
-    assert_eq!(outcome.status, Some(4), "{outcome}");
-    assert!(
-        outcome.stderr.contains("the disk has not completed"),
-        "{outcome}"
-    );
 }
 
 #[test]
