@@ -21,7 +21,7 @@ use super::dataset::Version;
 use super::network::{Host, Traffic};
 use super::output::check_output;
 use super::ranges::{Ranges, expand_selection};
-use super::record::{Event, Exit, Line, Recorder, Request, get_time};
+use super::record::{Client, Event, Exit, Line, Recorder, Request, get_time};
 use super::service::{Process, open_log, wait_until};
 
 /// Reads the lines of all attempts, so that they need no thread each.
@@ -86,6 +86,7 @@ impl Download {
             command.arg("--selection").arg(&self.selection_path);
         }
         command.args(self.request.allows_partial.then_some("--allow-partial"));
+        command.args((self.request.waits_for_holders).then_some("--wait-for-holders=10m"));
         command.arg("--json").arg("--output").arg(&self.output_path);
         command
     }
@@ -117,6 +118,7 @@ impl Download {
             attempt: id.clone(),
             request,
             is_duplicate,
+            client: Client::CommandLine,
         });
         let mut process = Process::spawn(&self.host, command.stdout(Stdio::piped()).stderr(log))?;
         let stdout = process.0.stdout.take().context("no pipe from `cep get`")?;

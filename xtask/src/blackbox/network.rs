@@ -1,4 +1,4 @@
-//! Hosts in anonymous network namespaces, with partitions and byte counters. Requires root.
+//! Hosts in anonymous network namespaces, with partitions, slow links and byte counters. Requires root.
 //!
 //! Each host has one veth link to a router namespace, which has no link to the machine's network.
 
@@ -21,6 +21,16 @@ const LINK_OPTIONS: &str = "mtu 9000 numtxqueues 1 numrxqueues 1";
 /// The priority of the kernel's main routing table. Partition rules must precede it.
 const MAIN_RULE_PRIORITY: u32 = 32_766;
 
+/// Each flight of a TLS handshake fits into a frame of this size, but a full segment does not.
+const SMALL_FRAME_BYTES: u64 = 4_000;
+
+/// One direction of a host's link.
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Inbound,
+    Outbound,
+}
+
 /// Ethernet frame bytes, including headers and retransmissions.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Traffic {
@@ -34,6 +44,8 @@ pub struct Host {
     pub name: String,
     pub address: Ipv4Addr,
     namespace: Option<Arc<File>>,
+    /// Whether the interface carries the traffic of only one request at a time.
+    has_own_counters: bool,
 }
 
 impl Host {
@@ -43,6 +55,7 @@ impl Host {
             name: name.to_owned(),
             address: Ipv4Addr::LOCALHOST,
             namespace: None,
+            has_own_counters: false,
         }
     }
 
@@ -55,7 +68,16 @@ impl Host {
             name: name.to_owned(),
             address,
             namespace: Some(Arc::new(namespace)),
+            has_own_counters: true,
         })
+    }
+
+    /// Returns this host for concurrent requests, to none of which its counters belong.
+    pub fn into_shared(self) -> Self {
+        Self {
+            has_own_counters: false,
+            ..self
+        }
     }
 
     /// Calls `action` in this host's network namespace, which processes that it starts inherit.
@@ -74,7 +96,7 @@ impl Host {
 
     /// Returns the counters of the host's interface, if it has its own.
     pub fn read_traffic(&self) -> anyhow::Result<Option<Traffic>> {
-        if self.namespace.is_none() {
+        if !self.has_own_counters {
             return Ok(None);
         }
         let table = self.enter(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
@@ -89,16 +111,23 @@ impl Host {
     }
 
     fn run_ip_commands(&self, lines: &str) -> anyhow::Result<()> {
+        self.run_batch("ip", lines)
+    }
+
+    /// Runs `lines` with `program`, which is `ip` or `tc`.
+    fn run_batch(&self, program: &str, lines: &str) -> anyhow::Result<()> {
         self.enter(|| {
-            let mut command = Command::new("ip");
+            let mut command = Command::new(program);
             command.args(["-batch", "-"]).stdin(Stdio::piped());
-            let mut child = command.spawn().context("running `ip`; install iproute2")?;
+            let mut child = command
+                .spawn()
+                .with_context(|| format!("running `{program}`; install iproute2"))?;
             child
                 .stdin
                 .take()
-                .context("no pipe to `ip`")?
+                .context("no pipe to the standard input")?
                 .write_all(lines.as_bytes())?;
-            ensure!(child.wait()?.success(), "`ip` failed on {lines:?}");
+            ensure!(child.wait()?.success(), "`{program}` failed on {lines:?}");
             Ok(())
         })
     }
@@ -189,6 +218,54 @@ impl Network {
             self.drop_packets(Some(host), peer)?,
             self.drop_packets(peer, Some(host))?,
         ])
+    }
+
+    /// Limits one direction of the link of `host`, with a queue of 200 ms, until the result is dropped.
+    pub fn limit_rate(
+        &self,
+        host: &Host,
+        direction: Direction,
+        bytes_per_s: u64,
+    ) -> anyhow::Result<LinkLimit> {
+        self.add_token_bucket(host, direction, &format!("rate {bytes_per_s}bps burst 16k"))
+    }
+
+    /// Silently drops the large frames that are sent to `host`, until the result is dropped.
+    pub fn drop_large_packets(&self, host: &Host) -> anyhow::Result<LinkLimit> {
+        // A token bucket drops every frame that exceeds its burst size.
+        let parameters = format!("rate 100mbit burst {SMALL_FRAME_BYTES}");
+        self.add_token_bucket(host, Direction::Inbound, &parameters)
+    }
+
+    fn add_token_bucket(
+        &self,
+        host: &Host,
+        direction: Direction,
+        parameters: &str,
+    ) -> anyhow::Result<LinkLimit> {
+        let index = host.address.to_bits() - GATEWAY_ADDRESS.to_bits();
+        let (sender, device) = match direction {
+            Direction::Inbound => (self.router.clone(), format!("v{index}")),
+            Direction::Outbound => (host.clone(), "eth0".to_owned()),
+        };
+        let command = format!("qdisc add dev {device} root tbf {parameters} latency 200ms");
+        sender.run_batch("tc", &command)?;
+        Ok(LinkLimit { sender, device })
+    }
+}
+
+/// Removes its queueing discipline when dropped.
+pub struct LinkLimit {
+    sender: Host,
+    device: String,
+}
+
+impl Drop for LinkLimit {
+    fn drop(&mut self) {
+        let command = format!("qdisc del dev {} root", self.device);
+        if let Err(error) = self.sender.run_batch("tc", &command) {
+            eprintln!("cannot end the limit of a link: {error:#}");
+        }
     }
 }
 

@@ -51,6 +51,8 @@ pub enum Event {
         attempt: String,
         request: String,
         is_duplicate: bool,
+        #[serde(default)]
+        client: Client,
     },
     /// A line that `cep get --json` printed.
     Line {
@@ -97,16 +99,31 @@ pub enum Event {
     },
 }
 
+/// The interface through which an attempt runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Client {
+    #[default]
+    CommandLine,
+    PythonDownload,
+    /// A read into memory.
+    PythonRead,
+}
+
 /// What a worker asks for. Every attempt of a request uses the same output path.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Request {
     pub name: String,
     pub host: String,
     pub version: String,
     pub selection: Selection,
     /// Whether `--allow-partial` is passed.
-    #[serde(default)]
     pub allows_partial: bool,
+    /// Whether `--wait-for-holders` is passed, with a duration that exceeds every fault.
+    pub waits_for_holders: bool,
+    /// Whether no other answer than `complete` is allowed, whatever the recorded faults allow.
+    pub must_complete: bool,
 }
 
 /// The documented fields of a line of `cep get --json`.
@@ -130,6 +147,12 @@ pub struct Line {
     pub resumed_bytes: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub relayed_bytes: Option<u64>,
+    /// The cause of a `stalled` event.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// The holders that a `stalled` event or a report concerns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nodes: Option<Vec<String>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unavailable: Vec<UnavailableRange>,
 }
@@ -182,8 +205,14 @@ pub enum Effect {
         version: String,
         selection: Selection,
     },
+    /// The holder's reads of this version's files block.
+    FileBlocked { version: String },
     /// The holder is live but slow.
     Slow,
+    /// The host's process is short of CPU time, or its link is congested.
+    Overloaded,
+    /// The host receives small packets, but no large ones.
+    LargePacketsLost,
     /// The request's saved state is damaged.
     StateDamaged,
     /// The request's completed output is damaged.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -46,6 +47,8 @@ pub struct Cluster<'a> {
     pub network: Option<Network>,
     pub schedulers: Vec<Service>,
     pub holders: Vec<Service>,
+    /// Holds only the versions of the detector episodes.
+    pub lone_holder: Service,
     /// Each of these hosts runs one request at a time, so that its counters belong to it.
     pub workers: Vec<Host>,
     /// These all start a request for the same range when `has_pending_burst` is set.
@@ -57,6 +60,10 @@ pub struct Cluster<'a> {
     pub scratch_worker: Host,
     /// Runs the reads through the Python package.
     pub python_worker: Host,
+    /// Runs all requests of the detector episodes.
+    pub shared_worker: Host,
+    /// The relay of a detector episode, or the other end of its competing flows.
+    pub relay_worker: Host,
     /// Runs `cep status` and the like. It is the target of no fault.
     pub operator: Host,
     pub versions: Vec<Arc<Version>>,
@@ -120,23 +127,37 @@ impl<'a> Cluster<'a> {
             fs::create_dir(&path)?;
             disks.insert(host.name.clone(), SmallDisk::mount(&path, DISK_BYTES)?);
         }
+        let cli = Cli {
+            binary: environment.binary.clone(),
+            config_directory: directory.join("config"),
+        };
+        let recorder = Recorder::open(&log_directory.join(RECORD_FILE_NAME), format!("c{seed}-"))?;
+        let create_holder = |host: Host| {
+            let address = find_free_address(&host)?;
+            let arguments = ["node", "--name", &host.name, "--listen", &address];
+            let command = cli.build_command("node", &arguments);
+            let service = Service::new(host, command, directory, log_directory, &recorder);
+            service.set_options(&["--upload-limit", HOLDER_UPLOAD_LIMIT]);
+            anyhow::Ok(service)
+        };
         let mut cluster = Self {
             environment,
-            cli: Cli {
-                binary: environment.binary.clone(),
-                config_directory: directory.join("config"),
-            },
-            recorder: Recorder::open(&log_directory.join(RECORD_FILE_NAME), format!("c{seed}-"))?,
             directory: directory.to_owned(),
             log_directory: log_directory.to_owned(),
             schedulers: Vec::new(),
-            holders: Vec::new(),
+            holders: holder_hosts
+                .into_iter()
+                .map(create_holder)
+                .collect::<anyhow::Result<_>>()?,
+            lone_holder: create_holder(create_host("lone-holder")?)?,
             workers: create_hosts("worker", WORKER_COUNT)?,
             burst_workers: create_hosts("burst-worker", BURST_WORKER_COUNT)?,
             has_pending_burst: AtomicBool::new(false),
             small_worker: create_host("small-worker")?,
             scratch_worker: create_host("scratch-worker")?,
             python_worker: create_host("python-worker")?,
+            shared_worker: create_host("shared-worker")?.into_shared(),
+            relay_worker: create_host("relay-worker")?.into_shared(),
             operator: create_host("operator")?,
             versions: build_versions(&mut StdRng::seed_from_u64(seed), &holder_names)
                 .map(Arc::new)
@@ -145,6 +166,8 @@ impl<'a> Cluster<'a> {
             scheduler_lock: Mutex::new(()),
             preemptions: (0..WORKER_COUNT).map(|_| AtomicBool::new(false)).collect(),
             deadline: Instant::now(),
+            cli,
+            recorder,
             disks,
             network,
         };
@@ -154,7 +177,7 @@ impl<'a> Cluster<'a> {
             &["--snapshot-threshold", "1"]
         };
         cluster.start_schedulers(scheduler_hosts, options)?;
-        cluster.start_holders(holder_hosts)?;
+        cluster.start_holders()?;
         cluster.deadline = Instant::now() + duration;
         Ok(cluster)
     }
@@ -183,22 +206,11 @@ impl<'a> Cluster<'a> {
         self.find_leader(OPERATION_TIMEOUT).map(drop)
     }
 
-    fn start_holders(&mut self, hosts: Vec<Host>) -> anyhow::Result<()> {
-        for host in hosts {
-            let command = self
-                .cli
-                .build_command("node", &["node", "--listen", &find_free_address(&host)?]);
-            let service = Service::new(
-                host,
-                command,
-                &self.directory,
-                &self.log_directory,
-                &self.recorder,
-            );
-            service.set_options(&["--upload-limit", HOLDER_UPLOAD_LIMIT]);
-            service.start()?;
-            self.holders.push(service);
-        }
+    fn start_holders(&self) -> anyhow::Result<()> {
+        self.holders
+            .iter()
+            .chain([&self.lone_holder])
+            .try_for_each(Service::start)?;
         self.holders
             .iter()
             .try_for_each(|holder| self.restore_holder(holder))?;
@@ -239,6 +251,11 @@ impl<'a> Cluster<'a> {
             upload_limit.unwrap_or(HOLDER_UPLOAD_LIMIT),
         ]);
         self.disrupt_service(holder, "holder", Disruption::Kill, || Ok(()))
+    }
+
+    /// Returns the network of an episode that needs namespaces.
+    pub fn get_network(&self) -> anyhow::Result<&Network> {
+        self.network.as_ref().context("there are no namespaces")
     }
 
     /// Returns the index of the leader, after waiting up to `timeout` for one.

@@ -24,6 +24,7 @@ pub struct Environment {
     pub python_interpreter: Option<PathBuf>,
     /// Whether this process has its own mount namespace and can create network namespaces.
     pub has_namespaces: bool,
+    pub can_shape_links: bool,
     pub can_block_reads: bool,
     /// Set by SIGINT and SIGTERM, which end the faults early.
     pub is_interrupted: Arc<AtomicBool>,
@@ -42,9 +43,20 @@ impl Environment {
                 "skipped without root and iproute2: partitions, full disks, stages, byte counts of interfaces"
             );
         }
+        let drop_packets = |network: Network| {
+            network
+                .drop_large_packets(&network.add_host("probe")?)
+                .map(drop)
+        };
+        let can_shape_links = has_namespaces && Network::new().and_then(drop_packets).is_ok();
+        if !can_shape_links {
+            eprintln!(
+                "skipped without root and tc-tbf: slow and congested links, loss of large packets"
+            );
+        }
         let can_block_reads = block_reads(&[]).is_ok();
         if !can_block_reads {
-            eprintln!("skipped without root and fanotify: holders whose reads block");
+            eprintln!("skipped without root and fanotify: holders whose reads block or are slow");
         }
         let path = format!(
             "/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1",
@@ -62,6 +74,7 @@ impl Environment {
             binary,
             python_interpreter,
             has_namespaces,
+            can_shape_links,
             can_block_reads,
             is_interrupted,
             faketime_library,

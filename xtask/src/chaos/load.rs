@@ -45,7 +45,7 @@ pub fn run_burst(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
         return Ok(());
     }
     let offset = rng.random_range(HOT_REGION.start..HOT_REGION.end - BURST_BYTES);
-    let run_request = |host, mut rng: StdRng| {
+    let run_worker = |host, mut rng: StdRng| {
         let (version, selection) = (cluster.versions[1].clone(), vec![vec![offset, BURST_BYTES]]);
         run_faulty_request(
             cluster,
@@ -59,7 +59,7 @@ pub fn run_burst(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     thread::scope(|scope| {
         let start_request = |host| {
             let rng = StdRng::from_rng(rng);
-            scope.spawn(move || run_request(host, rng))
+            scope.spawn(move || run_worker(host, rng))
         };
         let threads: Vec<_> = cluster.burst_workers.iter().map(start_request).collect();
         threads
@@ -76,17 +76,14 @@ fn run_faulty_request(
     selection: Selection,
     rng: &mut StdRng,
 ) -> anyhow::Result<()> {
-    run_download(
-        cluster,
-        host,
-        version,
-        selection,
-        rng.random_bool(0.25),
-        |download| {
-            let mut worker = FaultyWorker::new(cluster, preemption, download, rng);
-            repeat_attempt(|attempt_index| worker.run_attempt(attempt_index))
-        },
-    )
+    let request = Request {
+        allows_partial: rng.random_bool(0.25),
+        ..create_request(cluster, host, &version, selection)
+    };
+    run_request(cluster, host, version, request, |download| {
+        let mut worker = FaultyWorker::new(cluster, preemption, download, rng);
+        repeat_attempt(|attempt_index| worker.run_attempt(attempt_index))
+    })
 }
 
 /// Runs one request of a few kilobytes. Its worker exits at once and never registers again, so
@@ -103,7 +100,6 @@ pub fn run_small_request(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<
         &cluster.small_worker,
         version,
         selection,
-        false,
         |download| complete_download(cluster, download),
     )
 }
@@ -125,7 +121,6 @@ pub fn request_whole_version(cluster: &Cluster, version: Arc<Version>) -> anyhow
         &cluster.scratch_worker,
         version,
         selection,
-        false,
         |download| {
             repeat_attempt(|_| {
                 let mut attempt =
@@ -156,18 +151,37 @@ pub fn run_download(
     host: &Host,
     version: Arc<Version>,
     selection: Selection,
-    allows_partial: bool,
     run: impl FnOnce(&Download) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let name = cluster.recorder.create_id("request");
-    let directory = cluster.directory.join(&name);
-    let request = Request {
-        name,
+    let request = create_request(cluster, host, &version, selection);
+    run_request(cluster, host, version, request, run)
+}
+
+/// Returns a request with a new name and no options.
+pub fn create_request(
+    cluster: &Cluster,
+    host: &Host,
+    version: &Version,
+    selection: Selection,
+) -> Request {
+    Request {
+        name: cluster.recorder.create_id("request"),
         host: host.name.clone(),
         version: version.name.clone(),
         selection,
-        allows_partial,
-    };
+        ..Request::default()
+    }
+}
+
+/// Like `run_download`, for a result of `create_request`.
+pub fn run_request(
+    cluster: &Cluster,
+    host: &Host,
+    version: Arc<Version>,
+    request: Request,
+    run: impl FnOnce(&Download) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let directory = cluster.directory.join(&request.name);
     run(&Download::new(
         request,
         version,

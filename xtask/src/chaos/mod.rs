@@ -2,9 +2,11 @@
 
 mod cluster;
 mod damage;
+mod detector_faults;
 mod environment;
 mod holder_faults;
 mod load;
+mod overload;
 mod placement;
 mod python;
 mod replica_loss;
@@ -12,6 +14,7 @@ mod scheduler_faults;
 mod version_faults;
 mod worker_faults;
 
+use std::cell::Cell;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -28,6 +31,7 @@ use crate::blackbox::record::Event;
 use crate::judge::history::History;
 use crate::judge::{Verdict, read_cluster_records};
 use cluster::Cluster;
+use detector_faults::DetectorEpisode;
 use environment::Environment;
 
 const AUDIT_INTERVAL: Duration = Duration::from_secs(15);
@@ -50,6 +54,9 @@ pub struct Arguments {
     /// An interpreter that has the `cep` package. If given, its clients are checked too.
     #[arg(long)]
     python: Option<PathBuf>,
+    /// The detector episodes that run beside the other faults. By default, none.
+    #[arg(long, value_delimiter = ',')]
+    episodes: Vec<DetectorEpisode>,
     /// The parent of the temporary directory for datasets and outputs.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     data_directory: PathBuf,
@@ -89,7 +96,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
             &log_directory,
             arguments.duration,
         )
-        .map(|cluster| run_cluster(&cluster, seed))
+        .map(|cluster| run_cluster(&cluster, seed, &arguments.episodes))
         .with_context(|| format!("running {name}; logs are in {}", log_directory.display()))?;
         History::new(read_cluster_records(&[log_directory])?)
     };
@@ -133,7 +140,7 @@ fn build_binary() -> anyhow::Result<PathBuf> {
 }
 
 /// Runs the load and the faults of schedulers, holders and workers concurrently.
-fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) {
+fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [DetectorEpisode]) {
     let mut seeds = StdRng::seed_from_u64(seed);
     thread::scope(|scope| {
         let mut spawn_loop = |step: Box<Step<'a>>| {
@@ -151,6 +158,14 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) {
         for index in 0..cluster.workers.len() {
             spawn_loop(Box::new(move |rng| {
                 load::run_bulk_request(cluster, index, rng)
+            }));
+        }
+        if !episodes.is_empty() {
+            // The clusters of a run start with different episodes.
+            let episode_count = Cell::new(seed as usize);
+            spawn_loop(Box::new(move |rng| {
+                let index = episode_count.replace(episode_count.get() + 1) % episodes.len();
+                detector_faults::run_episode(cluster, episodes[index], rng)
             }));
         }
         // An audit may fail while there is no quorum. Only the last one has to succeed.
@@ -179,6 +194,7 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64) {
         .schedulers
         .iter()
         .chain(&cluster.holders)
+        .chain([&cluster.lone_holder])
         .for_each(|service| service.kill());
 }
 

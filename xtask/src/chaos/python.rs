@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
+use std::time::Instant;
 
 use anyhow::Context;
 use rand::Rng;
@@ -16,16 +17,18 @@ use super::cluster::Cluster;
 use super::load::{ANSWER_TIMEOUT, repeat_attempt, run_download, select_ranges};
 use crate::blackbox::attempt::Download;
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version};
+use crate::blackbox::network::Host;
 use crate::blackbox::ranges::Selection;
-use crate::blackbox::record::{Event, Exit, Line};
+use crate::blackbox::record::{Client, Event, Exit, Line};
 use crate::blackbox::service::{Process, open_log};
 
 const SCRIPT: &str = include_str!("python_reader.py");
-const METHODS: [&str; 3] = ["cat_ranges", "read_patterns", "download"];
+const METHODS: &[&str] = &["cat_ranges", "read_patterns", "download"];
+pub const IN_MEMORY_METHODS: &[&str] = METHODS.split_at(2).0;
 
 /// Runs reads in one process of `interpreter` until the run ends.
 pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> anyhow::Result<()> {
-    let mut reader = Reader::start(cluster, interpreter)?;
+    let mut reader = Reader::start(cluster, &cluster.python_worker, interpreter)?;
     while !cluster.has_ended() {
         cluster.sleep_randomly(rng, 0.0..0.4);
         let range_count = rng.random_range(1..12);
@@ -39,12 +42,12 @@ pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> any
 /// One Python process, whose client keeps its connections and caches between reads.
 pub struct Reader {
     process: Process,
-    answers: Receiver<String>,
+    lines: Receiver<String>,
 }
 
 impl Reader {
-    /// Starts a process of `interpreter`.
-    pub fn start(cluster: &Cluster, interpreter: &Path) -> anyhow::Result<Self> {
+    /// Starts a process of `interpreter` on `host`.
+    pub fn start(cluster: &Cluster, host: &Host, interpreter: &Path) -> anyhow::Result<Self> {
         let mut command = Command::new(interpreter);
         command
             .args(["-c", SCRIPT])
@@ -52,17 +55,16 @@ impl Reader {
         command
             .stdout(Stdio::piped())
             .stderr(open_log(&cluster.log_directory.join("python.log"))?);
-        let mut process =
-            Process::spawn_with_stdin(&cluster.python_worker, &mut command, Stdio::piped())?;
+        let mut process = Process::spawn_with_stdin(host, &mut command, Stdio::piped())?;
         let stdout = BufReader::new(process.0.stdout.take().context("no pipe from Python")?);
-        let (sender, answers) = mpsc::channel();
+        let (sender, lines) = mpsc::channel();
         thread::spawn(move || {
             stdout
                 .lines()
                 .map_while(Result::ok)
                 .try_for_each(|line| sender.send(line))
         });
-        Ok(Self { process, answers })
+        Ok(Self { process, lines })
     }
 
     /// Reads `selection` until that completes, with a random method in each attempt.
@@ -74,11 +76,22 @@ impl Reader {
         rng: &mut StdRng,
     ) -> anyhow::Result<()> {
         let host = &cluster.python_worker;
-        run_download(cluster, host, version, selection, false, |download| {
-            repeat_attempt(|_| {
-                let method = METHODS[rng.random_range(0..METHODS.len())];
-                self.run_attempt(cluster, download, method)
-            })
+        run_download(cluster, host, version, selection, |download| {
+            self.complete_read(cluster, download, METHODS, rng)
+        })
+    }
+
+    /// Repeats `download` until it completes, with one of `methods` in each attempt.
+    pub fn complete_read(
+        &mut self,
+        cluster: &Cluster,
+        download: &Download,
+        methods: &[&str],
+        rng: &mut StdRng,
+    ) -> anyhow::Result<()> {
+        repeat_attempt(|_| {
+            let method = methods[rng.random_range(0..methods.len())];
+            self.run_attempt(cluster, download, method)
         })
     }
 
@@ -95,6 +108,11 @@ impl Reader {
             attempt: attempt.clone(),
             request: request.name.clone(),
             is_duplicate: false,
+            client: if IN_MEMORY_METHODS.contains(&method) {
+                Client::PythonRead
+            } else {
+                Client::PythonDownload
+            },
         });
         let ranges: Vec<_> = download
             .requested
@@ -107,26 +125,31 @@ impl Reader {
             "ranges": ranges,
             "output": download.output_path,
             "method": method,
+            "waits_for_holders": request.waits_for_holders,
         });
         writeln!(
             self.process.0.stdin.as_mut().context("no pipe to Python")?,
             "{message}"
         )?;
-        let answer = self
-            .answers
-            .recv_timeout(ANSWER_TIMEOUT)
-            .context("no answer from Python; see python.log")?;
-        let line: Line = serde_json::from_str(&answer)?;
-        let status = match line.state.as_deref() {
-            Some("complete") => 0,
-            Some("unavailable") => 3,
-            Some("retry") => 4,
-            _ => 1,
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        let status = loop {
+            let text = self
+                .lines
+                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
+                .with_context(|| format!("no answer to {attempt}; see python.log"))?;
+            let line: Line = serde_json::from_str(&text)?;
+            recorder.record(Event::Line {
+                attempt: attempt.clone(),
+                line: line.clone(),
+            });
+            match line.state.as_deref() {
+                None => {}
+                Some("complete") => break 0,
+                Some("unavailable") => break 3,
+                Some("retry") => break 4,
+                Some(_) => break 1,
+            }
         };
-        recorder.record(Event::Line {
-            attempt: attempt.clone(),
-            line,
-        });
         recorder.record(Event::AttemptEnded {
             attempt,
             exit: Exit::Status(status),

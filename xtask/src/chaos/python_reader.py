@@ -1,10 +1,11 @@
 """Serves the chaos checker's reads with one long-lived client, whose caches outlive the faults.
 
 Each line of standard input is a request. Its answer has the form of the last line of
-`cep get --json`. The argument is the path of the configuration.
+`cep get --json`, and logged stalls precede it. The argument is the path of the configuration.
 """
 
 import json
+import logging
 import sys
 import traceback
 from pathlib import Path
@@ -14,9 +15,22 @@ import cep
 from cep.filesystem import CepFileSystem
 
 
+class StallPrinter(logging.Handler):
+    """Prints each logged stall as a `stalled` event."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        message = record.getMessage()
+        print(message, file=sys.stderr)
+        if "stalled" in message:
+            print(json.dumps({"event": "stalled", "reason": message, "nodes": []}), flush=True)
+
+
 def write_output(client: cep.Client, filesystem: CepFileSystem, request: dict[str, Any]) -> None:
     path, output = request["path"], Path(request["output"])
-    if request["method"] == "cat_ranges":
+    if request["waits_for_holders"]:
+        waiting_client = cep.Client(sys.argv[1], wait_for_holders=600)
+        output.write_bytes(waiting_client.read_patterns(path, request["selection"]))
+    elif request["method"] == "cat_ranges":
         starts, ends = zip(*request["ranges"], strict=True)
         paths = [path] * len(starts)
         parts = filesystem.cat_ranges(paths, list(starts), list(ends), on_error="raise")
@@ -51,6 +65,7 @@ def answer_request(
 
 
 def main() -> None:
+    logging.getLogger("cep").addHandler(StallPrinter())
     client, filesystem = cep.Client(sys.argv[1]), CepFileSystem(config=sys.argv[1])
     for line in sys.stdin:
         print(json.dumps(answer_request(client, filesystem, json.loads(line))), flush=True)

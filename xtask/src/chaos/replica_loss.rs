@@ -75,7 +75,7 @@ fn start_reader(
     let Some(interpreter) = &cluster.environment.python_interpreter else {
         return Ok(None);
     };
-    let mut reader = Reader::start(cluster, interpreter)?;
+    let mut reader = Reader::start(cluster, &cluster.python_worker, interpreter)?;
     reader.run_read(cluster, version.clone(), select_small_range(rng), rng)?;
     Ok(Some(reader))
 }
@@ -90,14 +90,9 @@ fn run_with_small_requests(
 ) -> anyhow::Result<()> {
     let (host, selection) = (&cluster.scratch_worker, select_small_range(rng));
     let run_get = || {
-        run_download(
-            cluster,
-            host,
-            version.clone(),
-            selection,
-            false,
-            |download| complete_download(cluster, download),
-        )
+        run_download(cluster, host, version.clone(), selection, |download| {
+            complete_download(cluster, download)
+        })
     };
     let mut reader_rng = StdRng::from_rng(rng);
     let run_read = move || {

@@ -123,7 +123,6 @@ pub fn remove_version(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()>
         &cluster.scratch_worker,
         version.clone(),
         selection,
-        false,
         |download| {
             let mut command = download.build_command(&cluster.cli);
             command.args(["--download-limit", "1MB"]);
@@ -151,7 +150,8 @@ pub fn remove_version(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()>
     )
 }
 
-fn run_removal(cluster: &Cluster, version: &Version) -> anyhow::Result<()> {
+/// Removes `version` with `cep rm`.
+pub fn run_removal(cluster: &Cluster, version: &Version) -> anyhow::Result<()> {
     // Status 2, for an unknown version, follows a call that succeeded but lost its answer.
     let run = || {
         run_with_statuses(

@@ -1,21 +1,15 @@
 //! Promise 4: ranges without a reachable holder are reported in time, and no others are.
 
-use std::collections::BTreeMap;
-
-use super::faults::{Interval, measure_longest_gap, merge_intervals};
 use super::history::{AttemptHistory, History, RequestHistory};
+use super::losses::{Loss, RECOVERY_LIMIT_S, REPORT_LIMIT_S, Severity, Sources};
 use super::{Promise, Verdict};
 use crate::blackbox::ranges::{Ranges, expand_selection, intersect_ranges, subtract_ranges};
-use crate::blackbox::record::Effect;
+use crate::blackbox::record::{Effect, Line, UnavailableRange};
 
-const REPORT_LIMIT_S: f64 = 30.0;
-/// A holder that has been reachable for this long must have been found by the worker.
-const RECOVERY_LIMIT_S: f64 = 10.0;
-
-/// Checks every report of unavailable ranges, and every period without progress or a report.
+/// Checks every report of unavailable ranges.
 pub fn check_reports(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
+    let sources = std::cell::LazyCell::new(|| Sources::new(history, request));
     for attempt in request.list_primary_attempts() {
-        check_stalls(history, request, attempt, verdict);
         let mut earlier = Ranges::new();
         for (time_s, line) in attempt
             .lines
@@ -27,48 +21,14 @@ pub fn check_reports(history: &History, request: &RequestHistory, verdict: &mut 
                 history,
                 request,
                 attempt,
+                sources: &sources,
                 time_s: *time_s,
             };
             verdict.add_count("unavailability_reports", 1);
-            report.check_justification(&reported, verdict);
+            report.check_justification(line, &reported, verdict);
             report.check_delay(&subtract_ranges(&reported, &earlier), verdict);
             earlier.extend(reported);
         }
-    }
-}
-
-/// A running worker must gain durable bytes or report unavailable ranges every 30 s.
-fn check_stalls(
-    history: &History,
-    request: &RequestHistory,
-    attempt: &AttemptHistory,
-    verdict: &mut Verdict,
-) {
-    let mut excluded = history.faults.list_pauses(&request.request.host);
-    excluded.extend(
-        history
-            .faults
-            .select_intervals(|fault| fault.effect == Effect::Slow),
-    );
-    let mut durable_bytes = 0;
-    for (time_s, line) in &attempt.lines {
-        if line.durable_bytes > Some(durable_bytes) || line.event.as_deref() != Some("progress") {
-            excluded.push(*time_s..*time_s);
-        }
-        durable_bytes = line.durable_bytes.unwrap_or(durable_bytes);
-    }
-    let stall_s = measure_longest_gap(
-        &(attempt.lifetime.start..attempt.get_answer_time()),
-        excluded,
-    );
-    verdict.update_maximum("silent_stall_s", stall_s);
-    if stall_s > REPORT_LIMIT_S {
-        let description = format!("neither progress nor a report for {stall_s:.1} s");
-        verdict.add_violation(
-            Promise::BoundedSilence,
-            request.describe_attempt(attempt),
-            description,
-        );
     }
 }
 
@@ -77,44 +37,85 @@ struct Report<'a> {
     history: &'a History,
     request: &'a RequestHistory,
     attempt: &'a AttemptHistory,
+    sources: &'a Sources<'a>,
     time_s: f64,
 }
 
 impl Report<'_> {
     /// Every holder of each `reported` byte must have been impaired shortly before the report.
-    fn check_justification(&self, reported: &Ranges, verdict: &mut Verdict) {
-        for (holder, mut stored) in self.list_holders(reported) {
-            for (outage, ranges) in self.list_losses(holder, &stored) {
-                if outage.end >= self.time_s - RECOVERY_LIMIT_S {
-                    stored = subtract_ranges(&stored, &ranges);
-                }
+    /// Overload alone must not end a request, and justifies no other reason than `unreachable`.
+    fn check_justification(&self, line: &Line, reported: &Ranges, verdict: &mut Verdict) {
+        let error = match self.find_serving_holder(reported, Severity::PartialOutage) {
+            Some(error) if line.state.as_deref() == Some("unavailable") => Some(error),
+            Some(_) => {
+                verdict.add_count("overload_reports", 1);
+                self.find_serving_holder(reported, Severity::Overload)
             }
-            if let Some(range) = stored.first() {
-                let description = format!(
-                    "{range:?} is reported at {:.1}, but {holder} serves it",
-                    self.time_s
-                );
-                verdict.add_violation(
-                    Promise::NoFalseReport,
-                    self.request.describe_attempt(self.attempt),
-                    description,
-                );
-                return;
+            None => None,
+        };
+        if let Some(error) = error.or_else(|| self.find_wrong_reason(line)) {
+            let subject = self.request.describe_attempt(self.attempt);
+            let kind = line.state.as_ref().map_or("report", |_| "final report");
+            let description = format!("{kind} at {:.1}: {error}", self.time_s);
+            verdict.add_violation(Promise::NoFalseReport, subject, description);
+        }
+    }
+
+    /// Describes a holder of some of `reported` that has no recent loss of at least `severity`.
+    fn find_serving_holder(&self, reported: &Ranges, severity: Severity) -> Option<String> {
+        self.sources.by_holder.iter().find_map(|(holder, source)| {
+            let lost =
+                source.list_lost(|loss| loss.severity >= severity && loss.is_recent(self.time_s));
+            let served = subtract_ranges(&intersect_ranges(&source.stored, reported), &lost);
+            Some(format!("{holder} serves {:?}", served.first()?))
+        })
+    }
+
+    /// Describes bytes that are said to be missing or corrupt, although no copy can have been.
+    fn find_wrong_reason(&self, line: &Line) -> Option<String> {
+        let (faults, request) = (&self.history.faults, &self.request.request);
+        let is_denial = |entry: &&UnavailableRange| entry.reason != "unreachable";
+        let denials: Vec<_> = line.unavailable.iter().filter(is_denial).cloned().collect();
+        let mut unexplained = self.history.locate_entries(request, &denials);
+        let window = self.attempt.lifetime.start - RECOVERY_LIMIT_S..self.time_s;
+        for (_, fault) in faults.list_during(&window) {
+            for (holder, source) in &self.sources.by_holder {
+                let is_on_holder = faults.covers(&fault.target, holder);
+                let damaged = match &fault.effect {
+                    Effect::Down if is_on_holder => source.stored.clone(),
+                    Effect::Removed if fault.target == request.version => source.stored.clone(),
+                    Effect::DataDamaged { version, selection }
+                        if is_on_holder && *version == request.version =>
+                    {
+                        expand_selection(selection)
+                    }
+                    _ => continue,
+                };
+                unexplained = subtract_ranges(&unexplained, &damaged);
             }
         }
+        let range = unexplained.first()?;
+        Some(format!(
+            "{range:?} is intact, but its reason is not `unreachable`"
+        ))
     }
 
     /// The first report of each byte must come within 30 s of the loss of its last source.
     fn check_delay(&self, reported: &Ranges, verdict: &mut Verdict) {
         // Each entry is a time at which some of the bytes may still have had a source.
         let mut losses: Vec<(f64, Ranges)> = self.list_relay_losses(reported);
-        for (holder, stored) in self.list_holders(reported) {
-            let outages = self.list_losses(holder, &stored);
+        for source in self.sources.by_holder.values() {
+            let is_outage = |loss: &Loss| loss.severity == Severity::Outage;
+            let outages = source.losses.iter().filter(|loss| is_outage(loss));
             losses.extend(
                 outages
-                    .into_iter()
-                    .map(|(outage, ranges)| (outage.start, ranges)),
+                    .filter(|loss| loss.interval.start <= self.time_s)
+                    .map(|loss| (loss.interval.start, loss.ranges.clone())),
             );
+            // A holder that is impaired but has no outage is still a source, so no report is due.
+            let impaired = source.list_lost(|loss| loss.is_recent(self.time_s));
+            let lost = source.list_lost(|loss| is_outage(loss) && loss.is_recent(self.time_s));
+            losses.push((self.time_s, subtract_ranges(&impaired, &lost)));
         }
         let pauses = self.history.faults.list_pauses(&self.request.request.host);
         let acknowledgement_s = self
@@ -150,47 +151,6 @@ impl Report<'_> {
             }
             remaining = subtract_ranges(&remaining, &ranges);
         }
-    }
-
-    /// Returns the part of `ranges` that each holder stores.
-    fn list_holders(&self, ranges: &Ranges) -> BTreeMap<&str, Ranges> {
-        let holders = &self.history.versions[&self.request.request.version].holders;
-        holders
-            .iter()
-            .map(|(holder, extents)| {
-                (
-                    holder.as_str(),
-                    intersect_ranges(&expand_selection(extents), ranges),
-                )
-            })
-            .filter(|(_, stored)| !stored.is_empty())
-            .collect()
-    }
-
-    /// Returns when, before the report, this worker could not get which of `stored` from `holder`.
-    fn list_losses(&self, holder: &str, stored: &Ranges) -> Vec<(Interval, Ranges)> {
-        let (faults, request) = (&self.history.faults, &self.request.request);
-        let outages = merge_intervals(faults.list_outages(&request.host, holder));
-        let mut losses: Vec<_> = outages
-            .into_iter()
-            .map(|outage| (outage, stored.clone()))
-            .collect();
-        for (interval, fault) in faults.list_during(&(0.0..self.time_s)) {
-            if fault.effect == Effect::Removed && fault.target == request.version {
-                losses.push((interval.clone(), stored.clone()));
-            }
-            if let Effect::DataDamaged { version, selection } = &fault.effect
-                && fault.target == holder
-                && *version == request.version
-            {
-                losses.push((
-                    interval.clone(),
-                    intersect_ranges(&expand_selection(selection), stored),
-                ));
-            }
-        }
-        losses.retain(|(interval, _)| interval.start <= self.time_s);
-        losses
     }
 
     /// Returns when other workers that may have held some of `reported` ceased to be sources.

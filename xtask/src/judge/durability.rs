@@ -1,9 +1,10 @@
 //! Promise 2: an acknowledged request is never lost, and is completed or answered.
 
-use super::faults::{Interval, measure_longest_gap, merge_intervals};
+use super::faults::measure_longest_gap;
 use super::history::{AttemptHistory, History, RequestHistory};
+use super::losses::Sources;
 use super::{Promise, Verdict};
-use crate::blackbox::record::{Effect, Exit};
+use crate::blackbox::record::{Client, Effect, Exit};
 
 /// A request must be acknowledged once a majority has been reachable for this long.
 const ACKNOWLEDGEMENT_LIMIT_S: f64 = 12.0;
@@ -52,10 +53,17 @@ pub fn check_answers(history: &History, request: &RequestHistory, verdict: &mut 
                 "no answer or no exit in time",
             );
         }
+        if let Some(state) = attempt.get_state()
+            && request.request.must_complete
+            && state != "complete"
+        {
+            let description = format!("state {state}, although it had a working source");
+            verdict.add_violation(Promise::DurableRequests, &subject, description);
+        }
         if attempt.get_state() == Some("retry") && attempt.exit != Some(Exit::Killed) {
             verdict.add_count("retry_answers", 1);
             let quorum_s = measure_quorum_duration(history, request, attempt);
-            if quorum_s > ACKNOWLEDGEMENT_LIMIT_S {
+            if quorum_s > ACKNOWLEDGEMENT_LIMIT_S && !may_give_up(history, request, attempt) {
                 let description =
                     format!("state retry, although a majority was reachable for {quorum_s:.1} s");
                 verdict.add_violation(Promise::DurableRequests, &subject, description);
@@ -70,6 +78,14 @@ pub fn check_answers(history: &History, request: &RequestHistory, verdict: &mut 
         let description = format!("never completed; the last state is {last_state:?}");
         verdict.add_violation(Promise::DurableRequests, request, description);
     }
+}
+
+/// An in-memory read answers `retry` if it cannot confirm a report.
+fn may_give_up(history: &History, request: &RequestHistory, attempt: &AttemptHistory) -> bool {
+    let (sources, time_s) = (Sources::new(history, request), attempt.get_answer_time());
+    attempt.client == Client::PythonRead
+        && sources.may_report(&request.requested, time_s)
+        && !sources.can_confirm_reports(time_s)
 }
 
 fn check_identity(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
@@ -110,21 +126,8 @@ fn measure_quorum_duration(
     attempt: &AttemptHistory,
 ) -> f64 {
     let worker = &request.request.host;
-    let mut changes: Vec<(f64, isize)> = history
-        .schedulers
-        .iter()
-        .flat_map(|scheduler| merge_intervals(history.faults.list_outages(worker, scheduler)))
-        .flat_map(|outage| [(outage.start, 1), (outage.end, -1)])
-        .collect();
-    changes.sort_by(|left, right| left.0.total_cmp(&right.0));
-    let mut excluded: Vec<Interval> = history.faults.list_pauses(worker);
-    let mut unreachable_count = 0;
-    for pair in changes.windows(2) {
-        unreachable_count += pair[0].1;
-        if unreachable_count * 2 >= history.schedulers.len() as isize {
-            excluded.push(pair[0].0..pair[1].0);
-        }
-    }
+    let mut excluded = history.faults.list_pauses(worker);
+    excluded.extend(history.list_quorum_losses(worker));
     measure_longest_gap(
         &(attempt.lifetime.start..attempt.get_answer_time()),
         excluded,

@@ -73,6 +73,18 @@ impl FaultLog {
         })
     }
 
+    /// Returns whether `worker` is cut off from a host or loses packets at some time in `interval`.
+    pub fn has_path_fault(&self, worker: &str, interval: &Interval) -> bool {
+        self.list_during(interval)
+            .any(|(_, fault)| match &fault.effect {
+                Effect::CutFrom(peer) => {
+                    self.covers(&fault.target, worker) || self.covers(peer, worker)
+                }
+                Effect::Down | Effect::LargePacketsLost => self.covers(&fault.target, worker),
+                _ => false,
+            })
+    }
+
     /// Returns when the process of `host` was stopped.
     pub fn list_pauses(&self, host: &str) -> Vec<Interval> {
         self.select_intervals(|fault| {
@@ -90,7 +102,7 @@ impl FaultLog {
     }
 
     /// Returns whether `target` is `host` or its machine.
-    fn covers(&self, target: &str, host: &str) -> bool {
+    pub fn covers(&self, target: &str, host: &str) -> bool {
         target == host
             || self
                 .machine_by_host
@@ -112,12 +124,20 @@ pub fn merge_intervals(mut intervals: Vec<Interval>) -> Vec<Interval> {
     merged
 }
 
-/// Returns the length of the longest part of `interval` that none of `excluded` overlaps.
-pub fn measure_longest_gap(interval: &Interval, excluded: Vec<Interval>) -> f64 {
-    let (mut longest_s, mut start_s) = (0.0_f64, interval.start);
+/// Returns the parts of `interval` that none of `excluded` overlaps.
+pub fn list_gaps(interval: &Interval, excluded: Vec<Interval>) -> Vec<Interval> {
+    let (mut gaps, mut start_s) = (Vec::new(), interval.start);
     for span in merge_intervals(excluded) {
-        longest_s = longest_s.max(span.start.min(interval.end) - start_s);
+        gaps.push(start_s..span.start.min(interval.end));
         start_s = start_s.max(span.end);
     }
-    longest_s.max(interval.end - start_s)
+    gaps.push(start_s..interval.end);
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
+}
+
+/// Returns the length of the longest part of `interval` that none of `excluded` overlaps.
+pub fn measure_longest_gap(interval: &Interval, excluded: Vec<Interval>) -> f64 {
+    let gaps = list_gaps(interval, excluded).into_iter();
+    gaps.map(|gap| gap.end - gap.start).fold(0.0, f64::max)
 }

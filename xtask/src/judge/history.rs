@@ -6,12 +6,14 @@ use std::ops::Range;
 
 use anyhow::Context;
 
-use super::faults::FaultLog;
+use super::faults::{FaultLog, Interval, merge_intervals};
 use crate::blackbox::dataset::Version;
 use crate::blackbox::network::Traffic;
 use crate::blackbox::output::OutputStatus;
 use crate::blackbox::ranges::{Ranges, expand_selection};
-use crate::blackbox::record::{Event, Exit, Line, Record, Request, UnavailableRange};
+use crate::blackbox::record::{
+    Client, Effect, Event, Exit, Line, Record, Request, UnavailableRange,
+};
 
 /// Everything that the judge knows about one cluster.
 #[derive(Default)]
@@ -41,6 +43,7 @@ pub struct RequestHistory {
 pub struct AttemptHistory {
     pub name: String,
     pub is_duplicate: bool,
+    pub client: Client,
     /// From the start to the last record.
     pub lifetime: Range<f64>,
     pub lines: Vec<(f64, Line)>,
@@ -94,11 +97,13 @@ impl History {
                 attempt: name,
                 request,
                 is_duplicate,
+                client,
             } => {
                 request_by_attempt.insert(name.clone(), request.clone());
                 let attempt = AttemptHistory {
                     name,
                     is_duplicate,
+                    client,
                     lifetime: time_s..time_s,
                     ..Default::default()
                 };
@@ -159,6 +164,32 @@ impl History {
         let attempt = attempt.expect("an indexed attempt belongs to its request");
         attempt.lifetime.end = time_s;
         Ok(attempt)
+    }
+
+    /// Returns when `worker` had no majority of schedulers that were reachable and not overloaded.
+    pub fn list_quorum_losses(&self, worker: &str) -> Vec<Interval> {
+        let list_outages = |scheduler: &String| {
+            let mut outages = self.faults.list_outages(worker, scheduler);
+            outages.extend(self.faults.select_intervals(|fault| {
+                fault.effect == Effect::Overloaded && fault.target == *scheduler
+            }));
+            merge_intervals(outages)
+        };
+        let mut changes: Vec<(f64, isize)> = self
+            .schedulers
+            .iter()
+            .flat_map(list_outages)
+            .flat_map(|outage| [(outage.start, 1), (outage.end, -1)])
+            .collect();
+        changes.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let (mut losses, mut unreachable_count) = (Vec::new(), 0);
+        for pair in changes.windows(2) {
+            unreachable_count += pair[0].1;
+            if unreachable_count * 2 >= self.schedulers.len() as isize {
+                losses.push(pair[0].0..pair[1].0);
+            }
+        }
+        losses
     }
 
     /// Returns the dataset offsets of `entries`. Entries of unknown files map past the end.

@@ -3,7 +3,7 @@
 use super::faults::measure_longest_gap;
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::{Promise, Verdict};
-use crate::blackbox::record::{Effect, Exit};
+use crate::blackbox::record::{Effect, Exit, Line};
 
 /// Progress is documented to appear every second. The remainder allows for a loaded machine.
 const PROGRESS_INTERVAL_LIMIT_S: f64 = 5.0;
@@ -33,6 +33,18 @@ pub fn check_exits(history: &History, request: &RequestHistory, verdict: &mut Ve
     for attempt in &request.attempts {
         if let Some(error) = find_exit_error(history, request, attempt) {
             verdict.add_violation(Promise::Interface, request.describe_attempt(attempt), error);
+        }
+        let is_malformed = |line: &Line| {
+            line.event.as_deref() == Some("stalled")
+                && (line.reason.as_ref().is_none_or(String::is_empty) || line.nodes.is_none())
+        };
+        if attempt.lines.iter().any(|(_, line)| is_malformed(line)) {
+            let description = "a `stalled` event lacks `reason` or `nodes`";
+            verdict.add_violation(
+                Promise::Interface,
+                request.describe_attempt(attempt),
+                description,
+            );
         }
         let Some((start_s, _)) = attempt.get_acknowledgement() else {
             continue;
@@ -76,7 +88,8 @@ fn find_exit_error(
         &attempt.lifetime,
     );
     let is_expected = match (attempt.get_state(), status) {
-        (Some("complete"), 0) | (Some("unavailable"), 3) | (Some("retry"), 4) => true,
+        (Some("complete"), 0) | (Some("retry"), 4) => true,
+        (Some("unavailable"), 3) => !request.request.waits_for_holders,
         (Some("invalid"), 2) => may_refuse || is_removed,
         (Some("cancelled"), 1) => has_fault(Effect::Cancelled, attempt.lifetime.start),
         (Some("error"), 1) => may_refuse || has_fault(Effect::DiskFull, attempt.lifetime.start),

@@ -10,7 +10,9 @@ mod faults;
 pub mod history;
 mod integrity;
 mod interface;
+mod losses;
 mod resend;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -138,6 +140,7 @@ fn check_request(history: &History, request: &RequestHistory) -> Verdict {
         coverage::check_accounting,
         durability::check_answers,
         availability::check_reports,
+        stalls::check_stalls,
         resend::check_resumption,
         interface::check_exits,
     ] {

@@ -100,7 +100,9 @@ impl Launcher {
             output_directory,
             ..
         } = &self.arguments;
-        let mut command = self.cli.build_command("node", &["node"]);
+        let mut command = self
+            .cli
+            .build_command("node", &["node", "--name", &holder.id]);
         command.args(self.build_peer_options(index, holder));
         let service = Service::new(
             Host::without_namespace(&holder.id),

@@ -36,7 +36,7 @@ impl Launcher {
             host: worker.id.clone(),
             version: self.version.name.clone(),
             selection: worker.selection.clone(),
-            allows_partial: false,
+            ..Request::default()
         };
         let (host, directory) = (
             Host::without_namespace(&worker.id),

@@ -1,5 +1,7 @@
 //! Shows that each check passes on a correct record and fails on the defect that it targets.
 
+mod detector;
+
 use serde_json::{Value, json};
 
 use super::history::History;
@@ -110,11 +112,47 @@ impl Scenario {
 
     fn report_unavailable(&mut self, time_s: f64, offset: u64, length: u64) -> &mut Self {
         let line = json!({
-            "state": "unavailable", "requested_bytes": REQUESTED_BYTES, "received_bytes": REQUESTED_BYTES - length,
+            "state": "unavailable", "nodes": ["h1"], "requested_bytes": REQUESTED_BYTES, "received_bytes": REQUESTED_BYTES - length,
             "unavailable": [{"file": "f", "offset": offset, "length": length, "reason": "unreachable"}],
         });
         self.add_line(time_s, line)
             .exit(time_s, json!({"status": 3}), json!("absent"))
+    }
+
+    /// Adds an `unavailable` event for the 5 MB that only `h1` holds.
+    fn add_report(&mut self, time_s: f64, reason: &str) -> &mut Self {
+        let entry =
+            json!({"file": "f", "offset": 5_000_000, "length": 5_000_000, "reason": reason});
+        self.add_line(
+            time_s,
+            json!({"event": "unavailable", "unavailable": [entry], "nodes": ["h1"]}),
+        )
+    }
+
+    fn add_stalled_event(&mut self, time_s: f64) -> &mut Self {
+        self.add_line(
+            time_s,
+            json!({"event": "stalled", "reason": "slow", "nodes": ["h1"]}),
+        )
+    }
+
+    fn set_request_flag(&mut self, name: &str) -> &mut Self {
+        self.records[2]["request"][name] = json!(true);
+        self
+    }
+
+    fn start_python_read(&mut self, time_s: f64) -> &mut Self {
+        self.start_unacknowledged(time_s);
+        self.records.last_mut().unwrap()["attempt_started"]["client"] = json!("python_read");
+        self
+    }
+
+    fn answer_retry(&mut self, time_s: f64) -> &mut Self {
+        self.add_line(time_s, json!({"state": "retry"})).exit(
+            time_s,
+            json!({"status": 4}),
+            json!("absent"),
+        )
     }
 
     /// Adds an attempt that is killed with 6 MB durable, and starts the next at 4 s.

@@ -1,0 +1,224 @@
+//! The checks of stalls, open reports and overload.
+
+use serde_json::json;
+
+use super::Scenario;
+use crate::judge::Promise::{BoundedSilence, DurableRequests, Interface, NoFalseReport};
+
+/// Returns a request without a byte from 1 to 60 s, with `stalled` events at `times_s`.
+fn create_stall(times_s: &[f64]) -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.start(1.0).add_progress(2..60, 0).complete(60.0);
+    for time_s in times_s {
+        scenario.add_stalled_event(*time_s);
+    }
+    scenario
+}
+
+#[test]
+fn stalled_event_replaces_progress_if_it_is_repeated() {
+    create_stall(&[26.0, 50.0]).assert_violations(&[]);
+    create_stall(&[26.0]).assert_violations(&[BoundedSilence]);
+    create_stall(&[32.0, 50.0]).assert_violations(&[BoundedSilence]);
+}
+
+#[test]
+fn stalled_event_must_have_a_reason_and_nodes() {
+    for line in [
+        json!({"event": "stalled", "nodes": []}),
+        json!({"event": "stalled", "reason": "slow"}),
+    ] {
+        create_stall(&[26.0, 50.0])
+            .add_line(55.0, line)
+            .assert_violations(&[Interface]);
+    }
+}
+
+#[test]
+fn stalled_event_replaces_no_report_that_is_due() {
+    for (effect, end_s, expected) in [
+        (json!("down"), 30.0, &[][..]),
+        (json!("down"), 40.0, &[BoundedSilence]),
+        (
+            json!({"file_blocked": {"version": "a@1"}}),
+            40.0,
+            &[BoundedSilence],
+        ),
+        (json!("overloaded"), 59.0, &[]),
+        (json!("large_packets_lost"), 59.0, &[]),
+    ] {
+        create_stall(&[26.0, 50.0])
+            .add_fault(2.0, end_s, "h1", effect)
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn overload_excuses_no_report_of_bytes_that_the_worker_must_lack() {
+    for (durable_bytes, expected) in [(5_000_000, &[][..]), (4_999_999, &[BoundedSilence])] {
+        let mut scenario = Scenario::new();
+        scenario.start(1.0).complete(60.0);
+        for second in 2..60 {
+            let line = json!({"event": "stalled", "reason": "slow", "nodes": [], "durable_bytes": durable_bytes});
+            scenario.add_line(second.into(), line);
+        }
+        scenario
+            .add_fault(0.0, 59.0, "h0", json!("overloaded"))
+            .add_fault(2.0, 40.0, "h1", json!("down"))
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn overload_does_not_extend_the_limit_of_a_report() {
+    let mut scenario = Scenario::new();
+    scenario
+        .start(1.0)
+        .add_progress(2..50, 1)
+        .add_report(40.0, "unreachable")
+        .complete(50.0)
+        .add_fault(0.0, 49.0, "w", json!("overloaded"))
+        .assert_violations(&[]);
+    scenario
+        .add_fault(2.0, 45.0, "h1", json!("down"))
+        .assert_violations(&[BoundedSilence]);
+}
+
+#[test]
+fn overload_must_not_end_a_request() {
+    for (target, effect, expected) in [
+        ("h1", "overloaded", &[NoFalseReport][..]),
+        ("w", "overloaded", &[NoFalseReport]),
+        ("w", "large_packets_lost", &[]),
+    ] {
+        Scenario::new()
+            .add_fault(0.0, 99.0, target, json!(effect))
+            .start(1.0)
+            .add_progress(2..23, 1)
+            .report_unavailable(23.0, 5_000_000, 1000)
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn temporary_report_needs_a_fault_that_explains_its_reason() {
+    let block = |version| json!({"file_blocked": {"version": version}});
+    for (target, effect, reason, is_justified) in [
+        ("h1", json!("overloaded"), "unreachable", true),
+        ("h0", json!("overloaded"), "unreachable", false),
+        ("s0", json!("overloaded"), "unreachable", false),
+        ("h1", json!("slow"), "unreachable", false),
+        ("h1", block("a@1"), "unreachable", true),
+        ("h1", block("other@1"), "unreachable", false),
+        ("h1", json!("down"), "corrupt", true),
+        ("h1", json!("overloaded"), "corrupt", false),
+        ("h1", json!("paused"), "missing", false),
+        ("h1", block("a@1"), "corrupt", false),
+    ] {
+        Scenario::new()
+            .add_fault(0.0, 24.0, target, effect)
+            .start(1.0)
+            .add_progress(2..25, 1)
+            .add_report(22.0, reason)
+            .complete(25.0)
+            .assert_violations(if is_justified { &[] } else { &[NoFalseReport] });
+    }
+}
+
+/// Returns a request without a byte from 1 to 90 s, and with a report at 22 s.
+fn create_open_report(outage_end_s: f64) -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario
+        .add_fault(0.0, outage_end_s, "h1", json!("down"))
+        .start(1.0)
+        .add_progress(2..90, 0)
+        .add_report(22.0, "unreachable")
+        .complete(90.0);
+    scenario
+}
+
+#[test]
+fn report_stays_open_only_if_it_is_unconfirmed_or_the_request_waits() {
+    create_open_report(85.0).assert_violations(&[BoundedSilence]);
+    create_open_report(85.0)
+        .add_stalled_event(45.0)
+        .add_stalled_event(70.0)
+        .assert_violations(&[BoundedSilence]);
+    create_open_report(85.0)
+        .set_request_flag("waits_for_holders")
+        .assert_violations(&[]);
+    create_open_report(85.0)
+        .add_fault(5.0, 85.0, "s0", json!("down"))
+        .add_fault(5.0, 85.0, "s1", json!("overloaded"))
+        .assert_violations(&[]);
+}
+
+#[test]
+fn open_report_excuses_no_stall_after_the_holder_is_back() {
+    create_open_report(40.0)
+        .set_request_flag("waits_for_holders")
+        .assert_violations(&[BoundedSilence]);
+}
+
+#[test]
+fn request_with_a_flag_must_not_end_as_unavailable() {
+    for (flag, expected) in [
+        ("waits_for_holders", Interface),
+        ("must_complete", DurableRequests),
+    ] {
+        Scenario::new()
+            .set_request_flag(flag)
+            .add_fault(0.0, 9.0, "h1", json!("down"))
+            .start(1.0)
+            .report_unavailable(2.0, 5_000_000, 1000)
+            .assert_violations(&[expected]);
+    }
+}
+
+#[test]
+fn in_memory_read_gives_up_only_for_a_report_that_it_cannot_confirm() {
+    for (target, effect, is_justified) in [
+        ("h1", json!("overloaded"), true),
+        ("h1", json!({"cut_from": "w"}), true),
+        ("h0", json!("overloaded"), false),
+        ("h1", json!("slow"), false),
+        ("h1", json!("down"), false),
+    ] {
+        Scenario::new()
+            .add_fault(0.0, 24.0, target, effect)
+            .start_python_read(1.0)
+            .answer_retry(23.0)
+            .start_python_read(24.0)
+            .complete(25.0)
+            .assert_violations(if is_justified {
+                &[]
+            } else {
+                &[DurableRequests]
+            });
+    }
+}
+
+#[test]
+fn command_line_does_not_give_up_for_overload() {
+    Scenario::new()
+        .add_fault(0.0, 24.0, "h1", json!("overloaded"))
+        .start_unacknowledged(1.0)
+        .answer_retry(23.0)
+        .start(24.0)
+        .complete(25.0)
+        .assert_violations(&[DurableRequests]);
+}
+
+#[test]
+fn in_memory_read_is_silent_only_while_a_holder_is_slow() {
+    for (effect, expected) in [
+        ("overloaded", &[][..]),
+        ("large_packets_lost", &[BoundedSilence]),
+    ] {
+        Scenario::new()
+            .add_fault(0.0, 39.0, "w", json!(effect))
+            .start_python_read(1.0)
+            .complete(40.0)
+            .assert_violations(expected);
+    }
+}
