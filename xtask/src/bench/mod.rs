@@ -2,6 +2,7 @@
 
 mod cluster;
 mod metadata;
+mod overload;
 mod publish;
 mod roofline;
 mod schedule;
@@ -25,6 +26,8 @@ pub enum Benchmark {
     Schedule(schedule::Arguments),
     /// Run the catalog and the planner at full size: 120 TB, 400 holders, 6,000 requests.
     Metadata(metadata::Arguments),
+    /// Measure the throughput with multiples of the workers that saturate a few cores.
+    Overload(overload::Arguments),
 }
 
 /// Runs `benchmark` and prints its results.
@@ -32,6 +35,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
         Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
+        Benchmark::Overload(arguments) => overload::run_benchmark(&arguments),
         Benchmark::Serve => serve::run_benchmark(),
         Benchmark::Roofline(arguments) => roofline::run_benchmark(&arguments),
         Benchmark::Schedule(arguments) => schedule::run_benchmark(&arguments),
