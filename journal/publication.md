@@ -76,3 +76,20 @@ with the root nor prove them. [audit.md](audit.md) describes how they work now.
 Runs up to 16 KiB apart are read with one call. For strided blocks the profile is flat: hashing the
 unrequested leaves of each touched group and copying from the page cache take about a fifth each.
 Storing lower levels would remove the hashing, but every level doubles the stored hashes; not tried.
+
+## Numbered parts
+
+A version with one absent rank had no gap, because that rank's files were unknown. `--expect-files`
+finds this only if the user knows the number of chunks, whereas every rank knows its own number.
+
+| Where to keep `--part INDEX/COUNT` | Assessment |
+|---|---|
+| In the node's publication | Not built. A node that is lost takes the knowledge of its part with it |
+| Only as a set of indexes per version | Not built. `--ignore-lost-parts` could not tell which indexes it leaves out |
+| **With each publication in the catalog** | The seal checks it before it asks any node, and again for the publications that survive. It needs format version 2 of the snapshot |
+
+The number is also part of the source's description. Otherwise two tasks that use one scratch path
+in turn would replace each other's files while both indexes counted.
+
+Raising the scheduler's format version broke a node's detection of a scheduler's data directory,
+which had relied on both formats having the number 1.

@@ -14,14 +14,16 @@ use cep_proof::{GROUP_LEVEL, Node, Row};
 use super::file_cache::FileCache;
 use super::groups::{find_differences, format_groups, hash_readable_groups, list_groups};
 use super::segment::{Health, HeldSegment};
+use super::source_file::Fingerprint;
 use super::stored_tree::StoredTree;
 
 /// What a check reads.
 pub(super) enum CheckScope {
     /// These groups. Any other damage stays on record.
     Groups(RangeSet),
-    /// Every group, if the file's fingerprint differs from that of the last such check.
-    ChangedFile,
+    /// Every group, if this fingerprint differs from that of the last such check. The caller has
+    /// waited for its timestamp interval. `None` stands for an inaccessible file.
+    ChangedFile(Option<Fingerprint>),
 }
 
 impl HeldSegment {
@@ -30,28 +32,36 @@ impl HeldSegment {
     pub(super) fn check(&self, files: &FileCache, scope: CheckScope) -> bool {
         let _exclusive = self.check_lock.lock();
         let previous = self.health.lock().clone();
-        let bound = &self.bound;
-        let (checked, fingerprint) = match scope {
-            CheckScope::Groups(groups) => (
-                groups.intersect(&bound.list_published_groups()),
-                previous.fingerprint,
-            ),
-            CheckScope::ChangedFile => match bound.source.read_fingerprint() {
-                current if current == previous.fingerprint => return false,
-                current => (bound.list_published_groups(), current),
-            },
+        let source = &self.bound.source;
+        let current_fingerprint = match scope {
+            CheckScope::Groups(_) => source.read_fingerprint(),
+            CheckScope::ChangedFile(fingerprint) => fingerprint,
         };
-        // The check opens both files by path, so reads must stop using any that were replaced.
-        files.close(&bound.source.path);
-        files.close(&self.trees_path);
-        let damaged_groups = self.find_damaged_groups(checked, &previous.damaged_groups);
-        if damaged_groups != previous.damaged_groups {
-            self.log_damage(&damaged_groups);
+        let mut health = Health {
+            is_source_missing: current_fingerprint.is_none(),
+            ..previous.clone()
+        };
+        let checked = match scope {
+            _ if health.is_source_missing => None,
+            CheckScope::Groups(groups) => {
+                Some(groups.intersect(&self.bound.list_published_groups()))
+            }
+            CheckScope::ChangedFile(fingerprint) if fingerprint == previous.fingerprint => None,
+            CheckScope::ChangedFile(fingerprint) => {
+                health.fingerprint = fingerprint;
+                Some(self.bound.list_published_groups())
+            }
+        };
+        if checked.is_none() && health == previous {
+            return false;
         }
-        let health = Health {
-            fingerprint,
-            damaged_groups,
-        };
+        // The check opens both files by path, so reads must stop using any that were replaced.
+        files.close(&source.path);
+        files.close(&self.trees_path);
+        if let Some(checked) = checked {
+            health.damaged_groups = self.find_damaged_groups(checked, &previous.damaged_groups);
+        }
+        self.log_change(&previous, &health);
         let is_changed = health != previous;
         *self.health.lock() = health;
         is_changed
@@ -133,16 +143,23 @@ impl HeldSegment {
         crate::files::sync_file(&file)
     }
 
-    fn log_damage(&self, damaged_groups: &RangeSet) {
-        let path = &self.bound.source.path;
-        if damaged_groups.is_empty() {
-            tracing::info!(
+    fn log_change(&self, previous: &Health, health: &Health) {
+        if health.is_source_missing == previous.is_source_missing
+            && health.damaged_groups == previous.damaged_groups
+        {
+            return;
+        }
+        let (path, extent) = (&self.bound.source.path, &self.bound.extent);
+        if health.is_source_missing {
+            let ranges = extent.format_runs();
+            tracing::warn!(
                 ?path,
-                "{} are intact again",
-                self.bound.extent.format_runs()
+                "the file is inaccessible, so {ranges} are not served"
             );
+        } else if health.damaged_groups.is_empty() {
+            tracing::info!(?path, "{} are intact again", extent.format_runs());
         } else {
-            let ranges = format_groups(&self.bound.extent, damaged_groups);
+            let ranges = format_groups(extent, &health.damaged_groups);
             tracing::warn!(
                 ?path,
                 "{ranges} are changed or unreadable, and are not served"

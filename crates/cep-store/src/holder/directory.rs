@@ -10,6 +10,7 @@
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
 //! | `versions/VERSION/health` | node | the results of checks of changed files |
+//! | `versions/VERSION/missing` | node | the segments whose files are inaccessible |
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

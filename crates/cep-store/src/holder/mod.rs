@@ -21,6 +21,7 @@ mod monitor;
 mod part_tree;
 mod parts;
 mod progress;
+mod recent_change;
 mod replica;
 mod scan;
 mod segment;

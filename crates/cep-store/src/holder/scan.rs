@@ -13,6 +13,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use super::error::HolderError;
 use super::progress::record_progress;
+use super::recent_change::wait_for_timestamp_intervals;
 use super::source_file::{Fingerprint, SourceFile};
 use crate::io_error::{IoContext, IoError};
 
@@ -52,7 +53,8 @@ pub(super) struct Scan {
 }
 
 impl PublicationSource {
-    /// Lists the files. A node's data directory `excluded` is never published.
+    /// Lists the files, and returns when they may be hashed. A node's data directory `excluded` is
+    /// never published.
     pub(super) fn scan(&self, excluded: &Path) -> Result<Scan, HolderError> {
         let path = std::path::absolute(&self.path).context("resolve", &self.path)?;
         let describe_failure =
@@ -66,6 +68,7 @@ impl PublicationSource {
         };
         files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         let description = self.describe(&canonical_path, metadata.is_dir(), &files);
+        wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
         Ok(Scan { description, files })
     }
 

@@ -26,6 +26,10 @@ pub(super) type CopyKey = (SegmentId, u64);
 pub(super) struct Health {
     /// The file's fingerprint before the last check of the whole segment, if it had one.
     pub fingerprint: Option<Fingerprint>,
+    /// Whether the last `stat` of the file failed. Nothing is served then, and the other fields
+    /// stay valid for the file's return.
+    #[serde(skip)]
+    pub is_source_missing: bool,
     /// The groups that are not served.
     pub damaged_groups: RangeSet,
 }
@@ -59,12 +63,19 @@ impl HeldSegment {
         (self.bound.id, self.binding_number)
     }
 
-    /// Returns the groups of the segment that are damaged or absent.
+    /// Returns the groups of the segment that are damaged or absent, or all if its file is missing.
     pub(super) fn list_unserved_groups(&self) -> RangeSet {
-        self.health
-            .lock()
-            .damaged_groups
-            .union(self.bound.get_absent_groups())
+        let health = self.health.lock();
+        if health.is_source_missing {
+            return super::groups::list_groups(&self.bound.extent);
+        }
+        health.damaged_groups.union(self.bound.get_absent_groups())
+    }
+
+    /// Returns whether the file is present and has no known damage.
+    pub(super) fn is_intact(&self) -> bool {
+        let health = self.health.lock();
+        !health.is_source_missing && health.damaged_groups.is_empty()
     }
 
     /// Returns the positions of the stored hashes, which are computed on first use.
@@ -114,6 +125,13 @@ impl HeldSegment {
 
     /// Returns which of `leaves` this copy serves. Does no I/O.
     pub(super) fn select_intact_leaves(&self, leaves: &RangeSet) -> BlockOutcome {
+        if self.health.lock().is_source_missing {
+            // `NotHeld` denies the whole segment, of which the node may have other fragments.
+            return BlockOutcome::absent(match self.bound.fragment {
+                Some(_) => Absence::NotPublished,
+                None => Absence::NotHeld,
+            });
+        }
         let bounds = leaves.bounds().unwrap_or_default();
         let window = bounds.start >> GROUP_LEVEL..(bounds.end >> GROUP_LEVEL) + 1;
         let find_leaves = |groups: &RangeSet| {
@@ -137,6 +155,7 @@ fn get_initial_health(bound: &BoundSegment) -> Health {
     let fingerprint = bound.is_verified.then_some(bound.source.fingerprint);
     Health {
         fingerprint,
+        is_source_missing: false,
         damaged_groups: RangeSet::new(),
     }
 }

@@ -20,7 +20,7 @@ pub(super) struct Fingerprint {
     pub length: u64,
     inode: u64,
     modification_time: (i64, i64),
-    change_time: (i64, i64),
+    pub change_time: (i64, i64),
 }
 
 impl From<&Metadata> for Fingerprint {

@@ -106,7 +106,7 @@ impl HolderStore {
             self.request_announcement(Some(version));
             self.unsaved.lock().insert(version);
         }
-        if !segment.health.lock().damaged_groups.is_empty() {
+        if !segment.is_intact() {
             self.newly_damaged
                 .lock()
                 .insert((version, segment.get_key()));

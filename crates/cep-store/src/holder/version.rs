@@ -53,6 +53,12 @@ impl HeldVersion {
                 *segment.health.lock() = health;
             }
         }
+        let keys = read_optional_index::<Vec<CopyKey>>(&version.get_missing_path())?;
+        for key in keys.into_iter().flatten() {
+            if let Some(segment) = version.segments.get(&key) {
+                segment.health.lock().is_source_missing = true;
+            }
+        }
         Ok(Some(version))
     }
 
@@ -90,7 +96,13 @@ impl HeldVersion {
             .segments
             .iter()
             .filter_map(|(&key, segment)| Some((key, segment.get_changed_health()?)));
-        write_index::<HealthRecords>(&self.get_health_path(), &records.collect())
+        let records: HealthRecords = records.collect();
+        let missing = records
+            .iter()
+            .filter(|(_, health)| health.is_source_missing);
+        let missing: Vec<CopyKey> = missing.map(|(key, _)| *key).collect();
+        write_index(&self.get_health_path(), &records)?;
+        write_index(&self.get_missing_path(), &missing)
     }
 
     /// Returns the announcement of this version to the leader.
@@ -159,5 +171,9 @@ impl HeldVersion {
 
     fn get_health_path(&self) -> PathBuf {
         self.directory.join("health")
+    }
+
+    fn get_missing_path(&self) -> PathBuf {
+        self.directory.join("missing")
     }
 }

@@ -237,7 +237,8 @@ impl HolderWriter {
 fn check_part(entry: &PartEntry) -> Result<(), HolderError> {
     record_progress();
     let source = &entry.part.source;
-    if source.read_fingerprint() == Some(source.fingerprint) {
+    let metadata = source.path.metadata().context("access", &source.path)?;
+    if source.fingerprint == (&metadata).into() {
         return Ok(());
     }
     PartTree::load(entry)?.verify_bytes()

@@ -19,3 +19,4 @@ mod rust_client;
 mod scheduler_recovery;
 mod selections;
 mod sessions;
+mod source_changes;

@@ -62,6 +62,43 @@ fn monitor_retires_a_missing_file_and_restores_its_replacement() {
 }
 
 #[test]
+fn file_on_a_late_mount_is_missing_and_then_served_without_hashing() {
+    let mut fixture = Fixture::new();
+    let [mounted, unmounted] =
+        ["mounted", "unmounted"].map(|name| fixture.path.with_file_name(name));
+    fs::create_dir(&mounted).unwrap();
+    fixture.path = mounted.join("a");
+    fs::write(&fixture.path, &fixture.content).unwrap();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    flip_byte(&fixture.path, 0);
+    run_monitor(&fixture);
+    // Any check of the segment's bytes would rebuild this file.
+    let trees_path = fixture.get_version_path("1.trees");
+    fs::remove_file(&trees_path).unwrap();
+
+    for is_found_by_read in [false, true] {
+        fs::rename(&mounted, &unmounted).unwrap();
+        if !is_found_by_read {
+            run_monitor(&fixture);
+            fixture = fixture.restart();
+        }
+        assert_eq!(
+            fixture.get_outcome(100..200),
+            BlockOutcome::absent(Absence::NotHeld)
+        );
+        assert_eq!(get_damaged_cells(&fixture), (0..41).into());
+
+        fs::rename(&unmounted, &mounted).unwrap();
+        run_monitor(&fixture);
+
+        assert_eq!(get_damaged_cells(&fixture), (0..1).into());
+        assert!(!trees_path.exists());
+    }
+}
+
+#[test]
 fn every_damaged_hash_is_rebuilt_with_or_without_damaged_data() {
     let (fixture, sealed) = Fixture::create_sealed();
     let trees_path = fixture.get_version_path("1.trees");

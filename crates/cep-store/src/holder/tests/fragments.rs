@@ -179,3 +179,21 @@ fn copy_of_a_group_is_accepted_although_the_only_holder_has_lost_that_group() {
 
     assert_eq!(pair.find_missing_bytes(), get_other_groups(5..6));
 }
+
+#[test]
+fn missing_file_does_not_deny_the_fragment_in_another_file() {
+    let mut pair = Pair::with_one_segment();
+    pair.add_replica(&[]).unwrap();
+    let whole_path = pair.replica.path.clone();
+    pair.replica.path.set_file_name("fragment");
+    fs::create_dir(&pair.replica.path).unwrap();
+    pair.replica.path.push("a");
+    fs::rename(whole_path, &pair.replica.path).unwrap();
+    pair.add_replica(&["0:32768"]).unwrap();
+
+    assert_eq!(pair.find_missing_bytes(), (32_768..FILE_BYTES).into());
+    assert_eq!(
+        pair.replica.get_outcome(200..300),
+        BlockOutcome::absent(Absence::NotPublished)
+    );
+}

@@ -18,7 +18,7 @@ use cep_layout::{
     SegmentRecord, VersionId, VersionInfo, cut_parts,
 };
 use cep_messages::publication::{PartSummary, PublicationId};
-use cep_messages::pull::BlockRequest;
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::{Anchors, Block, MAX_LEVEL, Row, Tree, get_leaves};
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -143,6 +143,16 @@ impl Fixture {
             .directory
             .get_version_directory(VERSION)
             .join(name)
+    }
+
+    /// Returns the node's answer to a pull of `leaves` of the first segment.
+    fn get_outcome(&self, leaves: Range<u64>) -> BlockOutcome {
+        let request = BlockRequest {
+            segment: 0,
+            leaves: leaves.into(),
+            anchors: Anchors::root(),
+        };
+        self.store.read_block(VERSION, &request, &mut Vec::new())
     }
 
     /// Pulls `leaves` of `segment`, and returns the verified offsets. Reports a failed proof.

@@ -1,0 +1,59 @@
+//! The rule that makes a fingerprint prove that a file is unchanged.
+//!
+//! A write in the same timestamp interval as the previous one leaves the fingerprint as it is; git
+//! calls such a file *racily clean*. A fingerprint therefore vouches only for bytes that were read
+//! after its interval. See `journal/recent-fingerprints.md` for the choice to wait for that.
+
+use std::time::{Duration, SystemTime};
+
+use super::source_file::Fingerprint;
+
+/// The longest tick of a clock from which a file system takes timestamps with fractions.
+const CLOCK_TICK: Duration = Duration::from_millis(20);
+/// The resolution of timestamps without fractions: 1 s on Lustre and sshfs, and 2 s on FAT.
+const COARSE_RESOLUTION: Duration = Duration::from_secs(2);
+/// The longest time by which a file server's clock may be behind this host's.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
+/// Returns once any write changes each of `fingerprints`, which the caller has read before.
+pub(super) fn wait_for_timestamp_intervals(fingerprints: impl Iterator<Item = Fingerprint>) {
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH);
+    let now = now.unwrap_or_default();
+    let delays = fingerprints.map(|fingerprint| compute_delay(fingerprint.change_time, now));
+    std::thread::sleep(delays.max().unwrap_or_default());
+}
+
+/// Returns the whole interval unless it has certainly ended, since the two clocks may differ.
+fn compute_delay((seconds, nanoseconds): (i64, i64), now: Duration) -> Duration {
+    let interval = match nanoseconds {
+        0 => COARSE_RESOLUTION + CLOCK_TICK,
+        _ => CLOCK_TICK,
+    };
+    let change_time = Duration::new(seconds.max(0) as u64, nanoseconds as u32);
+    if now > change_time + interval + MAX_CLOCK_SKEW {
+        Duration::ZERO
+    } else {
+        interval
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_is_the_timestamp_interval_unless_the_change_is_old() {
+        for (change_time, expected_milliseconds) in [
+            ((1_000, 0), 2_020),
+            ((999, 123), 20),
+            ((938, 0), 2_020),
+            ((937, 0), 0),
+            ((939, 123), 0),
+            ((-1, 0), 0),
+            ((i64::MAX, 0), 2_020),
+        ] {
+            let delay = compute_delay(change_time, Duration::from_secs(1_000));
+            assert_eq!(delay.as_millis(), expected_milliseconds, "{change_time:?}");
+        }
+    }
+}
