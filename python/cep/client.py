@@ -83,7 +83,7 @@ class Client:
         advertise: The address, interface or subnet that other workers connect to.
         no_relay: Whether to accept no inbound connection.
         upload_limit: Bytes per second, or a text such as `"50MB"`, for each scheduled request.
-        download_limit: Like `upload_limit`.
+        download_limit: The same, and for all direct reads together.
         location: This host's position in the network, such as `"site/rack"`.
     """
 

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
-use cep_transport::{Config, Endpoint, Role};
+use cep_transport::{Config, Endpoint, RateLimiter, Role};
 
 use crate::transfer::PriorWait;
 use crate::{
@@ -64,6 +64,8 @@ struct ClientState {
     scheduler: SchedulerClient,
     locations: Locations,
     holders: HolderPool,
+    /// Limits the direct reads. Each scheduled request has a limiter of its own.
+    download_limiter: RateLimiter,
     scheduled: ScheduledReader,
     statistics: SharedStatistics,
 }
@@ -87,6 +89,7 @@ impl Client {
         Ok(Self(Arc::new(ClientState {
             locations: Locations::new(scheduler.clone()),
             holders: HolderPool::new(endpoint, statistics.clone()),
+            download_limiter: RateLimiter::new(peer.download_limit),
             scheduled: ScheduledReader::new(scheduler.clone(), peer.clone(), statistics.clone()),
             config,
             peer,

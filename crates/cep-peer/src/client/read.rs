@@ -153,7 +153,19 @@ impl ClientState {
             });
         }
 
+        // The pause follows the read, so that it counts toward no deadline of this batch.
+        let direct_bytes = results
+            .iter()
+            .flatten()
+            .map(|bytes| bytes.len() as u64)
+            .sum();
+        let pause = self
+            .download_limiter
+            .reserve(tokio::time::Instant::now(), direct_bytes);
         if pending.is_empty() {
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
             return Ok(results);
         }
         let waited = (located_at - started_at).min(MAX_LOOKUP_WAIT)

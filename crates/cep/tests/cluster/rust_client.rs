@@ -113,3 +113,22 @@ async fn read_all_fails_without_waiting_for_the_other_reads() {
     assert!(matches!(result, Err(ClientError::Unavailable { .. })));
     assert!(client.get_statistics().scheduled_bytes < DIRECT_LIMIT_BYTES as u64);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn direct_read_waits_for_the_download_limit() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, 10_000));
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let options = PeerOptions {
+        download_limit: Some(1),
+        ..PeerOptions::default()
+    };
+    let client = Client::with_peer_options(config, options).unwrap();
+    let (reader, version) = (client.clone(), "ocean@v1".parse().unwrap());
+    let read = tokio::spawn(async move { reader.read(&version, Read::whole_file("a")).await });
+
+    crate::harness::wait_until("the pull", || {
+        client.get_statistics().direct_wire_bytes >= 10_000
+    });
+    let result = tokio::time::timeout(std::time::Duration::from_millis(200), read).await;
+    assert!(result.is_err(), "10,000 bytes take 10,000 s");
+}
