@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cep_layout::{CellId, NodeId, RangeSet, RequestId, VersionId};
+use cep_layout::{CellId, Location, NodeId, RangeSet, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::log::UnixSeconds;
@@ -146,6 +146,8 @@ pub struct NodeStatus {
     /// Whether it has a lease.
     pub is_alive: Option<bool>,
     pub load: Option<NodeLoad>,
+    /// Known to the leader while the node has a session.
+    pub location: Option<Location>,
 }
 
 impl NodeStatus {
@@ -218,6 +220,8 @@ pub struct RequestStatus {
     pub ended_at: Option<UnixSeconds>,
     /// Present for an active request, on the leader.
     pub progress: Option<RequestProgress>,
+    /// Known while the worker of an active request has a session.
+    pub location: Option<Location>,
 }
 
 impl RequestStatus {

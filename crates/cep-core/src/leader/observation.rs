@@ -75,6 +75,11 @@ impl Leader {
         observation
     }
 
+    /// Returns the location of `subject`, if it has a session.
+    pub fn get_location(&self, subject: Subject) -> Option<Location> {
+        Some(self.get_session(subject)?.location.clone())
+    }
+
     fn collect_locations(&self, requests: &[RequestId]) -> BTreeMap<Subject, Location> {
         let holders = self
             .sessions

@@ -19,6 +19,7 @@ use cep_messages::admin::{
     VersionStatus,
 };
 use cep_messages::dispatch::Holdings;
+use cep_messages::session::Subject;
 
 use crate::catalog::SealedVersion;
 use crate::leader::Observation;
@@ -47,6 +48,7 @@ impl OverviewDraft {
             address: record.address,
             is_alive: None,
             load: None,
+            location: None,
         });
         let mut nodes: Vec<_> = nodes.collect();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
@@ -97,13 +99,16 @@ impl OverviewDraft {
         let is_new_leader = leader_age < ATTACHMENT_PERIOD;
         overview.worker_session_count = Some(observation.worker_session_count);
         overview.checksum_failure_count = Some(observation.checksum_failure_count);
+        let find_location = |subject| observation.locations.get(&subject).cloned();
         for node in &mut overview.nodes {
+            node.location = find_location(Subject::Node(node.id));
             let holder = observation.holders.get(&node.id);
             node.is_alive = (holder.is_some() || !is_new_leader).then_some(holder.is_some());
             node.load = holder.and_then(|holder| holder.load);
         }
         for request in &mut overview.oldest_requests {
             request.progress = observation.progress.get(&request.id).copied();
+            request.location = find_location(Subject::Request(request.id));
         }
         for (version, sealed) in overview.versions.iter_mut().zip(&sealed_versions) {
             if is_new_leader && iter_unannounced(sealed, &observation).next().is_some() {
@@ -165,6 +170,7 @@ pub fn describe_request(record: &RequestRecord) -> RequestStatus {
         registered_at: record.registered_at,
         ended_at: record.ended_at,
         progress: None,
+        location: None,
     }
 }
 

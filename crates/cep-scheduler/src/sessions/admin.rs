@@ -9,7 +9,7 @@ use cep_messages::admin::{
     SchedulerStatus,
 };
 use cep_messages::log::{Command, RequestCommand};
-use cep_messages::session::CallError;
+use cep_messages::session::{CallError, Subject};
 use cep_transport::{Identity, Role};
 
 use super::leader_thread::describe_not_serving;
@@ -134,6 +134,7 @@ impl Sessions {
                 .filter(|request| request.state == RequestState::Active)
             {
                 request.progress = Some(leader.get_progress(now, request.id));
+                request.location = leader.get_location(Subject::Request(request.id));
             }
             page
         });

@@ -35,6 +35,7 @@ pub fn convert_to_json(request: &RequestStatus) -> Value {
         "requested_bytes": request.requested_bytes,
         "registered_at": request.registered_at,
         "ended_at": request.ended_at,
+        "location": request.location,
         "held_bytes": request.progress.map(|progress| progress.held_bytes),
         "bytes_per_second": request.progress.map(|progress| progress.download_bytes_per_s),
         "bottleneck": request.progress.map(|progress| progress.bottleneck.to_string()),

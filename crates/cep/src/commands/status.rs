@@ -52,6 +52,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "id": node.id.to_string(),
             "name": node.name,
             "address": node.address,
+            "location": node.location,
             "is_alive": node.is_alive,
             "load": node.load,
         })

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, Host, Worker, assert_content, generate_bytes, wait_for};
+use crate::harness::{Cluster, Host, Worker, assert_content, generate_bytes, wait_for, wait_until};
 
 const SCHEDULER: &str = "--config cluster/scheduler.toml scheduler --name a --data scheduler";
 const NODE: &str = "--config cluster/node.toml node --data node";
@@ -212,4 +212,33 @@ fn systemd_units_never_stop_restarting() {
         assert!(unit_section.contains("\nStartLimitIntervalSec=0\n"));
         assert!(service_section.contains("\nRestart=on-failure\n"));
     }
+}
+
+#[test]
+fn every_leader_learns_the_locations_of_nodes_and_workers() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, 10_000_000));
+    let node =
+        cluster.cep("node --config cluster/node.toml --data node --name a --location site/1");
+    let _node = node.spawn();
+    let worker = cluster.cep("get ocean@v1 --output output --download-limit 50kB");
+    let _worker = worker.with_variable("CEP_LOCATION", "site/2").spawn();
+    let wait_for_locations = || {
+        wait_until("the locations in the status", || {
+            let status = cluster.get_status();
+            let locations = [
+                &status["nodes"][0],
+                &status["nodes"][1],
+                &status["oldest_requests"][0],
+            ];
+            locations.map(|row| row["location"].as_str()) == ["site/1", "", "site/2"].map(Some)
+        });
+    };
+    wait_for_locations();
+    cluster.kill(&cluster.find_leader());
+    wait_for_locations();
+    let requests = cluster
+        .cep("requests --json")
+        .expect_success()
+        .parse_last_line();
+    assert_eq!(requests[0]["location"], "site/2");
 }
