@@ -1,36 +1,41 @@
-"""Converts ranges of coordinate values to indexes along dimensions."""
+"""Converts coordinate values and their ranges to indexes along dimensions."""
 
-import math
 from collections.abc import Hashable, Mapping
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from cep import _longitudes
+from cep._indexes import Indexes, compress_indexes
 from cep.errors import InvalidRequestError
 
-_FULL_CIRCLE_DEGREES = 360
-# The units of longitude in the CF conventions.
-_LONGITUDE_UNITS = {"degrees_east", "degree_east", "degrees_E", "degree_E", "degreesE", "degreeE"}
+DimensionIndexes: TypeAlias = dict[Hashable, Indexes | int]
+"""The indexes of some dimensions, in the order of the result. An integer drops its dimension."""
 
 
 def find_indexes(
-    dataset: xr.Dataset, labels: Mapping[str, Any], positions: Mapping[str, Any]
-) -> dict[Hashable, NDArray[np.intp]]:
-    """Returns the selected indexes of each dimension that `labels` or `positions` restrict.
+    dataset: xr.Dataset,
+    labels: Mapping[str, Any],
+    positions: Mapping[str, Any],
+    method: str | None = None,
+    tolerance: object = None,
+) -> DimensionIndexes:
+    """Returns the indexes that `labels` and `positions` select, like `sel` and `isel` of xarray.
 
-    They are in the order of the result. A zero-dimensional array drops its dimension.
+    `method` and `tolerance` apply to the labels that are not slices.
     """
-    indexes: dict[Hashable, NDArray[np.intp]] = {}
+    indexes: DimensionIndexes = {}
     masks = []
 
-    def add_indexes(dimension: Hashable, values: NDArray[np.intp]) -> None:
-        if dimension in indexes or values.ndim > 1:
+    def add_indexes(dimension: Hashable, values: NDArray[np.intp] | range) -> None:
+        if dimension in indexes or not isinstance(values, range) and values.ndim > 1:
             raise InvalidRequestError(
                 f"dimension {dimension!r} needs exactly one scalar, slice or list"
             )
-        indexes[dimension] = values
+        is_scalar = not isinstance(values, range) and values.ndim == 0
+        indexes[dimension] = int(np.asarray(values)) if is_scalar else compress_indexes(values)
 
     for name, indexer in (*positions.items(), *labels.items()):
         if isinstance(indexer, xr.DataArray | xr.Variable) and indexer.dims not in ((), (name,)):
@@ -41,14 +46,26 @@ def find_indexes(
     for name, position in positions.items():
         if name not in dataset.sizes:
             raise KeyError(f"isel names {name!r}; the dimensions are {list(dataset.sizes)}")
-        add_indexes(name, np.asarray(np.arange(dataset.sizes[name])[position]))
+        add_indexes(name, _resolve_position(name, position, dataset.sizes[name]))
     for name, label in labels.items():
         if name not in dataset.variables:
-            raise KeyError(f"sel names {name!r}; the coordinates are {list(dataset.coords)}")
-        if name in dataset.indexes:
-            add_indexes(dataset[name].dims[0], _search_index(dataset[name], label))
+            if name not in dataset.sizes:
+                raise KeyError(f"sel names {name!r}; the coordinates are {list(dataset.coords)}")
+            add_indexes(name, _resolve_position(name, label, dataset.sizes[name]))
+            continue
+        # Unlike `dataset[name]`, this loads no other coordinate.
+        coordinate = xr.DataArray(dataset.variables[name].compute(), name=name)
+        if not isinstance(label, slice) and coordinate.ndim == 1:
+            selected = _build_locator(coordinate.variable).sel(
+                {"label": _strip_dimension(label)},
+                method,
+                tolerance,
+            )
+            add_indexes(coordinate.dims[0], selected.values)
+        elif name in dataset.xindexes:
+            add_indexes(coordinate.dims[0], _search_range(coordinate, label))
         else:
-            masks.append(_build_mask(dataset[name], label))
+            masks.append(_build_mask(coordinate, label))
     for mask in _intersect_masks(masks):
         for dimension in mask.dims:
             others = [other for other in mask.dims if other != dimension]
@@ -56,68 +73,43 @@ def find_indexes(
     return indexes
 
 
-def _search_index(coordinate: xr.DataArray, label: object) -> NDArray[np.intp]:
-    """Applies `label` to a dimension coordinate like `xarray.Dataset.sel`."""
-    positions = coordinate.copy(deep=False, data=np.arange(coordinate.size))
-
-    def select(selector: object) -> NDArray[np.intp]:
-        return positions.sel({coordinate.name: selector}).values
-
-    if not isinstance(label, slice):
-        return select(label)
-    if not _needs_wrapping(coordinate, label):
-        # A range may be given in either direction, where xarray would select nothing.
-        is_bounded = label.start is not None and label.stop is not None
-        selected = select(label)
-        is_reversed = is_bounded and selected.size == 0
-        return select(slice(label.stop, label.start, label.step)) if is_reversed else selected
-    mask, eastings = _match_longitudes(coordinate.values, label)
-    selected = np.flatnonzero(mask)
-    selected = selected[np.argsort(eastings[selected], kind="stable")]
-    return selected[:: label.step]
+def _strip_dimension(indexer: object) -> object:
+    return indexer.values if isinstance(indexer, xr.DataArray | xr.Variable) else indexer
 
 
-def _needs_wrapping(coordinate: xr.DataArray, label: slice) -> bool:
-    """Returns whether `label` is a range of longitudes that a plain slice of the grid would miss.
-
-    It leaves the convention of the grid, or the grid itself wraps, as in 170, 180, -170.
-    """
-    attributes = coordinate.attrs
-    units = str(attributes.get("units", "degrees"))
-    is_longitude = (
-        units in _LONGITUDE_UNITS
-        or attributes.get("standard_name") == "longitude"
-        or (coordinate.name in ("lon", "longitude") and units.lower().startswith("deg"))
-    )
-    if not is_longitude or coordinate.size == 0:
-        return False
-    if any(bound is None or math.isinf(bound) for bound in (label.start, label.stop)):
-        return False
-    values = coordinate.values
-    if values.ndim == 1 and np.any(values[1:] > values[:-1]) and np.any(values[1:] < values[:-1]):
-        return True
-    lowest, highest = np.nanmin(values), np.nanmax(values)
-    west = -_FULL_CIRCLE_DEGREES / 2 if lowest < 0 else 0
-    east = west + _FULL_CIRCLE_DEGREES
-    return not (west <= lowest <= highest <= east and west <= label.start <= label.stop <= east)
+def _resolve_position(name: str, position: object, length: int) -> NDArray[np.intp] | range:
+    if isinstance(position, slice):
+        return range(length)[position]
+    values = np.asarray(position)
+    if values.dtype == np.bool_ and values.shape == (length,):
+        return np.flatnonzero(values)
+    if values.size and (
+        values.dtype.kind not in "iu" or not -length <= values.min() <= values.max() < length
+    ):
+        raise IndexError(
+            f"{position!r} is not an index, slice, list or mask of dimension {name!r}, "
+            f"which has length {length}"
+        )
+    return np.asarray(values.astype(np.intp) % max(length, 1))
 
 
-def _match_longitudes(values: NDArray[Any], label: slice) -> tuple[NDArray[np.bool_], NDArray[Any]]:
-    """Returns which `values` lie eastward from `label.start` to `label.stop`, and how far east."""
-    west, east = float(label.start), float(label.stop)
-    if east < west:
-        east += _FULL_CIRCLE_DEGREES * math.ceil((west - east) / _FULL_CIRCLE_DEGREES)
-    # The bounds move to each value's turn and precision, so that a value equal to one matches it.
-    precision = values.dtype if values.dtype.kind == "f" else np.dtype(float)
-    mask, eastings = np.zeros(values.shape, bool), np.zeros(values.shape)
-    turns = np.floor((values.astype(float) - west) / _FULL_CIRCLE_DEGREES)
-    # Rounding can put a value at the western bound into the previous turn.
-    for shift in ((turns + 1) * _FULL_CIRCLE_DEGREES, turns * _FULL_CIRCLE_DEGREES):
-        is_inside = values >= np.asarray(west + shift, precision)
-        is_inside &= values <= np.asarray(east + shift, precision)
-        mask |= is_inside
-        eastings = np.where(is_inside, values - shift, eastings)
-    return mask, eastings
+def _build_locator(labels: xr.Variable) -> xr.DataArray:
+    """Returns the position of each of the one-dimensional `labels`, indexed by them."""
+    coordinate = xr.Variable("label", labels.data)
+    return xr.DataArray(np.arange(labels.size), {"label": coordinate}, "label")
+
+
+def _search_range(coordinate: xr.DataArray, label: slice) -> NDArray[np.intp]:
+    """Applies `label` to a one-dimensional coordinate like xarray, but in either direction."""
+    period = _longitudes.find_period(coordinate)
+    if period and _longitudes.is_bounded(label):
+        return _longitudes.search_longitudes(coordinate, label, period)
+    _longitudes.check_direction(coordinate, label)
+    locator = _build_locator(coordinate.variable)
+    selected = locator.sel(label=label).values
+    if selected.size == 0 and label.start is not None and label.stop is not None:
+        return locator.sel(label=slice(label.stop, label.start, label.step)).values
+    return selected
 
 
 def _build_mask(coordinate: xr.DataArray, label: object) -> xr.Variable:
@@ -131,17 +123,25 @@ def _build_mask(coordinate: xr.DataArray, label: object) -> xr.Variable:
             f"coordinate {coordinate.name!r} has no index, so it needs slice(start, stop), "
             f"not {label!r}"
         )
-    values = coordinate.values
-    if _needs_wrapping(coordinate, label):
-        return xr.Variable(coordinate.dims, _match_longitudes(values, label)[0])
-    convert = np.datetime64 if values.dtype.kind == "M" else lambda bound: bound
-    start, stop = (None if bound is None else convert(bound) for bound in (label.start, label.stop))
-    if start is not None and stop is not None and stop < start:
-        start, stop = stop, start
-    mask = np.ones(values.shape, bool)
-    for bound, compare in ((start, np.greater_equal), (stop, np.less_equal)):
-        if bound is not None:
-            mask &= compare(values, bound)
+    values, period = coordinate.values, _longitudes.find_period(coordinate)
+    if period and _longitudes.is_bounded(label):
+        return xr.Variable(coordinate.dims, _longitudes.match_longitudes(values, label, period)[0])
+    mask = coordinate.notnull().values
+    if values.dtype.kind in "iuf":
+        _longitudes.check_direction(coordinate, label)
+        start, stop = label.start, label.stop
+        if start is not None and stop is not None and stop < start:
+            start, stop = stop, start
+        # A bound that was rounded to the precision of the values matches the one that it names.
+        convert = values.dtype.type if values.dtype.kind == "f" else np.asarray
+        for bound, compare in ((start, np.greater_equal), (stop, np.less_equal)):
+            if bound is not None:
+                mask &= compare(values, convert(bound))
+    else:
+        # An index of the sorted values interprets a bound such as "2020-02" as a whole period.
+        unique, positions = np.unique(values[mask], return_inverse=True)
+        selected = _search_range(xr.DataArray(unique, name=coordinate.name), label)
+        mask[mask.copy()] = np.isin(positions, selected)
     return xr.Variable(coordinate.dims, mask)
 
 

@@ -1,8 +1,7 @@
 """The file object of the filesystem, and its default cache."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from typing import Any
 
 from fsspec.caching import BaseCache, register_cache
@@ -92,28 +91,15 @@ class CepFile(AbstractBufferedFile):
 
     DEFAULT_BLOCK_SIZE = 64 * 1024
     loc: int
-    _provided_range: tuple[int, bytes] | None = None
-
-    @contextmanager
-    def provide_range(self, start: int, content: bytes) -> Iterator[None]:
-        """Answers a read of exactly `content`, which the caller has read at `start`, locally."""
-        self._provided_range = start, content
-        try:
-            yield
-        finally:
-            self._provided_range = None
 
     def read(self, length: int | None = -1) -> bytes:
         """Returns up to `length` bytes, or all bytes up to the end of the file."""
         # The inherited method formats a log message, which takes longer than a cached read.
         if self.cache is None:
             raise ValueError("I/O operation on closed file.")
-        start, provided = self.loc, self._provided_range
-        if provided is not None and provided[0] == start and len(provided[1]) == length:
-            content = provided[1]
-        else:
-            end = self.size if length is None or length < 0 else start + int(length)
-            content = self.cache._fetch(start, end) if start < end else b""
+        start = self.loc
+        end = self.size if length is None or length < 0 else start + int(length)
+        content: bytes = self.cache._fetch(start, end) if start < end else b""
         self.loc = start + len(content)
         return content
 

@@ -8,9 +8,9 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from cep._arguments import PathArgument
-from cep._strided import Indexes, StoredArray, read_stored_arrays
-from cep.client import Client
+from cep._arguments import PathArgument, build_pattern_read, split_url
+from cep._indexes import Indexes
+from cep._strided import StoredArray
 from cep.errors import InvalidRequestError
 from cep.filesystem import CepFileSystem
 
@@ -52,16 +52,11 @@ def read_array(
     if (size := client.stat(url).size) is not None and end > size:
         raise InvalidRequestError(f"the array ends at byte {end}, but {url} has {size} bytes")
     array = StoredArray.from_shape(offset, dtype, lengths, order)
-    return read_indexed(client, url, array, lengths, index)
-
-
-def read_indexed(
-    client: Client, url: str, array: StoredArray, shape: Sequence[int], index: object
-) -> NDArray[Any]:
-    """Returns `array[index]`, where `array` has `shape` and lies in the file `url`."""
-    axes, local_index = _split_index(index, shape)
-    [values] = read_stored_arrays(client, url, [(array, axes)])
-    result: NDArray[Any] = values[local_index]
+    axes, local_index = _split_index(index, lengths)
+    version, path = split_url(url)
+    read = build_pattern_read(path, array.build_patterns(axes))
+    [content] = client.binding.read_all(version, [read], True).wait()
+    result: NDArray[Any] = array.view_values(content, axes)[local_index]
     return result
 
 

@@ -1,27 +1,38 @@
-"""Reads variables and coordinate ranges of a NetCDF or Zarr dataset as one request."""
+"""Reads variables and coordinate ranges of NetCDF files or a Zarr group."""
 
-from collections.abc import Hashable, Iterable, Mapping
+# The options of `xarray.decode_cf` are passed through.
+# ruff: noqa: ANN401
+
+import glob
+import os
+import re
+from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
 from typing import Any
 
-import numpy as np
 import xarray as xr
-from numpy.typing import NDArray
 
-from cep._arguments import PathArgument
+from cep._arguments import PathArgument, join_url, split_url
+from cep._combination import open_combined_dataset
 from cep._coordinates import find_indexes
-from cep._formats import Source, open_source
+from cep._storage import ClusterStorage
+from cep._tiles import load_arrays
+from cep.errors import InvalidRequestError, PathNotFoundError
 from cep.filesystem import CepFileSystem
 
 
 def read_dataset(
-    url: str,
+    url: str | Iterable[str],
     variables: str | Iterable[str] | None = None,
     *,
     sel: Mapping[str, Any] | None = None,
     isel: Mapping[str, Any] | None = None,
+    method: str | None = None,
+    tolerance: object = None,
+    group: str | None = None,
+    concat_dim: str | None = None,
     config: PathArgument | None = None,
-    **decode_options: Any,  # noqa: ANN401
+    **decode_options: Any,
 ) -> xr.Dataset:
     """Returns `dataset[variables].sel(sel).isel(isel)` in memory.
 
@@ -29,17 +40,24 @@ def read_dataset(
     variables, and only the chunks that contain them otherwise.
 
     Args:
-        url: A NetCDF-3 file, a NetCDF-4 file or a Zarr group, as `cep://NAME@VERSION/path`.
+        url: A NetCDF file or a Zarr group, as `cep://NAME@VERSION/path`, or a glob or list of
+            several. Their coordinates determine how they are combined.
         variables: The variables to read, with their coordinates. The default is all.
         sel: A value, a list or an inclusive slice for each coordinate. A slice of longitudes runs
-            eastward modulo 360, so it may cross the boundary of the grid. Slices of curvilinear
-            coordinates select each row and column that has a point in all of them.
+            eastward modulo a full circle, so it may cross the boundary of the grid. Slices of
+            curvilinear coordinates select each row and column that has a point in all of them.
         isel: An index, a list or a slice for each of some other dimensions.
+        method: How the values and lists in `sel` match, such as `"nearest"`, as in xarray.
+        tolerance: The largest distance that `method` accepts.
+        group: The path of a group within each file. The default is the root group.
+        concat_dim: An existing or new dimension along which the files follow in their order.
         config: The cluster's configuration file. The default is `$CEP_CONFIG`.
         decode_options: The options of `xarray.decode_cf`, such as `decode_times=False`.
     """
-    with DatasetReader(url, config=config, **decode_options) as reader:
-        return reader.read(variables, sel=sel, isel=isel)
+    with DatasetReader(
+        url, group=group, concat_dim=concat_dim, config=config, **decode_options
+    ) as reader:
+        return reader.read(variables, sel=sel, isel=isel, method=method, tolerance=tolerance)
 
 
 class DatasetReader(ExitStack):
@@ -51,17 +69,20 @@ class DatasetReader(ExitStack):
 
     def __init__(
         self,
-        url: str,
+        url: str | Iterable[str],
         *,
+        group: str | None = None,
+        concat_dim: str | None = None,
         config: PathArgument | None = None,
-        **decode_options: Any,  # noqa: ANN401
+        **decode_options: Any,
     ) -> None:
         super().__init__()
-        self._decode_options = decode_options
-        with ExitStack() as stack:
-            self._source = stack.enter_context(open_source(CepFileSystem(config), url))
-            self._decoded = xr.decode_cf(self._source.dataset, **decode_options)
-            self.push(stack.pop_all())
+        filesystem = CepFileSystem(config)
+        self._storage = ClusterStorage(filesystem.client)
+        urls = expand_urls(filesystem, url)
+        self._combined = self.enter_context(
+            open_combined_dataset(self._storage, urls, group, concat_dim, decode_options)
+        )
 
     def read(
         self,
@@ -69,37 +90,41 @@ class DatasetReader(ExitStack):
         *,
         sel: Mapping[str, Any] | None = None,
         isel: Mapping[str, Any] | None = None,
+        method: str | None = None,
+        tolerance: object = None,
     ) -> xr.Dataset:
         """Returns one selection in memory, like `read_dataset`."""
-        decoded = self._decoded
-        indexes = find_indexes(decoded, sel or {}, isel or {})
-        if variables is not None:
-            decoded = decoded[[variables] if isinstance(variables, str) else list(variables)]
-        names = [name for name in decoded.variables if name not in decoded.indexes]
-        subset = _read_subset(self._source, names, indexes)
-        return xr.decode_cf(subset, **self._decode_options)[list(decoded.variables)].load()
+        indexes = find_indexes(self._combined.dataset, sel or {}, isel or {}, method, tolerance)
+        subset, requests = self._combined.select_subset(list_names(variables), indexes)
+        arrays = load_arrays(self._storage, list(requests.values()))
+        for name, values in zip(requests, arrays, strict=True):
+            subset.variables[name].data = values.reshape(subset.variables[name].shape)
+        return subset
 
 
-def _read_subset(
-    source: Source, names: list[Hashable], indexes: Mapping[Hashable, NDArray[np.intp]]
-) -> xr.Dataset:
-    """Returns the encoded dataset at `indexes`, with the variables `names` in memory."""
-    ascending = {dimension: np.unique(values) for dimension, values in indexes.items()}
-    # The copy keeps the values out of the source's own variables.
-    subset = source.dataset.isel(ascending).copy(deep=False)
-    selections = {
-        str(name): [
-            ascending.get(dimension, range(length))
-            for dimension, length in source.dataset.variables[name].sizes.items()
-        ]
-        for name in names
-        if subset.variables[name].size
-    }
-    for name, values in source.read_variables(selections).items():
-        subset.variables[name].data = values
-    reordering = {
-        dimension: np.searchsorted(ascending[dimension], values)
-        for dimension, values in indexes.items()
-        if not np.array_equal(values, ascending[dimension])
-    }
-    return subset.isel(reordering)
+def list_names(variables: str | Iterable[str] | None) -> list[str] | None:
+    """Returns the argument `variables` as a list. None stands for all variables."""
+    if variables is None:
+        return None
+    return [variables] if isinstance(variables, str) else list(variables)
+
+
+def expand_urls(filesystem: CepFileSystem, url: str | Iterable[str]) -> list[str]:
+    """Returns the paths that `url` names. The matches of a glob are sorted with 2 before 10."""
+    urls = []
+    for item in [url] if isinstance(url, str | os.PathLike) else url:
+        path = join_url(*split_url(item))
+        if not glob.has_magic(path) or filesystem.exists(path):
+            urls.append(path)
+        elif matches := filesystem.glob(path):
+            urls += sorted(matches, key=_build_natural_key)
+        else:
+            raise PathNotFoundError(f"no file matches {path}")
+    if not urls:
+        raise InvalidRequestError("url is an empty list")
+    return urls
+
+
+def _build_natural_key(path: str) -> list[str | int]:
+    parts = re.split(r"([0-9]+)", path)
+    return [int(part) if index % 2 else part for index, part in enumerate(parts)]

@@ -1,5 +1,7 @@
 """The conversion of coordinate ranges to indexes."""
 
+import random
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -8,13 +10,18 @@ from cep._coordinates import find_indexes
 from cep.errors import InvalidRequestError
 
 EASTERN, CENTERED, SHIFTED = [0, 90, 180, 270], [-180, -90, 0, 90], [20, 110, 200, 290, 370]
-UNSORTED = [0, 90, -180, -90]
+UNSORTED, CYCLIC = [0, 90, -180, -90], [0, 90, 180, 270, 360]
 
 
 @pytest.mark.parametrize(
     ("longitudes", "label", "expected"),
     [
-        (EASTERN, slice(180, 360), [180, 270]),
+        (EASTERN, slice(180, 360), [180, 270, 0]),
+        (EASTERN, slice(0, 360), EASTERN),
+        (EASTERN, slice(180, 0, -1), [180, 90, 0]),
+        (CYCLIC, slice(0, 360), CYCLIC),
+        (CYCLIC, slice(0, 90), [0, 90]),
+        (CYCLIC, slice(270, 90), [270, 360, 90]),
         (EASTERN, slice(-90, 0), [270, 0]),
         (EASTERN, slice(270, 90), [270, 0, 90]),
         (EASTERN, slice(-180, 180), [180, 270, 0, 90]),
@@ -32,25 +39,117 @@ UNSORTED = [0, 90, -180, -90]
 )
 def test_longitude_ranges(longitudes: list[float], label: slice, expected: list[float]) -> None:
     dataset = xr.Dataset(coords={"lon": np.array(longitudes, "f4")})
-    selected = dataset.isel(find_indexes(dataset, {"lon": label}, {})).lon
+    selected = dataset.lon.values[find_indexes(dataset, {"lon": label}, {})["lon"]]
     np.testing.assert_array_equal(selected, np.array(expected, "f4"))
 
 
 def test_longitudes_in_other_units_do_not_wrap() -> None:
     dataset = xr.Dataset(coords={"lon": ("lon", [0, 400, 800, 1200], {"units": "km"})})
-    assert find_indexes(dataset, {"lon": slice(300, 900)}, {})["lon"].tolist() == [1, 2]
+    assert list(find_indexes(dataset, {"lon": slice(300, 900)}, {})["lon"]) == [1, 2]
 
 
 @pytest.mark.parametrize("label", [slice(-5, 15), slice(15, -5)])
 def test_curvilinear_range_in_either_direction(label: slice) -> None:
     dataset = xr.Dataset(coords={"nav_lat": (("y", "x"), [[-20, -10], [-10, 0], [10, 20]])})
-    assert find_indexes(dataset, {"nav_lat": label}, {})["y"].tolist() == [1, 2]
+    assert list(find_indexes(dataset, {"nav_lat": label}, {})["y"]) == [1, 2]
 
 
 def test_pointwise_indexers_and_scalar_coordinates_are_rejected() -> None:
     dataset = xr.Dataset(coords={"lon": EASTERN, "depth": 500})
-    assert find_indexes(dataset, {"lon": dataset.lon[1:3]}, {})["lon"].tolist() == [1, 2]
+    assert list(find_indexes(dataset, {"lon": dataset.lon[1:3]}, {})["lon"]) == [1, 2]
     with pytest.raises(InvalidRequestError, match="pointwise"):
         find_indexes(dataset, {"lon": xr.DataArray([0, 90], dims="station")}, {})
     with pytest.raises(InvalidRequestError, match="'depth' is a scalar"):
         find_indexes(dataset, {"depth": slice(0, 200)}, {})
+
+
+def select_values(coordinate: xr.Variable, name: str, label: object) -> list[object]:
+    dataset = xr.Dataset(coords={name: coordinate})
+    [indexes] = find_indexes(dataset, {name: label}, {}).values()
+    return coordinate.values[list(indexes)].tolist()
+
+
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [
+        ("Longitude", {"units": "degrees"}),
+        ("LON", {}),
+        ("lon_rho", {}),
+        ("XC", {"units": "degrees_east"}),
+        ("XC", {"units": "degrees", "long_name": "longitude"}),
+        ("rlon", {"units": "degrees", "standard_name": "grid_longitude"}),
+    ],
+)
+def test_longitude_is_recognized(name: str, attributes: dict[str, str]) -> None:
+    coordinate = xr.Variable(name, np.arange(0, 360, 10), attributes)
+    assert select_values(coordinate, name, slice(340, 20)) == [340, 350, 0, 10, 20]
+
+
+@pytest.mark.parametrize("dimension", ["own", "column"])
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [("XC", {"units": "degrees"}), ("XC", {}), ("glamt", {}), ("phi", {}), ("a", {"units": "rad"})],
+)
+def test_reversed_slice_of_a_possible_longitude_is_rejected(
+    name: str, attributes: dict[str, str], dimension: str
+) -> None:
+    values = np.arange(0, 360, 10)
+    coordinate = xr.Variable(name if dimension == "own" else dimension, values, attributes)
+    assert select_values(coordinate, name, slice(20, 40)) == [20, 30, 40]
+    with pytest.raises(ValueError, match="could mean the values from 20.0 to 340.0"):
+        select_values(coordinate, name, slice(340, 20))
+
+
+def test_reversed_slice_of_a_descending_longitude_is_rejected() -> None:
+    coordinate = xr.Variable("lon", EASTERN[::-1])
+    assert select_values(coordinate, "lon", slice(90, 180)) == [180, 90]
+    assert select_values(coordinate, "lon", slice(-90, 90)) == [270, 0, 90]
+    with pytest.raises(ValueError, match="descending longitude"):
+        select_values(coordinate, "lon", slice(180, 90))
+
+
+@pytest.mark.parametrize(
+    ("name", "units"), [("YC", "degrees"), ("Latitude", "degrees"), ("x", "m"), ("depth", "")]
+)
+def test_other_reversed_slices_select_the_range(name: str, units: str) -> None:
+    coordinate = xr.Variable(name, np.arange(0, 90, 10), {"units": units})
+    assert select_values(coordinate, name, slice(40, 20)) == [20, 30, 40]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_longitude_ranges_match_integer_arithmetic(seed: int) -> None:
+    """All positions are in hundredths of a degree."""
+    generator = random.Random(seed)
+    step, first = generator.choice([5, 10, 25, 100]), generator.choice([0, -18000, 7300, -28000])
+    positions = np.arange(first, first + 36000, step)
+    values = generator.choice(
+        [
+            positions / 100,
+            np.arange(first / 100, first / 100 + 359.99, step / 100),
+            np.cumsum([first / 100, *[step / 100] * (len(positions) - 1)]),
+        ]
+    )
+    units, scale = generator.choice([("degrees_east", 1), ("radians", np.pi / 180)])
+    values = (values * scale).astype(generator.choice(["f4", "f8"]))
+    values = values.astype(generator.choice([values.dtype, "f8"]))
+    dimension = generator.choice(["lon", "lon", "column"])
+    dataset = xr.Dataset(coords={"lon": (dimension, values, {"units": units})})
+    for _ in range(10):
+        west, width = generator.randrange(-36000, 36000, 10), generator.randrange(0, 35900, 10)
+        east = west + width - generator.choice([0, 36000])
+        eastings = (positions - west) % 36000
+        expected = np.flatnonzero(eastings <= width)
+        if dimension == "lon":
+            expected = expected[np.argsort(eastings[expected])]
+        label = slice(west / 100 * scale, east / 100 * scale)
+        assert list(find_indexes(dataset, {"lon": label}, {})[dimension]) == expected.tolist()
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_partial_dates_without_an_index_cover_their_periods(calendar: str) -> None:
+    times = xr.date_range("2020-01-01", periods=100, calendar=calendar)
+    coordinate, expected_count = xr.Variable("step", times), 60 if calendar == "standard" else 59
+    for label in (slice("2020-01", "2020-02"), slice("2020-02-15", "2020-01")):
+        count = len(select_values(coordinate, "time", label))
+        assert count == (expected_count if label.start == "2020-01" else 46)
+    assert select_values(coordinate, "time", slice("2021", "2022")) == []

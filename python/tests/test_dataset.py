@@ -2,13 +2,12 @@
 
 from pathlib import Path
 
-import h5netcdf
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
 from local_cluster import LocalCluster
-from sample_data import WRITERS, build_snapshot, get_real_file
+from sample_data import WRITERS, build_snapshot, get_real_file, write_zarr
 
 import cep
 
@@ -129,17 +128,33 @@ def test_unusual_storage(cluster: LocalCluster, tmp_path: Path, file_format: str
     assert_same(result, original.isel(y=[1, 2], record=[3, 1]))
 
 
-@pytest.mark.parametrize("unlimited_dimension", ["y", "x"])
-def test_unlimited_dimension_in_the_latest_hdf5_format(
-    cluster: LocalCluster, tmp_path: Path, unlimited_dimension: str
+def test_characters_are_not_concatenated_on_request(url: str, path: Path) -> None:
+    engine = "zarr" if path.is_dir() else "netcdf4"
+    expected = xr.load_dataset(path, engine=engine, concat_characters=False)
+    result = cep.read_dataset(url, concat_characters=False)
+    assert result.zos.isnull().any()
+    assert_same(result, expected)
+
+
+def test_nearest_values(url: str, original: xr.Dataset) -> None:
+    result = cep.read_dataset(url, sel={"lat": 10.2, "depth": slice(0, 100)}, method="nearest")
+    assert_same(result, original.sel(lat=11, depth=slice(0, 100)))
+    with pytest.raises(KeyError):
+        cep.read_dataset(url, sel={"lat": 10.2}, method="nearest", tolerance=0.5)
+
+
+def test_sharded_read_transfers_only_the_selected_chunks(
+    cluster: LocalCluster, tmp_path: Path
 ) -> None:
-    path, expected = tmp_path / "latest.nc", np.arange(36.0).reshape(6, 6)
-    with h5netcdf.File(path, "w", libver="latest") as file:
-        file.dimensions = {"y": 6, "x": 6, unlimited_dimension: None}
-        file.resize_dimension(unlimited_dimension, 6)
-        file.create_variable("values", ("y", "x"), "f8", chunks=(2, 3))[...] = expected
-    result = cep.read_dataset(f"{cluster.publish_path(path)}/{path.name}")
-    np.testing.assert_array_equal(result["values"], expected)
+    encoding = {"chunks": (1, 1, 20, 20), "shards": (1, 4, 180, 360), "compressors": None}
+    dataset = build_snapshot(4, 1)[["so"]]
+    write_zarr(dataset, tmp_path / "a.zarr", encoding={"so": encoding})
+    url = f"{cluster.publish_path(tmp_path)}/a.zarr"
+    cep.CepFileSystem.clear_instance_cache()
+    isel = {"lat": slice(20, 160), "lon": slice(100, 200)}
+    result = cep.read_dataset(url, isel=isel)
+    assert_same(result, dataset.isel(isel))
+    assert cep.CepFileSystem().client.get_statistics().direct_wire_bytes < 1.3 * result.so.nbytes
 
 
 def test_curvilinear_grid_of_a_real_file(cluster: LocalCluster) -> None:

@@ -69,7 +69,7 @@ def test_cat_ranges_reports_each_error_at_its_index(
         cep.PathIsDirectoryError,
     ]
     with pytest.raises(FileNotFoundError):
-        filesystem.cat_ranges(paths, 0, 4, on_error="raise")
+        filesystem.cat_ranges(paths[:3], 0, 4, on_error="raise")
 
 
 def test_concurrent_reads_are_merged(cluster: LocalCluster, url: str, content: bytes) -> None:

@@ -1,157 +1,335 @@
-"""NetCDF-4: h5py locates the chunks, and decodes those that pass through filters.
+"""NetCDF-4: h5netcdf reads the metadata, and h5py locates the chunks and applies their filters.
 
 A contiguous variable counts as one chunk. Of a chunk without filters, only the selected elements
 are transferred.
 """
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from typing import Any, NamedTuple
+import bisect
+import math
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from functools import cached_property, partial
+from typing import Any, NamedTuple, TypeAlias
 
+import h5netcdf
 import h5py
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from cep._file import CepFile
-from cep._formats import METADATA_BLOCK_BYTES, Selections
-from cep._formats.chunks import ChunkSelection, split_by_chunk
-from cep._strided import Indexes, StoredArray, convert_to_native_order, read_stored_arrays
+from cep._formats import EncodedArray, EncodedDataset, ReadPlan, Selection
+from cep._indexes import (
+    ChunkSelection,
+    build_outer_indexer,
+    compress_indexes,
+    convert_to_indexer,
+    shift_indexes,
+    split_by_chunk,
+)
+from cep._storage import Read, Storage, StorageFile
+from cep._strided import StoredArray
 from cep.errors import InvalidRequestError
-from cep.filesystem import CepFileSystem
 
 # NetCDF stores a variable under this prefix if it has the name of another dimension.
 _NON_COORDINATE_PREFIX = "_nc4_non_coord_"
-_BYTE = np.dtype(np.uint8)
+# The constants `NC_FILL_*` of netcdf.h. Other types default to zero bytes.
+_DEFAULT_FILL_VALUES = {
+    "i1": -127,
+    "u1": 255,
+    "i2": -32767,
+    "u2": 65535,
+    "i4": -2147483647,
+    "u4": 4294967295,
+    "i8": -9223372036854775806,
+    "u8": 18446744073709551614,
+    "f4": 9.9692099683868690e36,
+    "f8": 9.9692099683868690e36,
+}
+# A selection is divided within an unfiltered chunk only if that has more elements than this.
+_MAX_UNDIVIDED_ELEMENT_COUNT = 1 << 18
+
+_GridIndex: TypeAlias = tuple[int, ...]
 
 
-class _ChunkRead(NamedTuple):
-    """The transfer of one chunk's selected elements, or of all its bytes if it is filtered."""
-
-    name: str
-    variable: h5py.Dataset
-    chunk: ChunkSelection
-    is_filtered: bool
-    array: StoredArray
-    axes: Sequence[Indexes]
+class _Location(NamedTuple):
+    offset: int
+    length: int
 
 
-class _NetCdf4Source:
-    def __init__(self, file: CepFile, root: h5py.File, dataset: xr.Dataset) -> None:
-        self._file, self._root, self.dataset = file, root, dataset
+class _NetCdf4Array(EncodedArray):
+    """A variable, whose HDF5 dataset may be shorter than its unlimited dimensions."""
 
-    def read_variables(self, selections: Selections) -> dict[str, NDArray[Any]]:
-        outputs: dict[str, NDArray[Any]] = {}
-        reads: list[_ChunkRead] = []
-        for name, axes in selections.items():
-            variable = self._find_variable(name)
-            if variable is not None:
-                shape = [len(indexes) for indexes in axes]
-                outputs[name] = np.empty(shape, variable.dtype.newbyteorder("="))
-                reads += _plan_reads(name, variable, axes, outputs[name])
-        requests = [(read.array, read.axes) for read in reads]
-        results = read_stored_arrays(self._file.fs.client, self._file.path, requests)
-        for read, values in zip(reads, results, strict=True):
-            if read.is_filtered:
-                values = self._decode_chunk(read, values.tobytes())
-            if values.shape == outputs[read.name].shape:
-                outputs[read.name] = convert_to_native_order(values)
-            else:
-                outputs[read.name][read.chunk.destination] = values
-        return outputs
+    def __init__(
+        self,
+        storage: Storage,
+        url: str,
+        file: StorageFile,
+        dataset: h5py.Dataset,
+        variable: xr.Variable,
+    ) -> None:
+        super().__init__(storage, variable.shape, variable.dtype)
+        self._url, self._file, self._dataset, self._variable = url, file, dataset, variable
+        self._properties = dataset.id.get_create_plist()
+        self._is_filtered = self._properties.get_nfilters() > 0
+        self._locations: dict[_GridIndex, _Location | None] = {}
+        if (chunk_shape := dataset.chunks) and (
+            self._is_filtered or math.prod(chunk_shape) <= _MAX_UNDIVIDED_ELEMENT_COUNT
+        ):
+            self.chunk_shape = chunk_shape
 
-    def _find_variable(self, name: str) -> h5py.Dataset | None:
-        """Returns the variable `name` if its stored bytes are plain numbers in this file."""
-        prefixed_name = _NON_COORDINATE_PREFIX + name
-        variable = self._root[prefixed_name if prefixed_name in self._root else name]
+    def plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
+        self._check_storage()
+        stored_selections = [
+            [
+                indexes[: bisect.bisect_left(indexes, length)]
+                for indexes, length in zip(selection, self._dataset.shape, strict=True)
+            ]
+            for selection in selections
+        ]
+        if self._is_locatable:
+            chunk_shape = self._dataset.chunks or self._dataset.shape
+            chunks = [list(split_by_chunk(axes, chunk_shape)) for axes in stored_selections]
+            self._locate_chunks({chunk.grid_index for group in chunks for chunk in group})
+            plans = list(map(self._plan_chunk_reads, stored_selections, chunks))
+        else:
+            plans = [ReadPlan([], partial(self._read_with_h5py, s)) for s in stored_selections]
+        return list(map(self._pad_values, plans, selections))
+
+    def _check_storage(self) -> None:
+        """Refuses values that h5py would take from the wrong file, or that it cannot decode."""
+        name = f"variable {self._dataset.name!r} of {self._url}"
+        if self._properties.get_layout() == h5py.h5d.VIRTUAL:
+            raise InvalidRequestError(f"{name} is an HDF5 virtual dataset; read its source files")
+        if self._properties.get_external_count():
+            raise InvalidRequestError(
+                f"{name} has HDF5 external storage; read that file with read_array"
+            )
+        for index in range(self._properties.get_nfilters()):
+            code = self._properties.get_filter(index)[0]
+            if not h5py.h5z.filter_avail(code):
+                with suppress(ImportError):
+                    import hdf5plugin  # noqa: F401
+            if not h5py.h5z.filter_avail(code):
+                raise InvalidRequestError(
+                    f"{name} needs the HDF5 filter {code}; install hdf5plugin, or set "
+                    "HDF5_PLUGIN_PATH to a directory with that filter"
+                )
+
+    @cached_property
+    def _is_locatable(self) -> bool:
+        """Whether the stored bytes are plain values, at offsets that h5py reports correctly."""
+        dataset = self._dataset
+        stored_type = dataset.id.get_type()
         is_plain = (
-            variable.shape == self.dataset.variables[name].shape
-            and variable.dtype.kind in "iuf"
-            and variable.id.get_type() == h5py.h5t.py_create(variable.dtype)
-            and variable.file == self._root
-            and self._root.userblock_size == 0
-            and (variable.chunks is not None or variable.id.get_offset() is not None)
-            and not _may_have_permuted_index(variable)
+            dataset.dtype == "S1"
+            if dataset.dtype.kind not in "iuf"
+            else stored_type == h5py.h5t.py_create(dataset.dtype, logical=True)
         )
-        return variable if is_plain else None
+        # The format of HDF5 1.10 orders the chunks by their only unlimited axis, and h5py's
+        # iteration does not undo that permutation.
+        may_be_permuted = dataset.maxshape.count(None) == 1 and dataset.maxshape[0] is not None
+        return bool(
+            is_plain
+            and not may_be_permuted
+            and dataset.file.userblock_size == 0
+            and self._properties.get_layout() != h5py.h5d.COMPACT
+        )
 
-    def _decode_chunk(self, read: _ChunkRead, content: bytes) -> NDArray[Any]:
-        """Returns the selected elements of a filtered chunk, whose bytes are `content`."""
-        origin = np.multiply(read.chunk.grid_index, read.variable.chunks)
-        local_indexes = read.chunk.local_indexes
-        box = tuple(
-            slice(start + indexes[0], start + indexes[-1] + 1)
-            for start, indexes in zip(origin, local_indexes, strict=True)
-        )
-        with self._file.provide_range(read.array.offset, content):
-            values: NDArray[Any] = read.variable[box]
-        for axis, indexes in enumerate(local_indexes):
-            if len(indexes) != values.shape[axis]:
-                values = values.take(indexes - indexes[0], axis)
-        return values
+    @cached_property
+    def _fill_value(self) -> object:
+        """What netCDF-C returns for a record that was never written."""
+        if self._properties.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED:
+            value = self._dataset.fillvalue
+            return value.decode() if self._is_text and isinstance(value, bytes) else value
+        default = "" if self._is_text else np.zeros((), self.dtype)
+        default_value = _DEFAULT_FILL_VALUES.get(self.dtype.str[1:], default)
+        return self._variable.attrs.get("_FillValue", default_value)
+
+    @cached_property
+    def _is_text(self) -> bool:
+        return h5py.check_vlen_dtype(self._dataset.dtype) in (str, bytes)
+
+    def _create_output(self, selection: Selection) -> NDArray[Any]:
+        """Returns the values of `selection` within the dataset if no chunk of it is stored."""
+        is_never_filled = self._properties.get_fill_time() == h5py.h5d.FILL_TIME_NEVER
+        value = self._fill_value if is_never_filled else self._dataset.fillvalue
+        return np.full(list(map(len, selection)), value, self.dtype)
+
+    def _pad_values(self, plan: ReadPlan, selection: Selection) -> ReadPlan:
+        """Extends the values of `plan` to those of `selection` that lie beyond the dataset."""
+        shape = tuple(map(len, selection))
+
+        def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
+            values = plan.extract_values(results)
+            if values.shape == shape:
+                return values
+            output = np.full(shape, self._fill_value, self.dtype)
+            output[tuple(map(slice, values.shape))] = values
+            return output
+
+        return ReadPlan(plan.reads, extract_values)
+
+    def _read_with_h5py(self, selection: Selection, _results: object = None) -> NDArray[Any]:
+        """Reads the smallest strided box around `selection`, and returns the selected elements."""
+        shape = list(map(len, selection))
+        if 0 in shape:
+            return np.empty(shape, self.dtype)
+        axes = list(map(compress_indexes, selection))
+        box = [i if isinstance(i, range) else range(i[0], i[-1] + 1) for i in axes]
+        if self.dtype.kind in "iuf":
+            values = self._create_output(box)
+            # With filling off, HDF5 leaves the destination of a chunk that is not stored unchanged.
+            self._dataset.read_direct(values, tuple(map(convert_to_indexer, box)))
+        else:
+            dataset = self._dataset.asstr() if self._is_text else self._dataset
+            values = np.asarray(dataset[(*map(convert_to_indexer, box), ...)], self.dtype)
+        offsets = [range(len(i)) if isinstance(i, range) else i - i[0] for i in axes]
+        return np.asarray(values[build_outer_indexer(offsets)])
+
+    def _plan_chunk_reads(self, selection: Selection, chunks: list[ChunkSelection]) -> ReadPlan:
+        located = [(c, location) for c in chunks if (location := self._locations[c.grid_index])]
+        chunk_shape, dtype = self._dataset.chunks or self._dataset.shape, self._dataset.dtype
+        reads = []
+        for chunk, (offset, length) in located:
+            array = StoredArray.from_shape(offset, dtype, chunk_shape)
+            patterns = (
+                [[offset, length]]
+                if self._is_filtered
+                else array.build_patterns(chunk.local_indexes)
+            )
+            reads.append(Read(self._url, patterns))
+
+        def extract_chunk(index: int, content: bytes) -> NDArray[Any]:
+            chunk, location = located[index]
+            if not self._is_filtered:
+                return np.frombuffer(content, dtype).reshape(list(map(len, chunk.local_indexes)))
+            origin = [i * length for i, length in zip(chunk.grid_index, chunk_shape, strict=True)]
+            with self._file.provide_range(location.offset, content):
+                return self._read_with_h5py(list(map(shift_indexes, chunk.local_indexes, origin)))
+
+        def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
+            if len(chunks) == len(located) == 1:
+                return extract_chunk(0, results[0])
+            output = (
+                np.empty(list(map(len, selection)), self.dtype)
+                if len(chunks) == len(located)
+                else self._create_output(selection)
+            )
+            for index, content in enumerate(results):
+                output[located[index][0].destination] = extract_chunk(index, content)
+            return output
+
+        return ReadPlan(reads, extract_values)
+
+    def _locate_chunks(self, grid_indexes: set[_GridIndex]) -> None:
+        """Adds each of `grid_indexes` to `_locations`, with None if the chunk is not stored."""
+        dataset, chunk_shape = self._dataset, self._dataset.chunks
+        unknown = grid_indexes - self._locations.keys()
+        if not unknown:
+            return
+        if chunk_shape is None:
+            offset = dataset.id.get_offset()
+            location = None if offset is None else _Location(offset, dataset.nbytes)
+            self._locations.update(dict.fromkeys(unknown, location))
+            return
+        origins = {tuple(map(int.__mul__, index, chunk_shape)): index for index in unknown}
+
+        def visit_chunk(chunk: h5py.h5d.StoreInfo) -> bool | None:
+            if chunk.chunk_offset in origins:
+                location = _Location(chunk.byte_offset, chunk.size)
+                self._locations[origins.pop(chunk.chunk_offset)] = location
+            # Any value but None ends the iteration.
+            return not origins or None
+
+        # A lookup by coordinates scans the index once per chunk.
+        if _has_chunk_iteration():
+            dataset.id.chunk_iter(visit_chunk)
+        else:
+            for origin in list(origins):
+                visit_chunk(dataset.id.get_chunk_info_by_coord(origin))
+        self._locations.update(dict.fromkeys(origins.values()))
 
 
 @contextmanager
-def open_netcdf4(filesystem: CepFileSystem, url: str) -> Iterator[_NetCdf4Source]:
-    """Opens the root group of a NetCDF-4 file."""
-    with filesystem.open(url, block_size=METADATA_BLOCK_BYTES) as file:
-        try:
-            root = h5py.File(file, "r")
-        except OSError as error:
-            if type(error) is not OSError:
-                raise
-            raise InvalidRequestError(f"{url} is not a NetCDF file: {error}") from None
-        with root:
-            file.seek(0)
-            with xr.open_dataset(file, engine="h5netcdf", decode_cf=False, cache=False) as dataset:
-                yield _NetCdf4Source(file, root, dataset)
+def open_netcdf4(
+    storage: Storage, url: str, file: StorageFile, group_path: str
+) -> Iterator[EncodedDataset]:
+    """Opens one group of `file`, which is at `url`."""
+    try:
+        # Each chunk is decoded once per read, so a chunk cache would only take memory.
+        root = h5py.File(file, "r", rdcc_nbytes=0)
+    except OSError as error:
+        if type(error) is not OSError:
+            raise
+        raise InvalidRequestError(f"{url} is not a NetCDF file: {error}") from None
+    with root:
+        group = _open_group(root, url, group_path)
+        with h5netcdf.File(file, "r", decode_vlen_strings=True, phony_dims="access") as netcdf_file:
+            store = xr.backends.H5NetCDFStore(netcdf_file, group=group_path or None, mode="r")
+            variables, attributes = store.load()  # type: ignore[no-untyped-call]
+            encoding = store.get_encoding()  # type: ignore[no-untyped-call]
+        arrays: dict[Hashable, EncodedArray] = {}
+        for name, variable in variables.items():
+            prefixed_name = _NON_COORDINATE_PREFIX + name
+            dataset = group[prefixed_name if prefixed_name in group else name]
+            arrays[name] = _NetCdf4Array(storage, url, file, dataset, variable)
+            variable.encoding["source"] = f"cep://{url}"
+            variable.attrs = _decode_attributes(variable.attrs)
+        yield EncodedDataset(variables, arrays, _decode_attributes(attributes), encoding)
 
 
-def _may_have_permuted_index(variable: h5py.Dataset) -> bool:
-    """Returns whether `chunk_iter` may report wrong coordinates.
-
-    The file format of HDF5 1.10 orders the chunks by their only unlimited axis, and the iteration
-    does not undo that permutation.
-    """
-    return variable.maxshape.count(None) == 1 and variable.maxshape[0] is not None
-
-
-def _plan_reads(
-    name: str, variable: h5py.Dataset, axes: Sequence[Indexes], output: NDArray[Any]
-) -> Iterator[_ChunkRead]:
-    """Yields a read for each stored chunk, and writes the fill value for each other one."""
-    chunk_shape = variable.chunks or variable.shape
-    is_filtered = variable.id.get_create_plist().get_nfilters() > 0
-    chunks = list(split_by_chunk(axes, chunk_shape))
-    origins = [tuple(np.multiply(chunk.grid_index, chunk_shape).tolist()) for chunk in chunks]
-    locations = _locate_chunks(variable, set(origins))
-    for chunk, origin in zip(chunks, origins, strict=True):
-        if origin not in locations:
-            output[chunk.destination] = variable.fillvalue
-            continue
-        offset, length = locations[origin]
-        if is_filtered:
-            array = StoredArray.from_shape(offset, _BYTE, [length])
-            yield _ChunkRead(name, variable, chunk, True, array, [range(length)])
-        else:
-            array = StoredArray.from_shape(offset, variable.dtype, chunk_shape)
-            yield _ChunkRead(name, variable, chunk, False, array, chunk.local_indexes)
+def _decode_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
+    """Decodes text as UTF-8, like netCDF4. h5netcdf takes text of type `char` for ASCII."""
+    return {
+        name: value.encode(errors="surrogateescape").decode(errors="replace")
+        if isinstance(value, str)
+        else value
+        for name, value in attributes.items()
+    }
 
 
-def _locate_chunks(
-    variable: h5py.Dataset, origins: set[tuple[int, ...]]
-) -> dict[tuple[int, ...], tuple[int, int]]:
-    """Returns the offset and length of each stored chunk that starts at one of `origins`."""
-    if variable.chunks is None:
-        return dict.fromkeys(origins, (variable.id.get_offset(), variable.nbytes))
-    locations = {}
+def _open_group(root: h5py.File, url: str, path: str) -> h5py.Group:
+    """Returns the group at `path`, after checking each group that h5netcdf will scan."""
+    group = root
+    _check_members(group, url)
+    for name in filter(None, path.split("/")):
+        if not isinstance(group := group.get(name), h5py.Group):
+            raise InvalidRequestError(f"{url} has no group {path!r}")
+        _check_members(group, url)
+    return group
 
-    def visit_chunk(chunk: h5py.h5d.StoreInfo) -> bool | None:
-        if chunk.chunk_offset in origins:
-            locations[chunk.chunk_offset] = (chunk.byte_offset, chunk.size)
-        # Any value but None ends the iteration.
-        return len(locations) == len(origins) or None
 
-    # A lookup by coordinates would scan the index once per chunk.
-    variable.id.chunk_iter(visit_chunk)
-    return locations
+def _check_members(group: h5py.Group, url: str) -> None:
+    """Refuses a member whose metadata is in another file, for which HDF5 would open this one."""
+
+    def find_external_link(name: bytes, link: h5py.h5l.LinkInfo) -> bytes | None:
+        return name if link.type == h5py.h5l.TYPE_EXTERNAL else None
+
+    links = {name: group.get(name, getlink=True) for name in group}
+    # A soft link can lead to an external link anywhere in the file.
+    if not all(isinstance(link, h5py.HardLink) for link in links.values()) and (
+        link_name := group.file.id.links.visit(find_external_link, info=True)
+    ):
+        raise InvalidRequestError(
+            f"{url} has the HDF5 external link {link_name.decode()!r}; read its target file"
+        )
+    for name in links:
+        member = h5py.h5o.open(group.id, name.encode())
+        if isinstance(member, h5py.h5d.DatasetID) and _has_unlimited_mapping(member):
+            raise InvalidRequestError(
+                f"variable {name!r} of {url} is an HDF5 virtual dataset; read its source files"
+            )
+
+
+def _has_unlimited_mapping(dataset: h5py.h5d.DatasetID) -> bool:
+    """Returns whether `dataset` is virtual, with a shape that can depend on its source files."""
+    properties = dataset.get_create_plist()
+    return properties.get_layout() == h5py.h5d.VIRTUAL and any(
+        h5py.h5s.UNLIMITED in properties.get_virtual_vspace(index).get_simple_extent_dims(True)
+        for index in range(properties.get_virtual_count())
+    )
+
+
+def _has_chunk_iteration() -> bool:
+    """Returns False for an h5py that was built with HDF5 before 1.10.10 or 1.12.3."""
+    return hasattr(h5py.h5d.DatasetID, "chunk_iter")

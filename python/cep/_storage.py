@@ -1,0 +1,161 @@
+"""Where the readers of dataset formats get their bytes. A URL here has no protocol."""
+
+import asyncio
+import io
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import contextmanager
+from typing import NamedTuple, Protocol
+
+from fsspec.asyn import get_loop
+
+from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
+from cep._asyncio import run_operation
+from cep._file import SmallReadCache
+from cep.client import Client
+
+# Metadata lies in many small pieces, and larger blocks would mostly transfer unselected data.
+_METADATA_BLOCK_BYTES = 8 * 1024
+
+
+class Read(NamedTuple):
+    """The union of `patterns` in a file, or without patterns its `content[start:end]`."""
+
+    url: str
+    patterns: list[list[int]] | None = None
+    start: int | None = None
+    end: int | None = None
+
+
+class StorageFile(io.RawIOBase):
+    """A seekable, read-only file of `size` bytes, whose ranges come from `fetch_range`."""
+
+    def __init__(self, fetch_range: Callable[[int, int], bytes], size: int) -> None:
+        self._fetch_range, self.size = fetch_range, size
+        self._position = 0
+        self._provided_range: tuple[int, bytes] | None = None
+
+    @contextmanager
+    def provide_range(self, start: int, content: bytes) -> Iterator[None]:
+        """Answers a read of exactly `content`, which the caller has read at `start`, locally."""
+        self._provided_range = start, content
+        try:
+            yield
+        finally:
+            self._provided_range = None
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._position
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._position = (0, self._position, self.size)[whence] + offset
+        return self._position
+
+    def read(self, size: int = -1) -> bytes:
+        start, provided = self._position, self._provided_range
+        end = self.size if size < 0 else min(start + size, self.size)
+        if provided is not None and provided[0] == start and len(provided[1]) == size:
+            content = provided[1]
+        else:
+            content = self._fetch_range(start, end) if start < end else b""
+        self._position += len(content)
+        return content
+
+    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
+        content = self.read(len(buffer))
+        memoryview(buffer)[: len(content)] = content
+        return len(content)
+
+
+class Storage(Protocol):
+    """The files of a cluster, or the parts of them that a download has."""
+
+    def get_size(self, url: str) -> int | None:
+        """Returns None for a directory, and raises `PathNotFoundError` for an absent path."""
+
+    def list_directory(self, url: str) -> list[str]:
+        """Returns the names of the children of a directory."""
+
+    def open_file(self, url: str) -> StorageFile:
+        """Opens a file for small reads."""
+
+    async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
+        """Returns the result of each read. It is None for a slice of an absent file."""
+
+
+class ClusterStorage:
+    """Reads from a cluster, with one request for each version."""
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+
+    def get_size(self, url: str) -> int | None:
+        return self.client.stat(url).size
+
+    def list_directory(self, url: str) -> list[str]:
+        return [entry.url.rpartition("/")[2] for entry in self.client.list_directory(url)]
+
+    def read_range(self, url: str, start: int, end: int) -> bytes:
+        return self.client.read(url, start, end)
+
+    def open_file(self, url: str) -> StorageFile:
+        size = self.get_size(url) or 0
+        cache = SmallReadCache(
+            _METADATA_BLOCK_BYTES, lambda start, end: self.read_range(url, start, end), size
+        )
+        return StorageFile(cache._fetch, size)
+
+    async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
+        batches: dict[str, dict[int, NativeRead]] = defaultdict(dict)
+        for index, read in enumerate(reads):
+            version, path = split_url(read.url)
+            batches[version][index] = (
+                build_slice_read(path, read.start, read.end)
+                if read.patterns is None
+                else build_pattern_read(path, read.patterns)
+            )
+        results: list[bytes | None] = [None] * len(reads)
+
+        async def read_batch(version: str, batch: dict[int, NativeRead]) -> None:
+            binding, values = self.client.binding, list(batch.values())
+            may_be_absent = any(reads[index].patterns is None for index in batch)
+            operation = (
+                binding.read_many(version, values)
+                if may_be_absent
+                else binding.read_all(version, values, False)
+            )
+            for index, result in zip(batch, await run_operation(operation), strict=True):
+                if isinstance(result, bytes):
+                    results[index] = result
+                elif reads[index].patterns is not None or not isinstance(
+                    result, FileNotFoundError | IsADirectoryError
+                ):
+                    raise result
+
+        await asyncio.gather(*(read_batch(*batch) for batch in batches.items()))
+        return results
+
+
+@contextmanager
+def start_reads(storage: Storage, reads: Sequence[Read]) -> Iterator[Future[list[bytes | None]]]:
+    """Runs `reads` in the background, and cancels them on exit."""
+    future = asyncio.run_coroutine_threadsafe(storage.read_many(reads), get_loop())
+    try:
+        yield future
+    finally:
+        future.cancel()
+
+
+def execute_reads(storage: Storage, reads: Sequence[Read]) -> list[bytes | None]:
+    """Returns the results of `reads`. `KeyboardInterrupt` cancels them."""
+    if not reads:
+        return []
+    with start_reads(storage, reads) as future:
+        return future.result()

@@ -1,0 +1,321 @@
+"""Loads selections of decoded variables, whose values lie in one or several files.
+
+A selection is divided into blocks, which xarray decodes one at a time. The blocks arrive in
+batches, each as one request, so the memory beyond the result is a small fraction of it.
+"""
+
+import bisect
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
+from typing import Any, NamedTuple
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray.backends import BackendArray
+from xarray.core import indexing
+
+from cep._formats import EncodedArray, ReadPlan, Selection, expand_key
+from cep._indexes import (
+    Indexes,
+    build_outer_indexer,
+    compress_indexes,
+    convert_to_indexer,
+    find_chunk_starts,
+    shift_indexes,
+)
+from cep._storage import Storage, start_reads
+from cep.errors import InvalidRequestError
+
+# A read of up to this size is one batch, and one block for each file of each variable.
+_MAX_UNDIVIDED_BYTES = 32 << 20
+# A larger one has about this many of each. A batch takes up to three times its size in memory.
+_BATCH_COUNT, _BLOCK_COUNT = 20, 80
+
+
+class Tile(NamedTuple):
+    """The part of a variable that one file has.
+
+    `extent` is its range on each axis of the whole variable, and `origin` the index there of the
+    file's first element. The file may lack the leading axes of the whole variable.
+    """
+
+    url: str
+    decoded: xr.Variable
+    encoded: EncodedArray | None
+    """The source of `decoded`, or None if that is in memory."""
+    origin: tuple[int, ...]
+    extent: tuple[range, ...]
+
+
+class TiledArray(BackendArray):
+    """The decoded values of a variable. They load on demand."""
+
+    def __init__(
+        self,
+        storage: Storage,
+        name: str,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+        tiles: list[Tile],
+    ) -> None:
+        self.storage, self.name, self.tiles = storage, name, tiles
+        self.shape, self.dtype = shape, dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+        if isinstance(key, indexing.VectorizedIndexer):
+            support = indexing.IndexingSupport.OUTER
+            return np.asarray(
+                indexing.explicit_indexing_adapter(key, self.shape, support, self._read_values)
+            )
+        return self._read_values(key.tuple)
+
+    def _read_values(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        axes, shape = expand_key(key, self.shape)
+        return load_arrays(self.storage, [(self, axes)])[0].reshape(shape)
+
+
+class _Axis:
+    """The requested indexes of one axis, which may be in any order and repeat."""
+
+    def __init__(self, requested: Indexes) -> None:
+        requested = compress_indexes(requested)
+        self.length = len(requested)
+        self.ascending: Indexes
+        # For each requested index, its position in `ascending`.
+        self._positions: Indexes
+        if isinstance(requested, range):
+            direction = 1 if requested.step > 0 else -1
+            self.ascending = requested[::direction]
+            self._positions = range(self.length)[::direction]
+        else:
+            unique, positions = np.unique(requested, return_inverse=True)
+            self.ascending, self._positions = compress_indexes(unique), compress_indexes(positions)
+
+    def find_span(self, extent: range) -> range:
+        """Returns the positions in `ascending` of the indexes in `extent`."""
+        return range(*(bisect.bisect_left(self.ascending, i) for i in (extent.start, extent.stop)))
+
+    def map_span(self, span: range) -> tuple[Indexes, Indexes]:
+        """Returns where the result uses `span`, and which of its elements it uses there."""
+        if isinstance(self._positions, range):
+            return self._positions[span.start : span.stop], range(len(span))
+        targets = np.flatnonzero((span.start <= self._positions) & (self._positions < span.stop))
+        return compress_indexes(targets), compress_indexes(self._positions[targets] - span.start)
+
+
+class _Result:
+    """The values of one selection, while its blocks arrive."""
+
+    def __init__(self, array: TiledArray, axes: Sequence[Indexes]) -> None:
+        self.array, self.axes = array, list(map(_Axis, axes))
+        self.shape = tuple(axis.length for axis in self.axes)
+        self.values: NDArray[Any] | None = None
+        spans = (tuple(map(_Axis.find_span, self.axes, tile.extent)) for tile in array.tiles)
+        self.tiles = [
+            (tile, tile_spans)
+            for tile, tile_spans in zip(array.tiles, spans, strict=True)
+            if all(tile_spans)
+        ]
+        has_overlap = 0 not in self.shape and self._check_coverage()
+        self._is_written = np.zeros(self.shape, bool) if has_overlap else None
+
+    def _check_coverage(self) -> bool:
+        """Fails if no tile has some selected element. Returns whether several tiles have one."""
+        edges = [
+            sorted(
+                {0, len(axis.ascending)}.union(*((s[i].start, s[i].stop) for _, s in self.tiles))
+            )
+            for i, axis in enumerate(self.axes)
+        ]
+        counts = np.zeros([len(axis_edges) - 1 for axis_edges in edges], int)
+        for _, spans in self.tiles:
+            cells = (
+                slice(bisect.bisect_left(e, span.start), bisect.bisect_left(e, span.stop))
+                for e, span in zip(edges, spans, strict=True)
+            )
+            counts[tuple(cells)] += 1
+        if counts.min() == 0:
+            cell = np.unravel_index(counts.argmin(), counts.shape)
+            index = [int(a.ascending[e[i]]) for a, e, i in zip(self.axes, edges, cell, strict=True)]
+            raise InvalidRequestError(f"no file has variable {self.array.name!r} at index {index}")
+        return bool(counts.max() > 1)
+
+    def write_block(self, url: str, spans: Sequence[range], values: NDArray[Any]) -> None:
+        """Stores the `values` that the file `url` has for `spans`."""
+        if self.values is None:
+            # xarray predicts the type of decoded times from the first and the last one only.
+            dtype = values.dtype if len(self.array.tiles) == 1 else self.array.dtype
+            self.values = np.empty(self.shape, dtype)
+        find_common_dtype(self.array.name, [self.values.dtype, values.dtype])
+        mappings = list(map(_Axis.map_span, self.axes, spans))
+        values = values.reshape(list(map(len, spans)))
+        for axis, (_, sources) in enumerate(mappings):
+            if not isinstance(sources, range):
+                values = values.take(sources, axis)
+            else:
+                values = values[(*[slice(None)] * axis, convert_to_indexer(sources), ...)]
+        target = build_outer_indexer([targets for targets, _ in mappings])
+        if self._is_written is not None:
+            old, new = (part[self._is_written[target]] for part in (self.values[target], values))
+            if not xr.DataArray(old).equals(xr.DataArray(new)):
+                raise InvalidRequestError(
+                    f"variable {self.array.name!r} of {url} differs from that of another file at "
+                    "the same coordinates; pass concat_dim, or omit the variable"
+                )
+            self._is_written[target] = True
+        self.values[target] = values
+
+
+class Block(NamedTuple):
+    """A part of a result. `selection` has its indexes in the encoded array of `tile`."""
+
+    result: _Result
+    spans: tuple[range, ...]
+    tile: Tile
+    selection: Selection
+    plan: ReadPlan | None
+    byte_count: int
+    """The size of its chunks without compression, or of its decoded values if that is larger."""
+
+    def decode_values(self, contents: Sequence[bytes | None]) -> None:
+        """Writes the block to its result. `contents` are the results of the reads of `plan`."""
+        decoded, encoded = self.tile.decoded, self.tile.encoded
+        # An array of characters has one more axis than its decoded strings.
+        key = tuple(map(convert_to_indexer, self.selection[: decoded.ndim]))
+        with ExitStack() as stack:
+            if encoded is not None and self.plan is not None:
+                values = self.plan.extract_values(contents)
+                stack.enter_context(encoded.provide_values(self.selection, values))
+            values = np.asarray(decoded[key].data)
+        self.result.write_block(self.tile.url, self.spans, values)
+
+
+def load_arrays(
+    storage: Storage, requests: Sequence[tuple[TiledArray, Sequence[Indexes]]]
+) -> list[NDArray[Any]]:
+    """Returns the outer product of the indexes, which may be in any order, in each array."""
+    results, blocks = _plan_results(requests)
+    batches = list(_group_blocks(blocks))
+    # The next batch arrives while the current one is decoded.
+    with ExitStack() as stack:
+        futures = (
+            stack.enter_context(start_reads(storage, [r for b in batch for r in _get_reads(b)]))
+            for batch in batches
+        )
+        future = next(futures, None)
+        for batch in batches:
+            assert future is not None
+            contents = future.result()
+            future = next(futures, None)
+            for block in batch:
+                read_count = len(_get_reads(block))
+                block.decode_values(contents[:read_count])
+                del contents[:read_count]
+    return [
+        np.empty(result.shape, result.array.dtype) if result.values is None else result.values
+        for result in results
+    ]
+
+
+def plan_blocks(requests: Sequence[tuple[TiledArray, Sequence[Indexes]]]) -> list[Block]:
+    """Returns the blocks that `load_arrays` would read."""
+    return _plan_results(requests)[1]
+
+
+def find_common_dtype(name: str, dtypes: Sequence[np.dtype[Any]]) -> np.dtype[Any]:
+    """Returns the type that can represent the values of all `dtypes` of the variable `name`."""
+    kinds = {dtype.kind for dtype in dtypes}
+    if len(kinds) > 1 and not (kinds <= set("biufc") or kinds <= set("OUT")):
+        raise InvalidRequestError(
+            f"variable {name!r} decodes to the incompatible types {sorted(set(map(str, dtypes)))}; "
+            "for times, pass use_cftime=True"
+        )
+    return dtypes[0] if len(set(dtypes)) == 1 else np.result_type(*set(dtypes))
+
+
+def _get_reads(block: Block) -> list[Any]:
+    return [] if block.plan is None else block.plan.reads
+
+
+def _plan_results(
+    requests: Sequence[tuple[TiledArray, Sequence[Indexes]]],
+) -> tuple[list[_Result], list[Block]]:
+    results = [_Result(*request) for request in requests]
+    parts = [(result, tile, spans) for result in results for tile, spans in result.tiles]
+    total_bytes = sum(_count_bytes(tile, _select_in_tile(r, tile, s)) for r, tile, s in parts)
+    is_divided = total_bytes > _MAX_UNDIVIDED_BYTES
+    block_bytes = total_bytes // _BLOCK_COUNT if is_divided else total_bytes
+    blocks = []
+    for result, tile, tile_spans in parts:
+        spans = list(
+            _split_spans(tile, _select_in_tile(result, tile, tile_spans), tile_spans, block_bytes)
+        )
+        selections = [_select_in_tile(result, tile, block_spans) for block_spans in spans]
+        plans = [None] * len(spans) if tile.encoded is None else tile.encoded.plan_reads(selections)
+        blocks += [
+            Block(result, block_spans, tile, selection, plan, _count_bytes(tile, selection))
+            for block_spans, selection, plan in zip(spans, selections, plans, strict=True)
+        ]
+    return results, blocks
+
+
+def _select_in_tile(result: _Result, tile: Tile, spans: Sequence[range]) -> Selection:
+    axes = [
+        shift_indexes(axis.ascending[span.start : span.stop], -origin)
+        for axis, span, origin in zip(result.axes, spans, tile.origin, strict=True)
+    ]
+    character_shape = () if tile.encoded is None else tile.encoded.shape[tile.decoded.ndim :]
+    return [*axes[len(axes) - tile.decoded.ndim :], *map(range, character_shape)]
+
+
+def _get_chunk_shape(tile: Tile) -> Sequence[int]:
+    return (1,) * tile.decoded.ndim if tile.encoded is None else tile.encoded.chunk_shape
+
+
+def _count_bytes(tile: Tile, selection: Selection) -> int:
+    dtypes = [array.dtype for array in (tile.decoded, tile.encoded) if array is not None]
+    return max(dtype.itemsize for dtype in dtypes) * math.prod(
+        len(find_chunk_starts(indexes, length)) * length
+        for indexes, length in zip(selection, _get_chunk_shape(tile), strict=True)
+    )
+
+
+def _split_spans(
+    tile: Tile, selection: Selection, spans: Sequence[range], block_bytes: int
+) -> Iterator[tuple[range, ...]]:
+    """Divides `spans` along their leading axes, between chunks, into parts of `block_bytes`."""
+    new_axis_count = len(spans) - tile.decoded.ndim
+    parts = [[span] for span in spans]
+    byte_count = _count_bytes(tile, selection)
+    for axis, chunk_length in enumerate(_get_chunk_shape(tile)[: tile.decoded.ndim]):
+        if byte_count <= block_bytes:
+            break
+        span, starts = (
+            spans[new_axis_count + axis],
+            find_chunk_starts(selection[axis], chunk_length),
+        )
+        chunk_count = max(block_bytes * len(starts) // byte_count, 1)
+        bounds = itertools.pairwise([*starts[::chunk_count], len(span)])
+        parts[new_axis_count + axis] = [span[start:end] for start, end in bounds]
+        byte_count = byte_count // len(starts) * chunk_count
+    return itertools.product(*parts)
+
+
+def _group_blocks(blocks: list[Block]) -> Iterator[list[Block]]:
+    total_bytes = sum(block.byte_count for block in blocks)
+    batch_bytes = (
+        total_bytes if total_bytes <= _MAX_UNDIVIDED_BYTES else total_bytes // _BATCH_COUNT
+    )
+    batch: list[Block] = []
+    byte_count = 0
+    for block in blocks:
+        if batch and byte_count + block.byte_count > batch_bytes:
+            yield batch
+            batch, byte_count = [], 0
+        batch.append(block)
+        byte_count += block.byte_count
+    if batch:
+        yield batch
