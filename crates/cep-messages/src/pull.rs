@@ -2,13 +2,14 @@
 //!
 //! Requests are pipelined and self-contained. Responses may arrive in any order.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
-use crate::dispatch::Rank;
+use crate::dispatch::{Holdings, Rank};
 
 /// The limit of the leaves of all blocks of one pull: 4 MiB of data.
 pub const MAX_PULL_LEAF_COUNT: u64 = 1 << 14;
@@ -20,7 +21,11 @@ pub const MAX_PENDING_PULL_COUNT: usize = 256;
 pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
 /// The limit of an encoded [`FromSource`] with its payload. An isolated leaf can need 22 hashes.
 pub const MAX_RESPONSE_FRAME_BYTES: usize = 20 << 20;
-/// A source says that it cannot read when none of its pending disk reads has returned for this long.
+/// The size and the alignment of the span that a holder reads from its disk at once.
+pub const MAX_READ_AHEAD_BYTES: u64 = 8 << 20;
+/// A holder reads through a gap of at most this size, which takes a hard disk less than a seek.
+pub const MAX_READ_THROUGH_BYTES: u64 = 512 << 10;
+/// A file is blocked while a system call on it has not returned for this long.
 pub const BLOCKED_READ_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// Some leaves of one segment.
@@ -67,7 +72,7 @@ pub enum Absence {
     NotHeld,
     /// The holder has published only other bytes of their segment.
     NotPublished,
-    /// The relay needs them itself and has not received them.
+    /// The relay has not received them yet, or the holder has yet to learn of the seal.
     Unready,
     /// The source's copy failed its check, or its file is changed, truncated or unreadable.
     Damaged,
@@ -90,6 +95,8 @@ pub struct Pull {
     /// Whether a source that other receivers saturate answers [`FromSource::Busy`] instead.
     pub is_optional: bool,
     pub blocks: Vec<BlockRequest>,
+    /// The leaves around the last block of which the receiver needs enough for one sequential read.
+    pub read_ahead: Range<u64>,
 }
 
 /// From a receiver to a source.
@@ -98,6 +105,11 @@ pub enum ToSource {
     Pull(Pull),
     /// Asks for a [`FromSource::ProbeReply`], which bypasses the send queue.
     Probe,
+    /// Asks for [`FromSource::Holdings`], which needs no disk and bypasses the send queue. A source
+    /// that is no holder, or has yet to learn of the seal, sends a [`FromSource::ProbeReply`].
+    ListHoldings {
+        version: VersionId,
+    },
     /// The payload of `block` failed verification, so the source should check its own copy.
     /// It then closes the connection.
     CheckBlock {
@@ -127,6 +139,7 @@ pub enum FromSource {
         id: u64,
     },
     ProbeReply(ProbeReply),
+    Holdings(Holdings),
 }
 
 /// A source's answer to a probe, or to a ping.

@@ -3,6 +3,9 @@
 //! Layout: message length and payload length as little-endian `u32`, the message, the payload.
 //! The frame limit applies to the sum of both lengths. An idle half holds no large buffer.
 
+use std::collections::VecDeque;
+use std::io::IoSlice;
+
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -100,8 +103,8 @@ pub struct FrameWriter<S = SharedStream> {
     stream: S,
     max_frame_bytes: usize,
     buffer: Vec<u8>,
-    /// The length of the prefix of `buffer` that `stream` has accepted.
-    written_length: usize,
+    /// What precedes `buffer`: each queued payload, with the frames and the message before it.
+    chunks: VecDeque<Bytes>,
 }
 
 impl<S: AsyncWrite + Unpin> FrameWriter<S> {
@@ -111,7 +114,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             stream,
             max_frame_bytes,
             buffer: Vec::new(),
-            written_length: 0,
+            chunks: VecDeque::new(),
         }
     }
 
@@ -127,7 +130,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
 
     /// Returns the number of queued bytes. The caller bounds it by flushing.
     pub fn get_queued_bytes(&self) -> usize {
-        self.buffer.len() - self.written_length
+        self.buffer.len() + self.chunks.iter().map(Bytes::len).sum::<usize>()
     }
 
     /// Queues a frame without payload. After an error the writer is unchanged and still usable.
@@ -135,37 +138,41 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
         self.queue_message(message, 0)
     }
 
+    /// Queues a frame without copying `payload`. After an error the writer is unchanged.
+    pub fn queue_with_payload<T: Serialize>(
+        &mut self,
+        message: &T,
+        payload: Bytes,
+    ) -> Result<(), Error> {
+        self.queue_message(message, payload.len())?;
+        if !payload.is_empty() {
+            self.chunks.push_back(Bytes::copy_from_slice(&self.buffer));
+            self.chunks.push_back(payload);
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+
     /// Writes all queued frames to the socket. Cancel-safe.
     pub async fn flush(&mut self) -> Result<(), Error> {
-        while self.written_length < self.buffer.len() {
-            let unwritten = &self.buffer[self.written_length..];
-            match self.stream.write(unwritten).await? {
+        while !self.chunks.is_empty() || !self.buffer.is_empty() {
+            let slices = [0, 1, 2].map(|index| match self.chunks.get(index) {
+                Some(chunk) => IoSlice::new(chunk),
+                None if index == self.chunks.len() => IoSlice::new(&self.buffer),
+                None => IoSlice::new(&[]),
+            });
+            match self.stream.write_vectored(&slices).await? {
                 0 => return Err(Error::Closed),
-                byte_count => self.written_length += byte_count,
+                byte_count => self.discard_written(byte_count),
             }
         }
-        self.clear_buffer();
+        self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
         Ok(self.stream.flush().await?)
     }
 
     /// Queues a frame without payload and flushes.
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
         self.queue(message)?;
-        self.flush().await
-    }
-
-    /// Writes the queued frames and then this one, without copying `payload`.
-    ///
-    /// Not cancel-safe: drop the connection after a cancellation.
-    pub async fn send_with_payload<T: Serialize>(
-        &mut self,
-        message: &T,
-        payload: &[u8],
-    ) -> Result<(), Error> {
-        self.queue_message(message, payload.len())?;
-        let mut unwritten = Buf::chain(&self.buffer[self.written_length..], payload);
-        self.stream.write_all_buf(&mut unwritten).await?;
-        self.clear_buffer();
         self.flush().await
     }
 
@@ -192,10 +199,18 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
         Ok(())
     }
 
-    fn clear_buffer(&mut self) {
-        self.written_length = 0;
-        self.buffer.clear();
-        self.buffer.shrink_to(MAX_IDLE_BUFFER_BYTES);
+    fn discard_written(&mut self, mut byte_count: usize) {
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= byte_count) {
+            byte_count -= chunk.len();
+        }
+        match self.chunks.front_mut() {
+            Some(chunk) => chunk.advance(byte_count),
+            None if byte_count == self.buffer.len() => self.buffer.clear(),
+            None => {
+                let unwritten = Bytes::from(std::mem::take(&mut self.buffer)).slice(byte_count..);
+                self.chunks.push_back(unwritten);
+            }
+        }
     }
 }
 

@@ -80,7 +80,10 @@ async fn a_large_payload_crosses_a_connection_after_queued_frames() {
     let payload: Vec<u8> = (0..5_000_000u32).map(|index| (index % 251) as u8).collect();
     let sending = async {
         writer.queue(&1u8).unwrap();
-        writer.send_with_payload(&2u8, &payload).await.unwrap();
+        writer
+            .queue_with_payload(&2u8, payload.to_vec().into())
+            .unwrap();
+        writer.flush().await.unwrap();
         writer.shutdown().await.unwrap();
     };
     let receiving = async {

@@ -28,7 +28,10 @@ fn generate_frames(random: &mut StdRng) -> Vec<Frame> {
 async fn encode_frames(frames: &[Frame]) -> Vec<u8> {
     let mut writer = FrameWriter::new(Vec::new(), MAX_FRAME_BYTES);
     for (message, payload) in frames {
-        writer.send_with_payload(message, payload).await.unwrap();
+        writer
+            .queue_with_payload(message, payload.to_vec().into())
+            .unwrap();
+        writer.flush().await.unwrap();
     }
     writer.get_ref().clone()
 }
@@ -119,7 +122,7 @@ async fn an_oversized_header_is_refused_before_its_body_arrives() {
 #[tokio::test]
 async fn an_oversized_frame_leaves_the_writer_usable() {
     let mut writer = FrameWriter::new(Vec::new(), 10);
-    let result = writer.send_with_payload(&1u8, &[0; 10]).await;
+    let result = writer.queue_with_payload(&1u8, vec![0; 10].into());
     assert!(matches!(
         result,
         Err(Error::FrameTooLarge {
@@ -127,7 +130,8 @@ async fn an_oversized_frame_leaves_the_writer_usable() {
             limit: 10
         })
     ));
-    writer.send_with_payload(&2u8, &[0; 9]).await.unwrap();
+    writer.queue_with_payload(&2u8, vec![0; 9].into()).unwrap();
+    writer.flush().await.unwrap();
     let result = FrameReader::new(&writer.get_ref()[..], 10)
         .read::<u8>()
         .await;

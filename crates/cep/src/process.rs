@@ -22,6 +22,8 @@ const PARENT_VARIABLE: &str = "CEP_EXIT_WITH_PARENT";
 const THREAD_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 /// With one thread per core, a few hundred nodes on one host would exhaust its thread IDs.
 const MAX_NODE_THREAD_COUNT: usize = 8;
+/// A blocked file system keeps up to 256 threads per version and device. The others need theirs.
+const MAX_NODE_BLOCKING_THREAD_COUNT: usize = 8192;
 /// A leader works for thousands of peers, and cannot do so with the CPU share of one of them.
 const SCHEDULER_NICE_VALUE: i32 = -15;
 
@@ -120,6 +122,7 @@ pub fn run_node(node: impl Future<Output = Result<()>>) -> Result<()> {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         builder.worker_threads(core_count.min(MAX_NODE_THREAD_COUNT));
     }
+    builder.max_blocking_threads(MAX_NODE_BLOCKING_THREAD_COUNT);
     run_server(builder, node)
 }
 

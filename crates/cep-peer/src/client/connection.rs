@@ -194,6 +194,7 @@ impl Pipeline {
                 priority: 0,
                 is_optional: true,
                 blocks: sent.requests.clone(),
+                read_ahead: 0..0,
             }))?;
             self.statistics.lock().direct_pull_count += 1;
             self.outstanding_bytes += sent.byte_count;

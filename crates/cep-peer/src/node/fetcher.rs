@@ -72,6 +72,7 @@ impl BlockFetcher {
             priority: 0,
             is_optional: false,
             blocks: vec![block.clone()],
+            read_ahead: 0..0,
         };
         connection.writer.send(&ToSource::Pull(pull)).await?;
         loop {

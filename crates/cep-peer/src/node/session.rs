@@ -29,7 +29,6 @@ pub(super) struct Holder {
 #[derive(Default)]
 struct Reported {
     load: UploadLoad,
-    is_readable: Option<bool>,
 }
 
 impl Holder {
@@ -67,6 +66,7 @@ impl Holder {
                 }
                 Some(SessionEvent::Worker(_)) | None => {}
             }
+            self.server.update_blocked_files();
             if let Some((_, reported)) = &mut attachment {
                 self.report_changes(&session, reported);
             }
@@ -75,10 +75,6 @@ impl Holder {
 
     fn report_changes(&self, session: &Session, reported: &mut Reported) {
         let send = |report| session.send(Report::Holder(report));
-        let is_readable = self.server.is_readable();
-        if reported.is_readable.replace(is_readable) != Some(is_readable) {
-            send(HolderReport::Readable(is_readable));
-        }
         for holdings in self.store.take_announcements() {
             send(HolderReport::Holdings(holdings));
         }

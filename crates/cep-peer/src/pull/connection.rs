@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::response::MalformedResponse;
 use super::storing::{Response, StoreTasks};
 use super::{Receiver, SourceRequest};
-use crate::source::{connect_source, request_check};
+use crate::source::{connect_source, request_check, select_read_ahead};
 
 /// The shortest interval at which the arrival of part of a frame is reported as activity.
 const ACTIVITY_INTERVAL: Duration = Duration::from_millis(400);
@@ -154,6 +154,11 @@ fn read_frame_or_part(
 }
 
 fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
+    let last_block = planned.blocks.last().filter(|_| planned.is_from_holder);
+    let read_ahead = last_block.map_or(0..0, |block| {
+        let selected = receiver.store.layout().get_selected_extent(block.segment);
+        select_read_ahead(selected, &block.leaves)
+    });
     let blocks = planned.blocks.into_iter().map(|block| BlockRequest {
         anchors: receiver.store.select_anchors(block.segment, &block.leaves),
         segment: block.segment,
@@ -167,6 +172,7 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
         priority: planned.priority,
         is_optional: false,
         blocks: blocks.collect(),
+        read_ahead,
     };
     SentPull {
         pull,
@@ -201,7 +207,7 @@ fn handle_message(
         FromSource::ProbeReply(reply) => {
             receiver.update(|worker, now| worker.handle_probe_reply(now, address, reply));
         }
-        FromSource::Deferred { .. } | FromSource::Busy { .. } => {
+        FromSource::Deferred { .. } | FromSource::Busy { .. } | FromSource::Holdings(_) => {
             return Err(MalformedResponse.into());
         }
     }

@@ -1,31 +1,35 @@
-//! Serves one inbound connection: reads requests, and answers each pull in its own task.
+//! Serves one inbound connection in one task.
+//!
+//! A pull waits for its data, then for the link, and is read only when it can be written. A queued
+//! pull therefore holds no payload, unless that had to be read on another thread.
 
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::time::{Duration, Instant};
+use std::task::{Context, Poll};
+use std::time::Duration;
 
-use cep_layout::{LEAF_BYTES, VersionId};
+use cep_layout::{LEAF_BYTES, PeerId, VersionId};
 use cep_messages::pull::{
-    Absence, BlockHeader, BlockOutcome, BlockRequest, FromSource, MAX_PENDING_PULL_COUNT,
-    MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES,
-    Pull, ToSource,
+    Absence, BlockRequest, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_BLOCK_COUNT,
+    MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource,
 };
 use cep_store::BlockSource;
-use cep_transport::{FrameWriter, SharedStream, answer_ping};
-use futures_util::future::poll_immediate;
+use cep_transport::{Connection, FrameReader, FrameWriter, answer_ping};
+use futures_util::StreamExt;
+use futures_util::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::contention::WaitingConnection;
 use super::listener::LastUse;
-use super::send_queue::{Admission, Precedence};
+use super::memory::{ConnectionMemory, Reservation};
+use super::response::Response;
+use super::send_queue::{Ticket, TicketKey};
 use super::socket::select_congestion_control;
 use super::{Origin, ServerState, count_pull_bytes, relay};
 
-/// The responses of one connection that are read or written at once. It bounds their memory.
-const MAX_ACTIVE_RESPONSE_COUNT: usize = 8;
 /// A pull that waits this long for a holder's disk or link is reported to its receiver as deferred.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
 /// The interval at which a waiting optional pull checks whether the server has become busy.
@@ -45,53 +49,51 @@ enum ServeError {
     WriteTimeout,
 }
 
-/// The part of a connection that its tasks share.
-struct Responder {
-    state: Arc<ServerState>,
-    stream: Arc<SharedStream>,
-    /// None after a failed write, which may have left part of a frame on the connection.
-    writer: Mutex<Option<FrameWriter>>,
-    active_responses: Semaphore,
-    pending_pull_count: AtomicUsize,
+/// How far a pull is from its response.
+enum Stage {
+    /// It waits for a relay's own source, or for a disk.
+    Waiting(AbortHandle),
+    /// It waits for the link. The relay may yet receive more of the blocks `lacking`.
+    Unread { lacking: Vec<usize> },
+    /// It has been read on another thread, and waits for the link.
+    Read(Response, Reservation),
 }
 
-/// The blocks of a pull, ready to be sent.
-#[derive(Default)]
-pub(super) struct Response {
-    pub headers: Vec<BlockHeader>,
-    pub payload: Vec<u8>,
+struct PendingPull {
+    pull: Arc<Pull>,
+    key: TicketKey,
+    received_at: Instant,
+    /// When to report it as deferred, unless that has been done.
+    defer_at: Option<Instant>,
+    stage: Stage,
 }
 
-impl Response {
-    /// Reads the blocks of `pull`. It blocks on disk I/O.
-    pub fn read(source: &dyn BlockSource, pull: &Pull) -> Self {
-        let byte_count = count_pull_bytes(pull) as usize;
-        let mut payload = Vec::with_capacity(byte_count + byte_count / 8);
-        let headers = pull.blocks.iter().map(|block| {
-            let start = payload.len();
-            let outcome = source.read_block(pull.version, block, &mut payload);
-            BlockHeader {
-                outcome,
-                payload_bytes: (payload.len() - start) as u32,
-            }
-        });
-        Self {
-            headers: headers.collect(),
-            payload,
-        }
-    }
+/// The result of an operation that runs concurrently with its connection.
+enum Outcome {
+    Advanced(TicketKey, Stage),
+    Reply(FromSource),
+}
 
-    /// Returns a response to `pull` without any data.
-    pub fn absent(pull: &Pull, reason: Absence) -> Self {
-        let header = BlockHeader {
-            outcome: BlockOutcome::absent(reason),
-            payload_bytes: 0,
-        };
-        Self {
-            headers: vec![header; pull.blocks.len()],
-            payload: Vec::new(),
-        }
-    }
+/// A request to verify the source's own copy of a block. It is the last of its connection.
+struct Check {
+    version: VersionId,
+    source: Option<PeerId>,
+    block: BlockRequest,
+}
+
+struct Responder<'a> {
+    state: &'a ServerState,
+    last_use: LastUse,
+    reader: FrameReader,
+    writer: FrameWriter,
+    pulls: Vec<PendingPull>,
+    operations: FuturesUnordered<Abortable<BoxFuture<'a, Outcome>>>,
+    ticket: Ticket<'a>,
+    memory: ConnectionMemory,
+    waiting: Option<WaitingConnection<'a>>,
+    /// Since when the socket has not taken all queued frames.
+    blocked_since: Option<Instant>,
+    timer: Pin<Box<Sleep>>,
 }
 
 pub(super) async fn serve_connection(
@@ -99,71 +101,35 @@ pub(super) async fn serve_connection(
     state: Arc<ServerState>,
     last_use: LastUse,
 ) {
-    match read_requests(socket, state, last_use).await {
+    match answer_requests(socket, &state, last_use).await {
         Ok(()) | Err(ServeError::Transport(cep_transport::Error::Closed)) => {}
         Err(error) => tracing::debug!("closing an inbound connection: {error}"),
     }
 }
 
-async fn read_requests(
+async fn answer_requests(
     socket: TcpStream,
-    state: Arc<ServerState>,
+    state: &ServerState,
     last_use: LastUse,
 ) -> Result<(), ServeError> {
     let Some(socket) = answer_ping(socket, || state.get_probe_reply()).await? else {
         return Ok(());
     };
     select_congestion_control(&socket);
-    let mut connection = state
-        .endpoint
-        .accept(socket, MAX_REQUEST_FRAME_BYTES)
-        .await?;
-    connection
-        .writer
-        .set_max_frame_bytes(MAX_RESPONSE_FRAME_BYTES);
-    let responder = Arc::new(Responder {
-        state,
-        stream: Arc::new(connection.writer.get_ref().clone()),
-        writer: Mutex::new(Some(connection.writer)),
-        pending_pull_count: AtomicUsize::new(0),
-        active_responses: Semaphore::new(MAX_ACTIVE_RESPONSE_COUNT),
-    });
-    let mut tasks = JoinSet::new();
-    *last_use.lock() = Some(Instant::now());
-    loop {
-        let request = tokio::select! {
-            biased;
-            Some(result) = tasks.join_next() => {
-                result.unwrap_or(Ok(()))?;
-                continue;
-            }
-            request = connection.reader.read::<ToSource>() => request?,
-        };
-        *last_use.lock() = Some(Instant::now());
-        if tasks.len() >= MAX_PENDING_PULL_COUNT {
-            return Err(ServeError::TooManyPulls);
+    let connection = state.endpoint.accept(socket, MAX_REQUEST_FRAME_BYTES);
+    let mut responder = Responder::new(state, connection.await?, last_use);
+    let check = poll_fn(|context| responder.poll_requests(context)).await?;
+    responder.discard_pulls();
+    // The receiver waits until the connection is closed.
+    match state.find_origin(check.source) {
+        Origin::Holder(holder) => holder.check_block(check.version, check.block).await,
+        Origin::Relay(relay) => {
+            let verify = move || relay.get_store().check_block(check.version, &check.block);
+            let _ = tokio::task::spawn_blocking(verify).await;
         }
-        let responder = responder.clone();
-        match request {
-            ToSource::Pull(pull) => {
-                check_size(&pull.blocks)?;
-                tasks.spawn(responder.answer_pull(pull));
-            }
-            ToSource::Probe => {
-                let reply = FromSource::ProbeReply(responder.state.get_probe_reply());
-                tasks.spawn(async move { responder.send(&reply, &[]).await });
-            }
-            ToSource::CheckBlock {
-                version,
-                source,
-                block,
-            } => {
-                check_size(std::slice::from_ref(&block))?;
-                // The receiver closes the connection next, which must not cancel the check.
-                return check_block(responder.state.find_origin(source), version, block).await;
-            }
-        }
+        Origin::None => {}
     }
+    Ok(())
 }
 
 fn check_size(blocks: &[BlockRequest]) -> Result<(), ServeError> {
@@ -186,106 +152,300 @@ fn check_size(blocks: &[BlockRequest]) -> Result<(), ServeError> {
     Ok(())
 }
 
-async fn check_block(
-    origin: Origin<'_>,
-    version: VersionId,
-    block: BlockRequest,
-) -> Result<(), ServeError> {
-    let source: Arc<dyn BlockSource> = match origin {
-        Origin::Holder(holder) => holder.get_source(),
-        Origin::Relay(relay) => relay.get_store().clone(),
-        Origin::None => return Ok(()),
-    };
-    let _ = tokio::task::spawn_blocking(move || source.check_block(version, &block)).await;
-    Ok(())
-}
+impl<'a> Responder<'a> {
+    fn new(state: &'a ServerState, mut connection: Connection, last_use: LastUse) -> Self {
+        connection
+            .writer
+            .set_max_frame_bytes(MAX_RESPONSE_FRAME_BYTES);
+        let now = Instant::now();
+        *last_use.lock() = Some(now.into_std());
+        Self {
+            state,
+            last_use,
+            ticket: state.send_queue.create_ticket(connection.writer.get_ref()),
+            reader: connection.reader,
+            writer: connection.writer,
+            pulls: Vec::new(),
+            operations: FuturesUnordered::new(),
+            memory: state.memory.add_connection(),
+            waiting: None,
+            blocked_since: None,
+            timer: Box::pin(sleep_until(now)),
+        }
+    }
 
-impl Responder {
-    async fn answer_pull(self: Arc<Self>, pull: Pull) -> Result<(), ServeError> {
-        let (id, received_at) = (pull.id, Instant::now());
-        let origin = self.state.find_origin(pull.source);
-        // A wait for a relay's own source, or behind a backlog, is seldom brief.
-        let is_deferral_likely =
-            matches!(origin, Origin::Relay(_)) || self.state.send_queue.has_backlog();
-        let _pending = self.state.contention.add_pull(&self.pending_pull_count);
-        let mut prepare = pin!(async {
-            tokio::select! {
-                biased;
-                () = self.wait_until_busy(), if pull.is_optional => None,
-                prepared = self.prepare_response(origin, pull) => Some(prepared),
+    fn discard_pulls(&mut self) {
+        self.pulls.clear();
+        self.operations.clear();
+        self.ticket.withdraw();
+        self.waiting = None;
+    }
+
+    /// Answers requests until one is a [`Check`].
+    fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<Result<Check, ServeError>> {
+        loop {
+            let now = Instant::now();
+            // A receiver that does not read its replies must not make them accumulate.
+            while self.writer.get_queued_bytes() < 2 * MAX_RESPONSE_FRAME_BYTES
+                && let Poll::Ready(request) = self.poll_request(context)
+            {
+                if let Some(check) = self.accept_request(request?, now)? {
+                    return Poll::Ready(Ok(check));
+                }
             }
+            while let Poll::Ready(Some(outcome)) = self.operations.poll_next_unpin(context) {
+                outcome.map_or(Ok(()), |outcome| self.apply_outcome(outcome))?;
+            }
+            self.refuse_optional_pulls(now)?;
+            let retry_at = match self.poll_response(context, now)? {
+                Poll::Ready(()) => continue,
+                Poll::Pending => self.ticket.get_retry_time(),
+            };
+            self.announce_deferrals(now)?;
+            let was_blocked = self.blocked_since.is_some();
+            if self.poll_flush(context, now)? && was_blocked {
+                continue;
+            }
+            if self.poll_timer(context, now, retry_at).is_pending() {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn poll_request(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<ToSource, cep_transport::Error>> {
+        pin!(self.reader.read()).poll(context)
+    }
+
+    fn accept_request(
+        &mut self,
+        request: ToSource,
+        now: Instant,
+    ) -> Result<Option<Check>, ServeError> {
+        *self.last_use.lock() = Some(now.into_std());
+        // An aborted operation remains until it is polled.
+        if self.pulls.len().max(self.operations.len() / 2) >= MAX_PENDING_PULL_COUNT {
+            return Err(ServeError::TooManyPulls);
+        }
+        match request {
+            ToSource::Pull(pull) => {
+                check_size(&pull.blocks)?;
+                self.accept_pull(Arc::new(pull), now);
+            }
+            ToSource::Probe => {
+                let reply = FromSource::ProbeReply(self.state.get_probe_reply());
+                self.writer.queue(&reply)?;
+            }
+            ToSource::ListHoldings { version } => {
+                let state = self.state;
+                self.start_operation(
+                    async move { Outcome::Reply(state.list_holdings(version).await) },
+                );
+            }
+            ToSource::CheckBlock {
+                version,
+                source,
+                block,
+            } => {
+                check_size(std::slice::from_ref(&block))?;
+                return Ok(Some(Check {
+                    version,
+                    source,
+                    block,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn accept_pull(&mut self, pull: Arc<Pull>, now: Instant) {
+        let state = self.state;
+        let key = state.send_queue.create_key(&pull);
+        let mut stage = Stage::Unread {
+            lacking: Vec::new(),
+        };
+        // A wait for a relay's own source, or behind a backlog, is seldom brief.
+        let mut defer_at = now;
+        match state.find_origin(pull.source) {
+            Origin::Relay(receiver) if relay::must_wait(&receiver, &pull) => {
+                let pull = pull.clone();
+                stage = Stage::Waiting(self.start_operation(async move {
+                    let lacking = relay::wait_for_leaves(&receiver, &pull).await;
+                    Outcome::Advanced(key, Stage::Unread { lacking })
+                }));
+            }
+            Origin::Holder(_) if !state.send_queue.has_backlog() => defer_at += DEFERRAL_DELAY,
+            _ => {}
+        }
+        self.waiting
+            .get_or_insert_with(|| state.contention.add_connection());
+        self.pulls.push(PendingPull {
+            pull,
+            key,
+            received_at: now,
+            defer_at: Some(defer_at),
+            stage,
         });
-        let prompt = if is_deferral_likely {
-            poll_immediate(&mut prepare).await
-        } else {
-            timeout(DEFERRAL_DELAY, &mut prepare).await.ok()
-        };
-        let prepared = if let Some(prepared) = prompt {
-            prepared
-        } else {
-            // The notice is sent concurrently, because the first ticket holds up the queue.
-            let notice = FromSource::Deferred { id };
-            let (prepared, result) = tokio::join!(prepare, self.send(&notice, &[]));
-            result.map(|()| prepared)?
-        };
-        let Some((response, admission, _permit)) = prepared else {
-            return self.send(&FromSource::Busy { id }, &[]).await;
-        };
-        let wait_us = received_at.elapsed().as_micros() as u64;
-        let message = FromSource::Blocks {
-            id,
-            blocks: response.headers,
-            wait_us,
-        };
-        let mut send = pin!(self.send(&message, &response.payload));
-        // What the socket does not take at once waits for this receiver, and not for the link.
-        let first_attempt = poll_immediate(&mut send).await;
-        drop(admission);
-        match first_attempt {
-            Some(result) => result,
-            None => send.await,
+    }
+
+    fn start_operation(&self, operation: impl Future<Output = Outcome> + Send + 'a) -> AbortHandle {
+        let (operation, handle) = abortable(Box::pin(operation) as BoxFuture<'a, Outcome>);
+        self.operations.push(operation);
+        handle
+    }
+
+    fn apply_outcome(&mut self, outcome: Outcome) -> Result<(), ServeError> {
+        match outcome {
+            Outcome::Advanced(key, stage) => {
+                if let Some(pending) = self.pulls.iter_mut().find(|pending| pending.key == key) {
+                    pending.stage = stage;
+                }
+            }
+            Outcome::Reply(message) => self.writer.queue(&message)?,
         }
-    }
-
-    async fn wait_until_busy(&self) {
-        let (contention, queue) = (&self.state.contention, &self.state.send_queue);
-        while !contention.is_busy(Instant::now(), queue.has_backlog()) {
-            tokio::time::sleep(BUSY_POLL_INTERVAL).await;
-        }
-    }
-
-    /// Waits for the data of `pull`, reads it, and waits for the link.
-    async fn prepare_response(
-        &self,
-        origin: Origin<'_>,
-        pull: Pull,
-    ) -> (Response, Admission<'_>, Option<SemaphorePermit<'_>>) {
-        let precedence = Precedence::from(&pull);
-        let lacking = match &origin {
-            Origin::Relay(receiver) => relay::wait_for_leaves(receiver, &pull).await,
-            _ => Vec::new(),
-        };
-        let permit = self.active_responses.acquire().await.ok();
-        let response = match origin {
-            Origin::Holder(holder) => holder.read(Arc::new(pull)).await,
-            Origin::Relay(receiver) => relay::read_blocks(&receiver, &pull, &lacking),
-            Origin::None => Response::absent(&pull, Absence::Unready),
-        };
-        let byte_count = response.payload.len() as u64;
-        let admission = self
-            .state
-            .send_queue
-            .admit(precedence, byte_count, &self.stream)
-            .await;
-        (response, admission, permit)
-    }
-
-    async fn send(&self, message: &FromSource, payload: &[u8]) -> Result<(), ServeError> {
-        let mut slot = self.writer.lock().await;
-        let mut writer = slot.take().ok_or(cep_transport::Error::Closed)?;
-        let write = timeout(WRITE_TIMEOUT, writer.send_with_payload(message, payload));
-        write.await.map_err(|_| ServeError::WriteTimeout)??;
-        *slot = Some(writer);
         Ok(())
+    }
+
+    fn has_optional_pull(&self) -> bool {
+        self.pulls.iter().any(|pending| pending.pull.is_optional)
+    }
+
+    fn refuse_optional_pulls(&mut self, now: Instant) -> Result<(), ServeError> {
+        let (contention, queue) = (&self.state.contention, &self.state.send_queue);
+        if self.has_optional_pull() && contention.is_busy(now.into_std(), queue.has_backlog()) {
+            for pending in self
+                .pulls
+                .extract_if(.., |pending| pending.pull.is_optional)
+            {
+                if let Stage::Waiting(operation) = pending.stage {
+                    operation.abort();
+                }
+                self.writer.queue(&FromSource::Busy {
+                    id: pending.pull.id,
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the most urgent pull that waits for the link one step further, once it is admitted.
+    fn poll_response(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+    ) -> Result<Poll<()>, ServeError> {
+        let pulls = self.pulls.iter().enumerate();
+        let ready = pulls.filter(|(_, pending)| !matches!(pending.stage, Stage::Waiting(_)));
+        let next = ready.min_by_key(|(_, pending)| pending.key);
+        // What the socket has not taken waits for this receiver, and not for the link.
+        let Some((index, pending)) = next.filter(|_| self.blocked_since.is_none()) else {
+            self.ticket.withdraw();
+            return Ok(Poll::Pending);
+        };
+        let byte_count = count_pull_bytes(&pending.pull);
+        let Poll::Ready(mut admission) =
+            self.ticket.poll_admission(context, pending.key, byte_count)
+        else {
+            return Ok(Poll::Pending);
+        };
+        let mut pending = self.pulls.swap_remove(index);
+        let (response, _reservation) = match pending.stage {
+            Stage::Read(response, reservation) => (response, Some(reservation)),
+            stage => match self.read_response(&pending.pull, pending.key, stage) {
+                Ok(response) => (response, None),
+                Err(operation) => {
+                    pending.stage = Stage::Waiting(operation);
+                    self.pulls.push(pending);
+                    return Ok(Poll::Ready(()));
+                }
+            },
+        };
+        admission.set_sent_bytes(response.payload.len() as u64);
+        let message = FromSource::Blocks {
+            id: pending.pull.id,
+            blocks: response.headers,
+            wait_us: pending.received_at.elapsed().as_micros() as u64,
+        };
+        self.writer
+            .queue_with_payload(&message, response.payload.into())?;
+        self.poll_flush(context, now)?;
+        Ok(Poll::Ready(()))
+    }
+
+    /// Returns the response to `pull`, or starts to read it on other threads.
+    fn read_response(
+        &self,
+        pull: &Arc<Pull>,
+        key: TicketKey,
+        stage: Stage,
+    ) -> Result<Response, AbortHandle> {
+        match (self.state.find_origin(pull.source), stage) {
+            (Origin::Holder(holder), _) => holder.try_read(pull).ok_or_else(|| {
+                let (state, pull) = (self.state, pull.clone());
+                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                self.start_operation(async move {
+                    let reservation = reservation.await;
+                    let _busy = state.send_queue.count_as_busy();
+                    Outcome::Advanced(key, Stage::Read(holder.read(pull).await, reservation))
+                })
+            }),
+            (Origin::Relay(receiver), Stage::Unread { lacking }) => {
+                Ok(relay::read_blocks(&receiver, pull, &lacking))
+            }
+            _ => Ok(Response::absent(pull, Absence::Unready)),
+        }
+    }
+
+    fn announce_deferrals(&mut self, now: Instant) -> Result<(), ServeError> {
+        for pending in &mut self.pulls {
+            if pending.defer_at.take_if(|time| *time <= now).is_some() {
+                self.writer.queue(&FromSource::Deferred {
+                    id: pending.pull.id,
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Offers the queued frames to the socket, and returns whether it has taken them all.
+    fn poll_flush(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, ServeError> {
+        let has_frames = self.blocked_since.is_some() || self.writer.get_queued_bytes() > 0;
+        if has_frames && pin!(self.writer.flush()).poll(context)?.is_pending() {
+            if now >= *self.blocked_since.get_or_insert(now) + WRITE_TIMEOUT {
+                return Err(ServeError::WriteTimeout);
+            }
+            return Ok(false);
+        }
+        self.blocked_since = None;
+        if self.pulls.is_empty() {
+            self.waiting = None;
+        }
+        Ok(true)
+    }
+
+    fn poll_timer(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+        retry_at: Option<Instant>,
+    ) -> Poll<()> {
+        let deadlines = [
+            retry_at,
+            self.pulls
+                .iter()
+                .filter_map(|pending| pending.defer_at)
+                .min(),
+            self.has_optional_pull().then(|| now + BUSY_POLL_INTERVAL),
+            self.blocked_since.map(|since| since + WRITE_TIMEOUT),
+        ];
+        let Some(deadline) = deadlines.into_iter().flatten().min() else {
+            return Poll::Pending;
+        };
+        if self.timer.deadline() != deadline {
+            self.timer.as_mut().reset(deadline);
+        }
+        self.timer.as_mut().poll(context)
     }
 }

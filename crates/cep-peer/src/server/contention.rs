@@ -3,7 +3,6 @@
 //! A referral helps only if other readers compete for this server: one reader that fills the link
 //! alone would gain nothing. See `journal/direct-reads.md`.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -25,26 +24,17 @@ struct ContentionState {
     saturated_since: Option<Instant>,
 }
 
-/// Counts one unanswered pull while it exists.
-pub(super) struct PendingPull<'a> {
-    contention: &'a Contention,
-    connection_pull_count: &'a AtomicUsize,
-}
+/// Counts one connection with unanswered pulls while it exists.
+pub(super) struct WaitingConnection<'a>(&'a Contention);
 
 impl Contention {
-    /// Adds a pull to a connection that has `connection_pull_count` others.
-    pub fn add_pull<'a>(&'a self, connection_pull_count: &'a AtomicUsize) -> PendingPull<'a> {
+    pub fn add_connection(&self) -> WaitingConnection<'_> {
         let mut state = self.0.lock();
-        if connection_pull_count.fetch_add(1, Ordering::Relaxed) == 0 {
-            state.connection_count += 1;
-            if state.connection_count == MIN_SATURATING_COUNT {
-                state.saturated_since = Some(Instant::now());
-            }
+        state.connection_count += 1;
+        if state.connection_count == MIN_SATURATING_COUNT {
+            state.saturated_since = Some(Instant::now());
         }
-        PendingPull {
-            contention: self,
-            connection_pull_count,
-        }
+        WaitingConnection(self)
     }
 
     pub fn is_busy(&self, now: Instant, has_link_backlog: bool) -> bool {
@@ -55,14 +45,12 @@ impl Contention {
     }
 }
 
-impl Drop for PendingPull<'_> {
+impl Drop for WaitingConnection<'_> {
     fn drop(&mut self) {
-        let mut state = self.contention.0.lock();
-        if self.connection_pull_count.fetch_sub(1, Ordering::Relaxed) == 1 {
-            state.connection_count -= 1;
-            if state.connection_count < MIN_SATURATING_COUNT {
-                state.saturated_since = None;
-            }
+        let mut state = self.0.0.lock();
+        state.connection_count -= 1;
+        if state.connection_count < MIN_SATURATING_COUNT {
+            state.saturated_since = None;
         }
     }
 }
@@ -73,23 +61,21 @@ mod tests {
 
     #[test]
     fn one_connection_never_makes_the_server_busy() {
-        let (contention, connection) = (Contention::default(), AtomicUsize::new(0));
-        let _pulls: Vec<_> = (0..100).map(|_| contention.add_pull(&connection)).collect();
+        let contention = Contention::default();
+        let _connection = contention.add_connection();
         assert!(!contention.is_busy(Instant::now() + SATURATION_THRESHOLD, true));
     }
 
     #[test]
     fn many_waiting_connections_are_busy_without_a_link_backlog() {
         let (contention, start) = (Contention::default(), Instant::now());
-        let connections = [const { AtomicUsize::new(0) }; MIN_SATURATING_COUNT];
-        let mut pulls: Vec<_> = connections
-            .iter()
-            .map(|connection| contention.add_pull(connection))
+        let mut connections: Vec<_> = (0..MIN_SATURATING_COUNT)
+            .map(|_| contention.add_connection())
             .collect();
         let later = Instant::now() + SATURATION_THRESHOLD;
         assert!(!contention.is_busy(start, false));
         assert!(contention.is_busy(later, false));
-        pulls.pop();
+        connections.pop();
         assert!(!contention.is_busy(later, false));
         assert!(contention.is_busy(later, true));
     }

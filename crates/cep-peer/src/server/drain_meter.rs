@@ -39,6 +39,11 @@ impl DrainMeter {
         self.queued_bytes += byte_count;
     }
 
+    /// Corrects an earlier [`DrainMeter::add_bytes`] of `expected_bytes`.
+    pub fn replace_bytes(&mut self, expected_bytes: u64, actual_bytes: u64) {
+        self.queued_bytes = (self.queued_bytes + actual_bytes).saturating_sub(expected_bytes);
+    }
+
     /// Records a measurement. `has_waited` says that a response has waited since the last one.
     pub fn record_backlog(&mut self, now: Instant, backlog_bytes: u64, has_waited: bool) {
         if backlog_bytes > 0 {

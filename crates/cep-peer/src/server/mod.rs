@@ -6,7 +6,9 @@ mod contention;
 mod disk;
 mod drain_meter;
 mod listener;
+mod memory;
 mod relay;
+mod response;
 mod send_queue;
 mod socket;
 
@@ -14,10 +16,10 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cep_layout::{NodeId, PeerId};
+use cep_layout::{NodeId, PeerId, VersionId};
 use cep_messages::dispatch::UploadLoad;
-use cep_messages::pull::{ProbeReply, Pull};
-use cep_store::BlockSource;
+use cep_messages::pull::{FromSource, ProbeReply, Pull};
+use cep_store::holder::HolderStore;
 use cep_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -27,6 +29,7 @@ use crate::PeerOptions;
 use crate::pull::Receiver;
 use contention::Contention;
 use disk::DiskSource;
+use memory::ServerMemory;
 use send_queue::SendQueue;
 
 /// Accepts connections until its last clone is dropped.
@@ -43,6 +46,7 @@ struct ServerState {
     relays: Mutex<HashMap<Option<PeerId>, Arc<Receiver>>>,
     send_queue: SendQueue,
     contention: Contention,
+    memory: ServerMemory,
 }
 
 /// Where the blocks of a pull come from.
@@ -62,14 +66,20 @@ impl ServerState {
         }
     }
 
-    fn is_readable(&self) -> bool {
-        self.holder.get().is_none_or(|(_, disk)| disk.is_readable())
+    /// Returns the reply to [`ToSource::ListHoldings`](cep_messages::pull::ToSource::ListHoldings).
+    async fn list_holdings(&self, version: VersionId) -> FromSource {
+        if let Some((_, disk)) = self.holder.get()
+            && let Some(holdings) = disk.list_holdings(version).await
+        {
+            return FromSource::Holdings(holdings);
+        }
+        FromSource::ProbeReply(self.get_probe_reply())
     }
 
     fn get_probe_reply(&self) -> ProbeReply {
         ProbeReply {
             node: self.holder.get().map(|&(node, _)| node),
-            is_readable: self.is_readable(),
+            is_readable: true,
         }
     }
 }
@@ -82,6 +92,7 @@ impl RangeServer {
             holder: OnceLock::new(),
             relays: Mutex::default(),
             contention: Contention::default(),
+            memory: ServerMemory::new(),
             send_queue: SendQueue::new(options.upload_limit),
         });
         let task = tokio::spawn(listener::accept_connections(listener, state.clone()));
@@ -92,7 +103,7 @@ impl RangeServer {
     }
 
     /// Serves the published files of `source` as `node`. Only the first call has an effect.
-    pub fn set_holder(&self, node: NodeId, source: Arc<dyn BlockSource>) {
+    pub fn set_holder(&self, node: NodeId, source: Arc<HolderStore>) {
         self.state
             .holder
             .get_or_init(|| (node, DiskSource::new(source)));
@@ -124,9 +135,11 @@ impl RangeServer {
         self.state.send_queue.get_device_delay()
     }
 
-    /// Returns false while all of the holder's disk reads have been blocked for 5 s.
-    pub fn is_readable(&self) -> bool {
-        self.state.is_readable()
+    /// Makes the holder's next announcements omit the files that are blocked now.
+    pub(crate) fn update_blocked_files(&self) {
+        if let Some((_, disk)) = self.state.holder.get() {
+            disk.update_blocked_files();
+        }
     }
 }
 

@@ -5,15 +5,16 @@
 //! `journal/pull-window.md`.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cep_messages::dispatch::{Rank, UploadLoad};
 use cep_messages::pull::Pull;
 use cep_transport::{RateLimiter, SharedStream};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::drain_meter::DrainMeter;
 use super::socket::get_device_queue_bytes;
@@ -36,39 +37,29 @@ const DELAY_LIFETIME: Duration = Duration::from_millis(300);
 /// The queue has a backlog once it has not been empty for this long.
 const BUSY_THRESHOLD: Duration = Duration::from_millis(20);
 
-/// Orders responses: by priority, and then by the age of their assignments, as receivers do.
+/// Orders responses: by priority, then by the age of their assignments, as receivers do, and then
+/// by arrival.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Precedence {
+pub(super) struct TicketKey {
     priority: u8,
     rank: Option<Rank>,
+    number: u64,
 }
-
-impl From<&Pull> for Precedence {
-    fn from(pull: &Pull) -> Self {
-        Self {
-            priority: pull.priority,
-            rank: pull.rank,
-        }
-    }
-}
-
-/// The precedence and the arrival number of a waiting response.
-type TicketKey = (Precedence, u64);
 
 pub(super) struct SendQueue {
     limiter: RateLimiter,
+    key_count: AtomicU64,
     state: Mutex<QueueState>,
 }
 
 struct QueueState {
-    tickets: BTreeMap<TicketKey, Arc<Notify>>,
-    ticket_count: u64,
+    tickets: BTreeMap<TicketKey, Waker>,
     /// The bytes of the admitted responses that have not reached their sockets.
     admitted_bytes: u64,
     /// The sockets that may have bytes in the device's queue.
     sockets: Vec<Weak<SharedStream>>,
-    /// The time until which the upload limit is used up.
-    limited_until: Instant,
+    /// The time before which the link or the upload limit takes no response.
+    closed_until: Instant,
     sent_bytes: u64,
     /// The start of the current sample of the rate, and `sent_bytes` at that time.
     sample_start: (Instant, u64),
@@ -79,32 +70,42 @@ struct QueueState {
     is_waiting: bool,
     /// The moving average of the backlog, as time at `bytes_per_s`.
     device_delay: Duration,
+    /// Since when responses have been waiting for the link.
+    backlog_since: Option<Instant>,
+    /// The reads that other threads are busy with.
+    read_count: usize,
+    /// Since when responses have been waiting for the link or for such reads.
     busy_since: Option<Instant>,
     busy_duration: Duration,
 }
 
-/// A response's entry in the queue.
-struct Ticket<'a> {
+/// A connection's entry in the queue, for its most urgent response.
+pub(super) struct Ticket<'a> {
     queue: &'a SendQueue,
-    key: TicketKey,
+    socket: Arc<SharedStream>,
+    key: Option<TicketKey>,
+    retry_at: Option<Instant>,
 }
 
 /// An admitted response. Drop it once its bytes have been offered to the socket.
 pub(super) struct Admission<'a> {
     queue: &'a SendQueue,
-    byte_count: u64,
+    expected_bytes: u64,
+    sent_bytes: u64,
     socket: Weak<SharedStream>,
 }
+
+/// Counts a read on another thread while it exists.
+pub(super) struct BusyRead<'a>(&'a SendQueue);
 
 impl SendQueue {
     pub fn new(upload_limit: Option<u64>) -> Self {
         let now = Instant::now();
         let state = QueueState {
             tickets: BTreeMap::new(),
-            ticket_count: 0,
             admitted_bytes: 0,
             sockets: Vec::new(),
-            limited_until: now,
+            closed_until: now,
             sent_bytes: 0,
             sample_start: (now, 0),
             bytes_per_s: 0.0,
@@ -112,61 +113,42 @@ impl SendQueue {
             drain_meter: DrainMeter::new(now),
             is_waiting: false,
             device_delay: Duration::ZERO,
+            backlog_since: None,
+            read_count: 0,
             busy_since: None,
             busy_duration: Duration::ZERO,
         };
         Self {
             limiter: RateLimiter::new(upload_limit),
+            key_count: AtomicU64::new(0),
             state: Mutex::new(state),
         }
     }
 
-    /// Waits until `byte_count` bytes may be written to `socket`. Cancel-safe.
-    pub async fn admit(
-        &self,
-        precedence: Precedence,
-        byte_count: u64,
-        socket: &Arc<SharedStream>,
-    ) -> Admission<'_> {
-        let wake = Arc::new(Notify::new());
-        let ticket = Ticket {
-            queue: self,
-            key: self.state.lock().add_ticket(precedence, wake.clone()),
-        };
-        loop {
-            let Err(delay) = self.try_admit(ticket.key, byte_count) else {
-                return Admission {
-                    queue: self,
-                    byte_count,
-                    socket: Arc::downgrade(socket),
-                };
-            };
-            match delay {
-                Some(delay) => drop(timeout(delay, wake.notified()).await),
-                None => wake.notified().await,
-            }
+    pub fn create_key(&self, pull: &Pull) -> TicketKey {
+        TicketKey {
+            priority: pull.priority,
+            rank: pull.rank,
+            number: self.key_count.fetch_add(1, Ordering::Relaxed),
         }
     }
 
-    /// Admits the ticket `key`, or returns when to try again. Without a delay it gets notified.
-    fn try_admit(&self, key: TicketKey, byte_count: u64) -> Result<(), Option<Duration>> {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        if state
-            .tickets
-            .first_key_value()
-            .is_some_and(|(first, _)| *first != key)
-        {
-            return Err(None);
+    pub fn create_ticket(&self, socket: &SharedStream) -> Ticket<'_> {
+        Ticket {
+            queue: self,
+            socket: Arc::new(socket.clone()),
+            key: None,
+            retry_at: None,
         }
-        if let Some(delay) = state.get_delay(now) {
-            state.busy_since.get_or_insert(now);
-            return Err(Some(delay));
-        }
-        state.limited_until = now + self.limiter.reserve(now, byte_count);
-        state.admitted_bytes += byte_count;
-        state.sent_bytes += byte_count;
-        state.drain_meter.add_bytes(byte_count);
-        Ok(())
+    }
+
+    /// Includes the lifetime of the result in the busy time, so that the leader learns the rate of
+    /// a holder that its disk limits.
+    pub fn count_as_busy(&self) -> BusyRead<'_> {
+        let mut state = self.state.lock();
+        state.read_count += 1;
+        state.update_busy_time();
+        BusyRead(self)
     }
 
     pub fn set_download_rate(&self, bytes_per_s: u64) {
@@ -176,7 +158,7 @@ impl SendQueue {
     pub fn has_backlog(&self) -> bool {
         self.state
             .lock()
-            .busy_since
+            .backlog_since
             .is_some_and(|since| since.elapsed() >= BUSY_THRESHOLD)
     }
 
@@ -204,17 +186,8 @@ impl SendQueue {
 }
 
 impl QueueState {
-    fn add_ticket(&mut self, precedence: Precedence, wake: Arc<Notify>) -> TicketKey {
-        self.ticket_count += 1;
-        self.tickets.insert((precedence, self.ticket_count), wake);
-        (precedence, self.ticket_count)
-    }
-
     /// Returns how long the link needs before it takes another response, if it needs any time.
     fn get_delay(&mut self, now: Instant) -> Option<Duration> {
-        if now < self.limited_until {
-            return Some(self.limited_until - now);
-        }
         let (sample_time, sample_bytes) = self.sample_start;
         let sample_rate = (self.sent_bytes - sample_bytes) as f64
             / (now - sample_time).max(RATE_INTERVAL).as_secs_f64();
@@ -259,26 +232,118 @@ impl QueueState {
     }
 
     fn wake_first(&mut self) {
-        if let Some((_, wake)) = self.tickets.first_key_value() {
-            wake.notify_one();
+        if let Some((_, waker)) = self.tickets.first_key_value() {
+            waker.wake_by_ref();
+        }
+    }
+
+    fn update_busy_time(&mut self) {
+        if self.backlog_since.is_some() || self.read_count > 0 {
+            self.busy_since.get_or_insert_with(Instant::now);
         } else if let Some(since) = self.busy_since.take() {
             self.busy_duration += since.elapsed();
         }
+    }
+
+    fn end_backlog_if_empty(&mut self) {
+        if self.tickets.is_empty() && self.backlog_since.take().is_some() {
+            self.update_busy_time();
+        }
+    }
+}
+
+impl<'a> Ticket<'a> {
+    /// Admits the response `key` of about `byte_count` bytes. While that is pending, the task is
+    /// woken when it becomes the first, and must poll again at [`Ticket::get_retry_time`].
+    pub fn poll_admission(
+        &mut self,
+        context: &Context<'_>,
+        key: TicketKey,
+        byte_count: u64,
+    ) -> Poll<Admission<'a>> {
+        let (mut state, now) = (self.queue.state.lock(), Instant::now());
+        if self.key != Some(key) {
+            let previous = self.key.replace(key);
+            state.tickets.insert(key, context.waker().clone());
+            previous.inspect(|previous| drop(state.tickets.remove(previous)));
+            if previous.is_some_and(|previous| previous < key) {
+                state.wake_first();
+            }
+        }
+        self.retry_at = None;
+        if state
+            .tickets
+            .first_key_value()
+            .is_some_and(|(first, _)| *first != key)
+        {
+            return Poll::Pending;
+        }
+        if now >= state.closed_until
+            && let Some(delay) = state.get_delay(now)
+        {
+            state.closed_until = now + delay;
+        }
+        if now < state.closed_until {
+            self.retry_at = Some(state.closed_until);
+            state.backlog_since.get_or_insert(now);
+            state.update_busy_time();
+            return Poll::Pending;
+        }
+        state.tickets.remove(&key);
+        self.key = None;
+        state.admitted_bytes += byte_count;
+        state.drain_meter.add_bytes(byte_count);
+        state.wake_first();
+        Poll::Ready(Admission {
+            queue: self.queue,
+            expected_bytes: byte_count,
+            sent_bytes: 0,
+            socket: Arc::downgrade(&self.socket),
+        })
+    }
+
+    pub fn get_retry_time(&self) -> Option<Instant> {
+        self.retry_at
+    }
+
+    /// Leaves the queue, since the connection has no response that it could write.
+    pub fn withdraw(&mut self) {
+        self.retry_at = None;
+        let mut state = self.queue.state.lock();
+        if let Some(key) = self.key.take() {
+            state.tickets.remove(&key);
+            state.wake_first();
+        }
+        state.end_backlog_if_empty();
     }
 }
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
-        let mut state = self.queue.state.lock();
-        state.tickets.remove(&self.key);
-        state.wake_first();
+        self.withdraw();
+    }
+}
+
+impl Admission<'_> {
+    pub fn set_sent_bytes(&mut self, byte_count: u64) {
+        self.sent_bytes = byte_count;
     }
 }
 
 impl Drop for Admission<'_> {
     fn drop(&mut self) {
-        let mut state = self.queue.state.lock();
-        state.admitted_bytes -= self.byte_count;
+        let (mut state, now) = (self.queue.state.lock(), Instant::now());
+        state.admitted_bytes -= self.expected_bytes;
+        state.sent_bytes += self.sent_bytes;
+        state
+            .drain_meter
+            .replace_bytes(self.expected_bytes, self.sent_bytes);
+        let limited_until = now + self.queue.limiter.reserve(now, self.sent_bytes);
+        // A measurement during the write has counted these bytes, which may have left since.
+        if state.closed_until > now {
+            state.wake_first();
+        }
+        state.closed_until = limited_until;
         if !state
             .sockets
             .iter()
@@ -286,6 +351,13 @@ impl Drop for Admission<'_> {
         {
             state.sockets.push(self.socket.clone());
         }
-        state.wake_first();
+    }
+}
+
+impl Drop for BusyRead<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.read_count -= 1;
+        state.update_busy_time();
     }
 }

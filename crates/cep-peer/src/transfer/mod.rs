@@ -159,7 +159,9 @@ impl AsRef<[u8]> for SharedBuffer {
 }
 
 /// Runs `function`, which blocks on disk I/O, on a blocking thread.
-async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> T + Send + 'static,
+) -> T {
     resume_panic(tokio::task::spawn_blocking(function).await).await
 }
 

@@ -56,6 +56,7 @@ impl Receiver {
     fn create_pull(&self, planned: PlannedPull) -> Pull {
         let blocks = planned.blocks.into_iter();
         Pull {
+            read_ahead: 0..0,
             id: planned.id,
             version: VERSION,
             source: planned.source,

@@ -1,7 +1,6 @@
 //! The open files of a holder. It may have millions of files, but only so many descriptors.
 
-use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,9 +8,11 @@ use std::sync::Arc;
 use lru::LruCache;
 use parking_lot::Mutex;
 
+use super::open_file::{OpenFile, ReadMode};
+
 /// The most recently used files, open for reading.
 pub(super) struct FileCache {
-    files: Mutex<LruCache<PathBuf, Arc<File>>>,
+    files: Mutex<LruCache<PathBuf, Arc<OpenFile>>>,
 }
 
 impl FileCache {
@@ -22,11 +23,17 @@ impl FileCache {
     }
 
     /// Returns the cached file, or opens it. A blocked `open` delays no other file.
-    pub(super) fn open(&self, path: &Path) -> io::Result<Arc<File>> {
-        if let Some(file) = self.files.lock().get(path) {
+    pub(super) fn open(&self, path: &Path, mode: ReadMode) -> io::Result<Arc<OpenFile>> {
+        let may_block = mode != ReadMode::Nonblocking;
+        if let Some(file) = self.files.lock().get(path)
+            && (may_block || file.supports_nonblocking_reads())
+        {
             return Ok(file.clone());
         }
-        let file = Arc::new(File::open(path)?);
+        if !may_block {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let file = Arc::new(OpenFile::open(path)?);
         let evicted = self.files.lock().push(path.to_owned(), file.clone());
         drop(evicted);
         Ok(file)
@@ -40,6 +47,11 @@ impl FileCache {
 
     /// Closes all files.
     pub(super) fn close_all(&self) {
-        self.files.lock().clear();
+        // Closing a file can block, so it happens outside the lock.
+        let mut files = self.files.lock();
+        let empty = LruCache::new(files.cap());
+        let previous = std::mem::replace(&mut *files, empty);
+        drop(files);
+        drop(previous);
     }
 }

@@ -21,6 +21,11 @@ pub(super) fn list_groups(extent: &Extent) -> RangeSet {
     extent.expand_blocks(extent.bounds(), GROUP_BYTES.ilog2())
 }
 
+/// Returns the groups that overlap the nonempty range `leaves`.
+pub(super) fn get_covering_groups(leaves: Range<u64>) -> Range<u64> {
+    leaves.start >> GROUP_LEVEL..leaves.end.div_ceil(1 << GROUP_LEVEL)
+}
+
 /// Returns the file offsets that `groups` cover.
 pub(super) fn get_group_bytes(groups: Range<u64>) -> Range<u64> {
     groups.start * GROUP_BYTES..groups.end * GROUP_BYTES

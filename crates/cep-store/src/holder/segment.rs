@@ -1,21 +1,23 @@
 //! A segment that the node serves: its blocks, and the record of its damaged groups.
 
-use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use cep_layout::{Hash, RangeSet, SegmentId};
+use cep_layout::{Hash, RangeSet, SegmentId, intersect_ranges};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
-use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource};
+use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource, get_covering_leaves};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::binding::BoundSegment;
 use super::file_cache::FileCache;
 use super::fragment::Fragment;
+use super::groups::{get_covering_groups, get_group_bytes};
+use super::open_file::{ModalReader, OpenFile, ReadMode};
 use super::source_file::{Fingerprint, SourceReader};
-use super::stored_tree::StoredTree;
+use super::stored_tree::{HashPage, StoredTree};
 
 /// Identifies a node's copy of a segment by the segment and the number of its binding. A node has
 /// several copies only if it has fragments.
@@ -32,6 +34,35 @@ pub(super) struct Health {
     pub is_source_missing: bool,
     /// The groups that are not served.
     pub damaged_groups: RangeSet,
+}
+
+/// Why a block cannot be read in a [`ReadMode`].
+pub enum CacheMiss {
+    /// It needs at least [`ReadMode::Cached`].
+    MayBlock,
+    Uncached(UncachedBlock),
+}
+
+/// A block of which some bytes are outside the page cache.
+pub struct UncachedBlock {
+    pub file: Arc<OpenFile>,
+    /// The positions in `file` that a read of the block needs.
+    pub positions: RangeSet,
+    segment_offsets: Range<u64>,
+    file_offset: u64,
+}
+
+impl UncachedBlock {
+    /// Returns the positions in the file of the segment's groups that overlap `leaves`.
+    pub fn get_positions(&self, leaves: Range<u64>) -> Range<u64> {
+        let leaves = intersect_ranges(&leaves, &get_covering_leaves(self.segment_offsets.clone()));
+        if leaves.is_empty() {
+            return 0..0;
+        }
+        let offsets = get_group_bytes(get_covering_groups(leaves));
+        let offsets = intersect_ranges(&offsets, &self.segment_offsets);
+        offsets.start - self.file_offset..offsets.end - self.file_offset
+    }
 }
 
 /// A bound segment and its current health.
@@ -93,6 +124,7 @@ impl HeldSegment {
         &self,
         files: &FileCache,
         request: &BlockRequest,
+        mode: ReadMode,
         payload: &mut Vec<u8>,
     ) -> io::Result<BlockOutcome> {
         let outcome = self.select_intact_leaves(&request.leaves);
@@ -104,23 +136,48 @@ impl HeldSegment {
         let Ok(block) = Block::new(tree, &request.leaves, &request.anchors, served) else {
             return Ok(BlockOutcome::absent(Absence::NotHeld));
         };
-        let data_file = files.open(&self.bound.source.path)?;
+        let data_file = files.open(&self.bound.source.path, mode)?;
         let tree = self.get_tree();
         let has_levels = !tree.get_levels().is_empty();
         let trees_file = has_levels
-            .then(|| files.open(&self.trees_path))
+            .then(|| files.open(&self.trees_path, mode))
             .transpose()?;
-        let reader = SourceReader::new(&data_file, &self.bound.source);
+        // Hashes are 0.4% of the data, so the kernel's read-ahead suffices for them.
+        let trees_mode = match mode {
+            ReadMode::Cached => ReadMode::Blocking,
+            mode => mode,
+        };
+        let data_reader = data_file.with_mode(mode);
         block.encode(
             &mut SegmentSource {
-                reader,
+                reader: SourceReader::new(&data_reader, &self.bound.source),
                 fragment: self.bound.fragment.as_deref(),
                 tree,
-                trees_file,
+                trees_reader: trees_file.as_ref().map(|file| file.with_mode(trees_mode)),
+                hash_page: HashPage::default(),
             },
             payload,
         )?;
         Ok(outcome)
+    }
+
+    /// Describes what a read of `request` needs of the published file.
+    pub(super) fn locate_block(
+        &self,
+        files: &FileCache,
+        request: &BlockRequest,
+    ) -> io::Result<UncachedBlock> {
+        let mut block = UncachedBlock {
+            file: files.open(&self.bound.source.path, ReadMode::Cached)?,
+            positions: RangeSet::new(),
+            segment_offsets: self.bound.extent.bounds(),
+            file_offset: self.bound.source.offset,
+        };
+        // A proof may need the other leaves of each group.
+        let runs = request.leaves.iter();
+        let runs = runs.map(|run| block.get_positions(run));
+        block.positions = runs.collect();
+        Ok(block)
     }
 
     /// Returns which of `leaves` this copy serves. Does no I/O.
@@ -165,7 +222,8 @@ struct SegmentSource<'a> {
     reader: SourceReader<'a>,
     fragment: Option<&'a Fragment>,
     tree: &'a StoredTree,
-    trees_file: Option<Arc<File>>,
+    trees_reader: Option<ModalReader<'a>>,
+    hash_page: HashPage,
 }
 
 impl TreeSource for SegmentSource<'_> {
@@ -173,10 +231,11 @@ impl TreeSource for SegmentSource<'_> {
 
     fn get_stored_hash(&mut self, node: Node) -> io::Result<Option<Hash>> {
         let file = self
-            .trees_file
+            .trees_reader
             .as_ref()
             .filter(|_| self.tree.get_levels().contains(&node.level));
-        file.map(|file| self.tree.read_hash(file, node)).transpose()
+        file.map(|file| self.tree.read_hash(file, node, &mut self.hash_page))
+            .transpose()
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {

@@ -1,13 +1,15 @@
 //! A published file on the node's disk: reading its bytes, and noticing that it has changed.
 
-use std::fs::{File, Metadata};
+use std::fs::Metadata;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use cep_layout::RangeSet;
 use serde::{Deserialize, Serialize};
+
+use super::open_file::ReadAt;
 
 /// Runs that are at most this far apart are read together: copying the gap costs less than a call.
 const MAX_READ_GAP_BYTES: u64 = 16 << 10;
@@ -54,13 +56,13 @@ impl SourceFile {
 
 /// Reads an open [`SourceFile`] by the offsets of the version's file.
 pub(super) struct SourceReader<'a> {
-    file: &'a File,
+    file: &'a dyn ReadAt,
     offset: u64,
     buffer: Vec<u8>,
 }
 
 impl<'a> SourceReader<'a> {
-    pub(super) fn new(file: &'a File, source: &SourceFile) -> Self {
+    pub(super) fn new(file: &'a dyn ReadAt, source: &SourceFile) -> Self {
         Self {
             file,
             offset: source.offset,
@@ -83,12 +85,12 @@ impl<'a> SourceReader<'a> {
             if runs.len() == 1 {
                 let start = output.len();
                 output.resize(start + length, 0);
-                self.file.read_exact_at(&mut output[start..], position)?;
+                self.file.fill_buffer(&mut output[start..], position)?;
                 continue;
             }
             self.buffer.resize(self.buffer.len().max(length), 0);
             self.file
-                .read_exact_at(&mut self.buffer[..length], position)?;
+                .fill_buffer(&mut self.buffer[..length], position)?;
             append_subset(&[span], &self.buffer, runs, output);
         }
         Ok(())

@@ -2,20 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io::ErrorKind;
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::sync::Arc;
 
 use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::dispatch::Holdings;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
-use cep_proof::GROUP_LEVEL;
 use parking_lot::{Mutex, RwLock};
 
 use super::check::CheckScope;
 use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::file_cache::FileCache;
-use super::segment::{CopyKey, HeldSegment};
+use super::groups::get_covering_groups;
+use super::open_file::ReadMode;
+use super::parts::has_publications;
+use super::segment::{CacheMiss, CopyKey, HeldSegment};
 use super::version::HeldVersion;
 use crate::BlockSource;
 use crate::io_error::IoContext;
@@ -25,6 +29,9 @@ pub struct HolderStore {
     pub(super) directory: NodeDirectory,
     pub(super) files: FileCache,
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
+    /// The versions with publications that are not bound yet.
+    pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
+    blocked_files: Mutex<BTreeSet<Arc<Path>>>,
     /// The versions whose holdings have changed since they were last taken, or saved.
     unannounced: Mutex<BTreeSet<VersionId>>,
     pub(super) unsaved: Mutex<BTreeSet<VersionId>>,
@@ -41,15 +48,19 @@ impl HolderStore {
         open_file_limit: NonZeroUsize,
     ) -> Result<Self, HolderError> {
         let lock = directory.lock()?;
-        let mut versions = BTreeMap::new();
+        let (mut versions, mut unbound_versions) = (BTreeMap::new(), BTreeSet::new());
         for id in directory.list_versions()? {
-            let version = HeldVersion::load(&directory.get_version_directory(id))?;
+            let path = directory.get_version_directory(id);
+            unbound_versions.extend(has_publications(&path)?.then_some(id));
+            let version = HeldVersion::load(&path)?;
             versions.extend(version.map(|version| (id, Arc::new(version))));
         }
         Ok(Self {
             directory,
             files: FileCache::new(open_file_limit),
             versions: RwLock::new(versions),
+            unbound_versions: Mutex::new(unbound_versions),
+            blocked_files: Mutex::default(),
             unannounced: Mutex::default(),
             unsaved: Mutex::default(),
             newly_damaged: Mutex::default(),
@@ -69,7 +80,36 @@ impl HolderStore {
         let versions = versions
             .into_iter()
             .filter_map(|version| self.get_version(version));
-        versions.map(|version| version.get_holdings()).collect()
+        let blocked_files = self.blocked_files.lock().clone();
+        versions
+            .map(|version| version.get_holdings(&blocked_files))
+            .collect()
+    }
+
+    /// Returns what the node serves of `version`, or none if it has yet to bind its parts.
+    pub fn get_holdings(&self, version: VersionId) -> Option<Holdings> {
+        if self.unbound_versions.lock().contains(&version) {
+            return None;
+        }
+        let blocked_files = self.blocked_files.lock().clone();
+        Some(match self.get_version(version) {
+            Some(held) => held.get_holdings(&blocked_files),
+            None => Holdings {
+                version,
+                segments: RangeSet::new(),
+                damaged_cells: RangeSet::new(),
+            },
+        })
+    }
+
+    /// Announces the segments in the files at `paths` as unserved, until the next call.
+    pub fn set_blocked_files(&self, paths: BTreeSet<Arc<Path>>) {
+        let mut blocked_files = self.blocked_files.lock();
+        if *blocked_files != paths {
+            *blocked_files = paths;
+            drop(blocked_files);
+            self.request_announcement(None);
+        }
     }
 
     /// Returns the sealed identity under which the node serves `version`, if it does.
@@ -117,24 +157,78 @@ impl HolderStore {
         self.get_version(version)?.segments.get(&key).cloned()
     }
 
-    /// Reads `block` from the copy that has the most of it.
-    fn read_best_copy(
+    /// Returns the published file from which `block` is read. Does no I/O.
+    pub fn get_block_path(
         &self,
-        version: &HeldVersion,
+        version: VersionId,
         block: &BlockRequest,
+    ) -> Result<Arc<Path>, Absence> {
+        let copy = self.find_best_copy(version, block)?;
+        Ok(copy.bound.source.path.as_path().into())
+    }
+
+    /// Does what [`BlockSource::read_block`] does, or leaves `payload` unchanged if that would
+    /// exceed `mode`.
+    pub fn try_read_block(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+        mode: ReadMode,
         payload: &mut Vec<u8>,
-    ) -> Result<BlockOutcome, HolderError> {
+    ) -> Result<BlockOutcome, CacheMiss> {
+        let copy = match self.find_best_copy(version, block) {
+            Ok(copy) => copy,
+            Err(reason) => return Ok(BlockOutcome::absent(reason)),
+        };
+        match copy.read_block(&self.files, block, mode, payload) {
+            Ok(outcome) => Ok(outcome),
+            Err(_) if mode == ReadMode::Nonblocking => Err(CacheMiss::MayBlock),
+            Err(error) => {
+                if mode == ReadMode::Cached
+                    && error.kind() == ErrorKind::WouldBlock
+                    && let Ok(uncached) = copy.locate_block(&self.files, block)
+                {
+                    return Err(CacheMiss::Uncached(uncached));
+                }
+                Ok(self.read_block(version, block, payload))
+            }
+        }
+    }
+
+    /// Returns the copy that has the most of `block`, or why there is none.
+    fn find_best_copy(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+    ) -> Result<Arc<HeldSegment>, Absence> {
+        // A binding adds its segments before it clears this.
+        let reason = if self.unbound_versions.lock().contains(&version) {
+            Absence::Unready
+        } else {
+            Absence::NotHeld
+        };
         let count_served = |copy: &HeldSegment| {
             copy.select_intact_leaves(&block.leaves)
                 .get_served(block)
                 .count()
         };
+        let version = self.get_version(version).ok_or(reason)?;
         let copies = version.iter_copies(block.segment);
-        let Some(copy) = copies.max_by(|left, right| count_served(left).cmp(&count_served(right)))
-        else {
-            return Ok(BlockOutcome::absent(Absence::NotHeld));
+        let copy = copies.max_by(|left, right| count_served(left).cmp(&count_served(right)));
+        copy.cloned().ok_or(reason)
+    }
+
+    fn read_best_copy(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+        payload: &mut Vec<u8>,
+    ) -> Result<BlockOutcome, HolderError> {
+        let copy = match self.find_best_copy(version, block) {
+            Ok(copy) => copy,
+            Err(reason) => return Ok(BlockOutcome::absent(reason)),
         };
-        let result = copy.read_block(&self.files, block, payload);
+        let result = copy.read_block(&self.files, block, ReadMode::Blocking, payload);
         Ok(result.context("read a block of", &copy.bound.source.path)?)
     }
 }
@@ -146,13 +240,10 @@ impl BlockSource for HolderStore {
         block: &BlockRequest,
         payload: &mut Vec<u8>,
     ) -> BlockOutcome {
-        let Some(held) = self.get_version(version) else {
-            return BlockOutcome::absent(Absence::NotHeld);
-        };
-        let result = self.read_best_copy(&held, block, payload).or_else(|_| {
+        let result = self.read_best_copy(version, block, payload).or_else(|_| {
             // The check retires the unreadable groups, so that the others can be served.
             self.check_block(version, block);
-            self.read_best_copy(&held, block, payload)
+            self.read_best_copy(version, block, payload)
         });
         result.unwrap_or_else(|error| {
             tracing::warn!("{error}");
@@ -164,10 +255,7 @@ impl BlockSource for HolderStore {
         let Some(held) = self.get_version(version) else {
             return;
         };
-        let runs = block.leaves.iter();
-        let groups: RangeSet = runs
-            .map(|run| run.start >> GROUP_LEVEL..run.end.div_ceil(1 << GROUP_LEVEL))
-            .collect();
+        let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
         for copy in held.iter_copies(block.segment) {
             self.check_segment(version, copy, CheckScope::Groups(groups.clone()));
         }

@@ -13,8 +13,11 @@ use cep_layout::{Extent, Hash, RangeSet};
 use cep_proof::{GROUP_LEVEL, Node, Row, Tree, get_parents};
 
 use super::groups::list_groups;
+use super::open_file::ReadAt;
 
 const HASH_BYTES: u64 = size_of::<Hash>() as u64;
+/// The unit in which a proof reads hashes. It needs them in the order of the file.
+const HASH_PAGE_BYTES: u64 = 4096;
 /// An array continues across fewer missing nodes than this. That bounds the number of arrays of a
 /// strided segment to about 4,000.
 const MIN_SKIPPED_NODE_COUNT: u64 = 32;
@@ -25,6 +28,13 @@ pub(super) struct StoredTree {
     arrays: Vec<HashArray>,
     levels: Range<u8>,
     offsets: Range<u64>,
+}
+
+/// The stored hashes of one tree that were read last.
+#[derive(Default)]
+pub(super) struct HashPage {
+    offset: Option<u64>,
+    hashes: Vec<Hash>,
 }
 
 struct HashArray {
@@ -81,11 +91,24 @@ impl StoredTree {
         (rows, row.hashes()[0])
     }
 
-    /// Reads the hash of `node`, which exists and is on a stored level.
-    pub(super) fn read_hash(&self, file: &File, node: Node) -> io::Result<Hash> {
-        let mut hash = Hash::default();
-        file.read_exact_at(&mut hash, self.get_offset(node))?;
-        Ok(hash)
+    /// Reads the hash of `node`, which exists and is on a stored level, unless `page` has it.
+    pub(super) fn read_hash(
+        &self,
+        file: &dyn ReadAt,
+        node: Node,
+        page: &mut HashPage,
+    ) -> io::Result<Hash> {
+        let offset = self.get_offset(node);
+        let start = offset - (offset - self.offsets.start) % HASH_PAGE_BYTES;
+        if page.offset != Some(start) {
+            let length = HASH_PAGE_BYTES.min(self.offsets.end - start);
+            page.offset = None;
+            page.hashes
+                .resize((length / HASH_BYTES) as usize, Hash::default());
+            file.fill_buffer(page.hashes.as_flattened_mut(), start)?;
+            page.offset = Some(start);
+        }
+        Ok(page.hashes[((offset - start) / HASH_BYTES) as usize])
     }
 
     /// Reads the rows of the stored levels of `extent`. An unreadable hash becomes zeros.

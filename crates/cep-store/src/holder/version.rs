@@ -9,7 +9,7 @@ use cep_messages::dispatch::Holdings;
 
 use super::binding::{Binding, SEGMENTS_EXTENSION, TREES_EXTENSION};
 use super::error::HolderError;
-use super::groups::get_group_bytes;
+use super::groups::{get_group_bytes, list_groups};
 use super::index_file::{list_numbered, read_optional_index, remove_index, write_index};
 use super::segment::{CopyKey, Health, HeldSegment};
 
@@ -106,15 +106,22 @@ impl HeldVersion {
     }
 
     /// Returns the announcement of this version to the leader.
-    pub(super) fn get_holdings(&self) -> Holdings {
+    pub(super) fn get_holdings(&self, blocked_files: &BTreeSet<Arc<Path>>) -> Holdings {
+        let list_unserved_groups = |copy: &HeldSegment| {
+            if blocked_files.contains(copy.bound.source.path.as_path()) {
+                list_groups(&copy.bound.extent)
+            } else {
+                copy.list_unserved_groups()
+            }
+        };
         let mut segments = RangeSet::new();
         let mut damaged_cells = Vec::new();
         let mut copies = self.segments.values().peekable();
         while let Some(held) = copies.next() {
             let id = held.bound.id;
-            let mut unserved_groups = held.list_unserved_groups();
+            let mut unserved_groups = list_unserved_groups(held);
             while let Some(other) = copies.next_if(|other| other.bound.id == id) {
-                unserved_groups = unserved_groups.intersect(&other.list_unserved_groups());
+                unserved_groups = unserved_groups.intersect(&list_unserved_groups(other));
             }
             segments.push(id.into()..u64::from(id) + 1);
             let (bound, cell_shift) = (&held.bound, self.info.cell_shift);

@@ -59,7 +59,9 @@ impl HolderWriter {
         self.tables.remove(&version);
         let directory = &self.store.directory;
         let incoming_path = directory.get_incoming_path(publication);
-        adopt_publication(&incoming_path, &directory.get_version_directory(version))
+        adopt_publication(&incoming_path, &directory.get_version_directory(version))?;
+        self.store.unbound_versions.lock().insert(version);
+        Ok(())
     }
 
     /// Durably discards the publications of the open `version` that are not in `recorded`.
@@ -152,6 +154,7 @@ impl HolderWriter {
         self.get_table(version)?;
         let table = self.tables.remove(&version).unwrap_or_default();
         self.add_binding(&table, records, |_, _| Ok(()))?;
+        self.store.unbound_versions.lock().remove(&version);
         remove_publications(&self.store.directory.get_version_directory(version))
     }
 
@@ -191,6 +194,7 @@ impl HolderWriter {
     pub fn remove_version(&mut self, version: VersionId) -> Result<(), HolderError> {
         self.tables.remove(&version);
         self.store.set_version(version, None);
+        self.store.unbound_versions.lock().remove(&version);
         let directory = self.store.directory.get_version_directory(version);
         Ok(fs::remove_dir_all(&directory).context("remove", &directory)?)
     }

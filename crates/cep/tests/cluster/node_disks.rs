@@ -191,6 +191,23 @@ fn seal_and_publication_fail_while_a_disk_blocks() {
 }
 
 #[test]
+fn blocked_file_is_unreachable_while_the_other_files_are_served() {
+    let (cluster, content) = (Cluster::start(1), generate_bytes(1, FILE_BYTES));
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    cluster.publish_part("ocean@v1", "b", 0, &content, 0..FILE_BYTES);
+    cluster.cep("seal ocean@v1").expect_success();
+    let replace = format!("mkfifo fifo && mv fifo {PUBLISHED_PATH}");
+    cluster.build_script(&replace).expect_success();
+
+    let get = cluster.cep("get ocean@v1 --output output --json");
+    let summary = get.run().expect_status(3).parse_last_line();
+
+    assert_eq!(get_unavailable_ranges(&summary), vec![0..7; 1]);
+    assert_eq!(summary["unavailable"][0]["reason"], "unreachable");
+    assert_eq!(summary["received_bytes"], FILE_BYTES);
+}
+
+#[test]
 fn node_refuses_the_configuration_of_another_cluster() {
     let cluster = Cluster::start_with_replicas(1, b"content");
     cluster

@@ -1,0 +1,246 @@
+//! Runs blocking file operations on threads, and keeps a blocked file from delaying the others.
+//!
+//! A call occupies a slot of its [`Lane`]. A call that does not return loses the slot, and no
+//! further call starts on its file. No call has a timeout.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cep_messages::pull::BLOCKED_READ_THRESHOLD;
+use cep_store::holder::CallClock;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::transfer::resume_panic;
+
+/// The slots of one lane.
+pub(super) const SLOT_COUNT: u32 = 16;
+/// A call is *stalled* when its current system call has lasted this long.
+pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+/// The limit of the threads of one lane, those of stalled calls included.
+const MAX_LANE_THREAD_COUNT: usize = 256;
+/// A lane in which this many files are blocked may have used up its threads.
+const MIN_BLOCKED_FILE_COUNT: usize = MAX_LANE_THREAD_COUNT / SLOT_COUNT as usize - 1;
+
+/// The file of an operation is blocked.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Blocked;
+
+/// A bound on the concurrent calls for one version or one device.
+pub(super) struct Lane {
+    slots: Arc<Semaphore>,
+    returned_at: Mutex<Instant>,
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self {
+            slots: Arc::new(Semaphore::new(SLOT_COUNT as usize)),
+            returned_at: Mutex::new(Instant::now()),
+        }
+    }
+}
+
+impl Lane {
+    pub async fn acquire_slots(&self, slot_count: u32) -> OwnedSemaphorePermit {
+        let slots = self.slots.clone().acquire_many_owned(slot_count).await;
+        slots.expect("the semaphore is never closed")
+    }
+}
+
+struct Call {
+    lane: Arc<Lane>,
+    path: Arc<Path>,
+    clock: Arc<CallClock>,
+    slots: Option<OwnedSemaphorePermit>,
+}
+
+impl Call {
+    fn get_age(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.clock.get_start_time())
+    }
+}
+
+/// The running calls of a holder.
+#[derive(Clone, Default)]
+pub(super) struct Calls(Arc<Mutex<CallTable>>);
+
+#[derive(Default)]
+struct CallTable {
+    calls: FxHashMap<u64, Call>,
+    call_count: u64,
+}
+
+/// Removes a call when it returns, panics or is never started.
+struct CallGuard(Calls, u64);
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        if let Some(call) = self.0.0.lock().calls.remove(&self.1) {
+            *call.lane.returned_at.lock() = Instant::now();
+        }
+    }
+}
+
+impl Calls {
+    /// Runs `work`, which accesses the file at `path`, in a slot of `lane`.
+    pub async fn run_call<T: Send + 'static>(
+        &self,
+        lane: &Arc<Lane>,
+        path: &Arc<Path>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Blocked> {
+        let call = async {
+            loop {
+                let slot = lane.acquire_slots(1).await;
+                if !self.is_stalled(path) {
+                    return resume_panic(self.start_call(lane, path, slot, work).await).await;
+                }
+                drop(slot);
+                sleep(STALL_THRESHOLD / 8).await;
+            }
+        };
+        self.wait_unless_blocked(lane, path, call).await
+    }
+
+    /// Starts `work` on a thread. It continues if the result is dropped.
+    pub fn start_call<T: Send + 'static>(
+        &self,
+        lane: &Arc<Lane>,
+        path: &Arc<Path>,
+        slots: OwnedSemaphorePermit,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        let clock = CallClock::start();
+        let call = Call {
+            lane: lane.clone(),
+            path: path.clone(),
+            clock: clock.clone(),
+            slots: Some(slots),
+        };
+        let guard = {
+            let mut table = self.0.lock();
+            table.call_count += 1;
+            let id = table.call_count;
+            table.calls.insert(id, call);
+            CallGuard(self.clone(), id)
+        };
+        tokio::task::spawn_blocking(move || {
+            let _guard = guard;
+            clock.observe_reads(work)
+        })
+    }
+
+    /// Waits for `operation`, which needs a call on `path` in `lane`, for as long as it can end.
+    pub async fn wait_unless_blocked<T>(
+        &self,
+        lane: &Arc<Lane>,
+        path: &Path,
+        operation: impl Future<Output = T>,
+    ) -> Result<T, Blocked> {
+        let (mut operation, started_at) = (pin!(operation), Instant::now());
+        while self.get_call_age(path) < BLOCKED_READ_THRESHOLD {
+            if let Ok(result) = timeout(STALL_THRESHOLD, &mut operation).await {
+                return Ok(result);
+            }
+            if self.inspect_lane(lane) && started_at.elapsed() >= BLOCKED_READ_THRESHOLD {
+                break;
+            }
+        }
+        Err(Blocked)
+    }
+
+    pub fn list_blocked_files(&self) -> BTreeSet<Arc<Path>> {
+        let (table, now) = (self.0.lock(), Instant::now());
+        let calls = table.calls.values();
+        let blocked = calls.filter(|call| call.get_age(now) >= BLOCKED_READ_THRESHOLD);
+        blocked.map(|call| call.path.clone()).collect()
+    }
+
+    pub fn is_stalled(&self, path: &Path) -> bool {
+        self.get_call_age(path) >= STALL_THRESHOLD
+    }
+
+    /// Returns the duration of the oldest current system call on `path`.
+    fn get_call_age(&self, path: &Path) -> Duration {
+        let (table, now) = (self.0.lock(), Instant::now());
+        let calls = table.calls.values();
+        let calls = calls.filter(|call| call.path.as_os_str() == path.as_os_str());
+        calls
+            .map(|call| call.get_age(now))
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Frees the slots of the calls of `lane` that delay others without loading the device. Returns
+    /// whether its whole file system is blocked: the calls on many files are, and none returns.
+    fn inspect_lane(&self, lane: &Arc<Lane>) -> bool {
+        let (mut table, now) = (self.0.lock(), Instant::now());
+        let calls = table.calls.values_mut();
+        let mut calls: Vec<_> = calls.filter(|call| Arc::ptr_eq(&call.lane, lane)).collect();
+        let idle_duration = now.saturating_duration_since(*lane.returned_at.lock());
+        // More concurrent calls would only delay those of a device that is slow.
+        let is_stalled = idle_duration >= STALL_THRESHOLD
+            && calls
+                .iter()
+                .all(|call| call.get_age(now) >= STALL_THRESHOLD);
+        let has_free_threads = calls.len() + SLOT_COUNT as usize <= MAX_LANE_THREAD_COUNT;
+        let mut blocked_paths = Vec::new();
+        for call in &mut calls {
+            let is_blocked = call.get_age(now) >= BLOCKED_READ_THRESHOLD;
+            if has_free_threads && (is_stalled || is_blocked) {
+                call.slots = None;
+            }
+            blocked_paths.extend(is_blocked.then_some(&call.path));
+        }
+        blocked_paths.sort();
+        blocked_paths.dedup();
+        idle_duration >= BLOCKED_READ_THRESHOLD && blocked_paths.len() >= MIN_BLOCKED_FILE_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use futures_util::future::join_all;
+    use parking_lot::RwLock;
+
+    use super::*;
+
+    #[tokio::test]
+    #[expect(clippy::await_holding_lock, reason = "the lock blocks the calls")]
+    async fn only_a_file_whose_call_does_not_return_is_blocked() {
+        let (calls, lane) = (Calls::default(), Arc::default());
+        let (gate, started_count) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
+        let [blocked, healthy] = ["blocked", "healthy"].map(|name| Arc::from(Path::new(name)));
+        let read_blocked = || {
+            let (gate, started_count) = (gate.clone(), started_count.clone());
+            calls.run_call(&lane, &blocked, move || {
+                started_count.fetch_add(1, Ordering::Relaxed);
+                drop(gate.read());
+            })
+        };
+        let closed_gate = gate.write();
+        let blocked_reads = join_all((0..100).map(|_| read_blocked()));
+        let (results, healthy_result) =
+            tokio::join!(blocked_reads, calls.run_call(&lane, &healthy, || 7));
+        assert_eq!(healthy_result, Ok(7));
+        assert!(results.iter().all(Result::is_err));
+        assert_eq!(read_blocked().await, Err(Blocked));
+        assert_eq!(started_count.load(Ordering::Relaxed), SLOT_COUNT as usize);
+        assert_eq!(calls.list_blocked_files(), [blocked.clone()].into());
+
+        drop(closed_gate);
+        while !calls.list_blocked_files().is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(read_blocked().await, Ok(()));
+    }
+}

@@ -1,0 +1,131 @@
+//! Reads the uncached spans of one device into the page cache.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use cep_store::holder::{OpenFile, UncachedBlock};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::calls::{Blocked, Calls, Lane, SLOT_COUNT, STALL_THRESHOLD};
+use super::depth::DepthTuner;
+use super::elevator::{Elevator, Span};
+
+/// The bytes of one system call, after which the completed reads are released.
+const STEP_BYTES: u64 = 1 << 20;
+
+struct Waiter {
+    file: Arc<OpenFile>,
+    completion: oneshot::Sender<()>,
+}
+
+struct DeviceState {
+    calls: Calls,
+    lane: Arc<Lane>,
+    elevator: Mutex<Elevator<Waiter>>,
+    tuner: Mutex<DepthTuner>,
+    change: Notify,
+}
+
+/// The queue of one device, and the task that starts its spans.
+pub(super) struct Device {
+    state: Arc<DeviceState>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Device {
+    pub fn start(calls: Calls) -> Self {
+        let state = Arc::new(DeviceState {
+            calls,
+            lane: Arc::default(),
+            elevator: Mutex::new(Elevator::new()),
+            tuner: Mutex::new(DepthTuner::new()),
+            change: Notify::new(),
+        });
+        Self {
+            _task: AbortOnDropHandle::new(tokio::spawn(state.clone().start_spans())),
+            state,
+        }
+    }
+
+    /// Waits until `block` has been read. The positions `read_ahead` are read with it.
+    pub async fn fetch_block(
+        &self,
+        UncachedBlock {
+            file, positions, ..
+        }: UncachedBlock,
+        read_ahead: Range<u64>,
+    ) -> Result<(), Blocked> {
+        let state = &self.state;
+        let (completion, completed) = oneshot::channel();
+        let (inode, path) = (file.inode(), file.path().clone());
+        let waiter = Waiter { file, completion };
+        state
+            .elevator
+            .lock()
+            .add_read(inode, positions, read_ahead, waiter);
+        state.change.notify_one();
+        let wait = state
+            .calls
+            .wait_unless_blocked(&state.lane, &path, completed);
+        wait.await.map(drop)
+    }
+}
+
+impl DeviceState {
+    async fn start_spans(self: Arc<Self>) {
+        loop {
+            let depth = self.tuner.lock().get_depth();
+            let slots = self.lane.acquire_slots(SLOT_COUNT / depth).await;
+            if let Some((span, file)) = self.select_span() {
+                let (state, path) = (self.clone(), file.path().clone());
+                let read = move || state.read_span(&file, &span);
+                self.calls.start_call(&self.lane, &path, slots, read);
+                continue;
+            }
+            drop(slots);
+            if self.elevator.lock().is_empty() {
+                self.change.notified().await;
+            } else {
+                let _ = timeout(STALL_THRESHOLD, self.change.notified()).await;
+            }
+        }
+    }
+
+    fn select_span(&self) -> Option<(Span, Arc<OpenFile>)> {
+        let mut elevator = self.elevator.lock();
+        let next = elevator.start_span(|waiter| {
+            !waiter.completion.is_closed() && !self.calls.is_stalled(waiter.file.path())
+        });
+        let next = next.map(|(span, waiter)| (span, waiter.file.clone()));
+        if next.is_none() {
+            elevator.retain_reads(|waiter| !waiter.completion.is_closed());
+        }
+        next
+    }
+
+    fn read_span(&self, file: &OpenFile, span: &Span) {
+        let mut buffer = Vec::new();
+        for run in &span.positions {
+            for start in run.clone().step_by(STEP_BYTES as usize) {
+                let end = run.end.min(start + STEP_BYTES);
+                if file.prefetch(start..end, &mut buffer) {
+                    self.tuner.lock().record_read(Instant::now(), end - start);
+                }
+                let waiters = self.elevator.lock().advance_span(span, end);
+                for waiter in waiters {
+                    let _ = waiter.completion.send(());
+                }
+            }
+        }
+        let mut elevator = self.elevator.lock();
+        elevator.end_span(span);
+        if elevator.is_empty() {
+            self.tuner.lock().record_idleness();
+        }
+        self.change.notify_one();
+    }
+}

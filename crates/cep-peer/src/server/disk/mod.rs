@@ -1,0 +1,171 @@
+//! Reads a holder's blocks: on the event loop from the page cache, and otherwise through the queue
+//! of their device. See `journal/disk-scheduler.md`.
+//!
+//! A slow or queued read has no timeout. Only a file whose own system call does not return is
+//! answered with [`Absence::Blocked`].
+
+mod calls;
+mod depth;
+mod device;
+mod elevator;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cep_layout::VersionId;
+use cep_messages::dispatch::Holdings;
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
+use cep_store::BlockSource;
+use cep_store::holder::{CacheMiss, HolderStore, ReadMode, UncachedBlock};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::response::Response;
+use crate::transfer::run_blocking;
+use calls::{Blocked, Calls, Lane};
+use device::Device;
+
+/// The proof of each run hashes up to two groups, so a pull with more runs is read on a thread.
+const MAX_INLINE_RUN_COUNT: usize = 512;
+/// A block within this many bytes and without read-ahead does not wait for its device's sweep.
+const MAX_UNQUEUED_BYTES: u64 = 128 << 10;
+
+/// The outcome and the payload of one block.
+type BlockResult = (BlockOutcome, Vec<u8>);
+
+pub(super) struct DiskSource {
+    store: Arc<HolderStore>,
+    calls: Calls,
+    /// A file's device is unknown until it is open, so the calls that may open one are per version.
+    lanes: Mutex<FxHashMap<VersionId, Arc<Lane>>>,
+    devices: Mutex<FxHashMap<u64, Arc<Device>>>,
+}
+
+impl DiskSource {
+    pub fn new(store: Arc<HolderStore>) -> Self {
+        Self {
+            store,
+            calls: Calls::default(),
+            lanes: Mutex::default(),
+            devices: Mutex::default(),
+        }
+    }
+
+    /// Returns the response to `pull` if it takes no waiting and little processor time.
+    pub fn try_read(&self, pull: &Pull) -> Option<Response> {
+        let run_counts = pull.blocks.iter().map(|block| block.leaves.ranges().len());
+        if run_counts.sum::<usize>() > MAX_INLINE_RUN_COUNT {
+            return None;
+        }
+        let response = Response::try_build(pull, |block, payload| {
+            self.store
+                .try_read_block(pull.version, block, ReadMode::Nonblocking, payload)
+        });
+        response.ok()
+    }
+
+    /// Reads the blocks of `pull` concurrently, however long that takes.
+    pub async fn read(&self, pull: Arc<Pull>) -> Response {
+        let reads = (0..pull.blocks.len()).map(|index| self.read_block(&pull, index));
+        let results = join_all(reads).await.into_iter().map(|result| {
+            result.unwrap_or_else(|Blocked| (BlockOutcome::absent(Absence::Blocked), Vec::new()))
+        });
+        results.collect()
+    }
+
+    pub fn update_blocked_files(&self) {
+        self.store
+            .set_blocked_files(self.calls.list_blocked_files());
+    }
+
+    /// Returns what the holder serves of `version`, or none while it has yet to bind its parts.
+    pub async fn list_holdings(&self, version: VersionId) -> Option<Holdings> {
+        let store = self.store.clone();
+        // This visits every segment of the version.
+        run_blocking(move || store.get_holdings(version)).await
+    }
+
+    /// Verifies the holder's own copy of `block`, unless its file is blocked.
+    pub async fn check_block(&self, version: VersionId, block: BlockRequest) {
+        if let Ok(path) = self.store.get_block_path(version, &block) {
+            let store = self.store.clone();
+            let check = move || store.check_block(version, &block);
+            let _ = self
+                .calls
+                .run_call(&self.get_lane(version), &path, check)
+                .await;
+        }
+    }
+
+    async fn read_block(&self, pull: &Arc<Pull>, index: usize) -> Result<BlockResult, Blocked> {
+        let path = match self.store.get_block_path(pull.version, &pull.blocks[index]) {
+            Ok(path) => path,
+            Err(reason) => return Ok((BlockOutcome::absent(reason), Vec::new())),
+        };
+        let lane = self.get_lane(pull.version);
+        let mut mode = ReadMode::Cached;
+        loop {
+            let (store, request) = (self.store.clone(), pull.clone());
+            let read = move || read_or_locate(&store, &request, index, mode);
+            match self.calls.run_call(&lane, &path, read).await? {
+                Ok(result) => return Ok(result),
+                Err(block) => {
+                    let read_ahead = block.get_positions(get_read_ahead(pull, index));
+                    let device = self.get_device(block.file.device());
+                    device.fetch_block(block, read_ahead).await?;
+                    mode = ReadMode::Blocking;
+                }
+            }
+        }
+    }
+
+    fn get_lane(&self, version: VersionId) -> Arc<Lane> {
+        self.lanes.lock().entry(version).or_default().clone()
+    }
+
+    fn get_device(&self, id: u64) -> Arc<Device> {
+        let start_device = || Arc::new(Device::start(self.calls.clone()));
+        self.devices
+            .lock()
+            .entry(id)
+            .or_insert_with(start_device)
+            .clone()
+    }
+}
+
+/// Reads block `index` of `pull`, unless `mode` leaves it to the queue of its device.
+fn read_or_locate(
+    store: &HolderStore,
+    pull: &Pull,
+    index: usize,
+    mode: ReadMode,
+) -> Result<BlockResult, UncachedBlock> {
+    let (block, mut payload) = (&pull.blocks[index], Vec::new());
+    let outcome = match store.try_read_block(pull.version, block, mode, &mut payload) {
+        Ok(outcome) => outcome,
+        Err(CacheMiss::Uncached(uncached))
+            if needs_queue(&uncached, get_read_ahead(pull, index)) =>
+        {
+            return Err(uncached);
+        }
+        Err(_) => store.read_block(pull.version, block, &mut payload),
+    };
+    Ok((outcome, payload))
+}
+
+fn needs_queue(block: &UncachedBlock, read_ahead: Range<u64>) -> bool {
+    let positions = block
+        .positions
+        .union(&block.get_positions(read_ahead).into());
+    let bounds = positions.bounds().unwrap_or_default();
+    !block.positions.is_empty() && bounds.end - bounds.start > MAX_UNQUEUED_BYTES
+}
+
+fn get_read_ahead(pull: &Pull, index: usize) -> Range<u64> {
+    if index + 1 == pull.blocks.len() {
+        pull.read_ahead.clone()
+    } else {
+        0..0
+    }
+}
