@@ -14,6 +14,7 @@ mod seal;
 mod source;
 mod statistics;
 mod store;
+mod tcp;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -27,21 +28,23 @@ use cep_layout::LayoutError;
 use cep_messages::session::CallError;
 pub use dataset::Dataset;
 pub use events::EventQueue;
-use messages::Message;
+use messages::{Connection, Message, Response};
 use network::{Network, Route};
 use peers::{Host, Peer};
+use rustc_hash::FxHashMap;
 pub use scheduler::{
     ELECTION_TIME, Scheduler, SchedulerOptions, SchedulerUsage, SessionInput, SessionOutput,
 };
 use seal::VERSION;
 use statistics::Statistics;
 pub use statistics::Summary;
+use tcp::Socket;
 pub use workload::{Fault, FaultAction, Node, Rack, Workload};
 
 /// A run ends at this multiple of the floor, after the last fault.
 const TIME_LIMIT_OVER_FLOOR: u32 = 20;
 /// The time from the start of a worker's process until it registers.
-const STARTUP_TIME: Duration = Duration::from_millis(50);
+const STARTUP_TIME: Duration = Duration::from_millis(80);
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 
 /// The index of one incarnation of a holder, worker or stage.
@@ -142,6 +145,7 @@ pub fn simulate(
         network: Network::new(workload, options.latency)?,
         hosts: hosts.map(|(node, role)| Host::new(node, role)).collect(),
         peers: Vec::new(),
+        sockets: FxHashMap::default(),
         scheduler: Scheduler::new(dataset, options.scheduler.clone()),
         scheduler_timer: None,
         incomplete_count: workload.workers.len(),
@@ -170,6 +174,8 @@ struct Simulation<'a> {
     network: Network,
     hosts: Vec<Host<'a>>,
     peers: Vec<Peer>,
+    /// The source's end of each connection, by ID.
+    sockets: FxHashMap<u64, Socket<Box<(Route, Message)>>>,
     scheduler: Scheduler,
     scheduler_timer: Option<Duration>,
     incomplete_count: usize,
@@ -254,16 +260,38 @@ impl Simulation<'_> {
         };
         let [source, destination] = [source, destination].map(|i| Some(self.peers[i?].host));
         let route = Route::new(source, destination, message.count_wire_bytes());
-        self.forward_message(Box::new((route, message)));
+        let transit = Box::new((route, message));
+        let Message::FromSource(Connection { id, .. }, Response::Blocks { .. }) = transit.1 else {
+            return self.forward_message(transit);
+        };
+        let socket = self.sockets.entry(id).or_default();
+        socket.push_message(transit.0.byte_count, transit);
+        self.flush_socket(id);
+    }
+
+    fn flush_socket(&mut self, id: u64) {
+        while let Some(transit) = self.sockets.entry(id).or_default().pop_message() {
+            self.forward_message(transit);
+        }
     }
 
     fn forward_message(&mut self, mut transit: Box<(Route, Message)>) {
         let delay = self.network.advance_route(self.queue.now(), &mut transit.0);
+        if let Message::FromSource(connection, _) = transit.1
+            && transit.0.is_dropped()
+        {
+            self.sockets.entry(connection.id).or_default().handle_loss();
+        }
         self.queue.schedule_after(delay, Event::Transit(transit));
     }
 
     fn deliver_message(&mut self, message: Message) {
         let term = self.scheduler.get_term();
+        if let Message::FromSource(connection, Response::Blocks { .. }) = message {
+            let socket = self.sockets.entry(connection.id).or_default();
+            socket.handle_acknowledgement(message.count_wire_bytes());
+            self.flush_socket(connection.id);
+        }
         match message {
             Message::ToLeader(sent_term, peer, input) if term == Some(sent_term) => {
                 self.scheduler.push_input(peer, input);

@@ -1,19 +1,30 @@
 //! The links of hosts and racks. Like the testbed's, each is a token bucket with a FIFO queue.
+//!
+//! A full queue drops payload, which its source sends again after a timeout.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use super::{HostIndex, Workload, WorkloadError};
 
-const FRAME_BYTES: f64 = 9000.0;
+pub(super) const FRAME_BYTES: u64 = 9000;
 /// The size of a bucket: this time at the link's rate, and at least this many frames.
 const BURST_S: f64 = 0.005;
 const MIN_BURST_FRAME_COUNT: f64 = 2.0;
+/// The size of a queue, in the same way.
+const QUEUE_S: f64 = 0.05;
+const MIN_QUEUE_FRAME_COUNT: f64 = 8.0;
+/// A shorter message fits the space that whole frames leave in a full queue.
+const MIN_DROPPED_BYTES: u64 = 2000;
+/// TCP's least retransmission timeout.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// One direction of the link of a host or a rack.
 pub(super) struct Link {
     pub bytes_per_s: f64,
     burst: Duration,
+    /// The delay of a full queue.
+    max_delay: Duration,
     /// The time at which the bucket is full again.
     full_at: Duration,
     pub carried_bytes: u64,
@@ -22,8 +33,10 @@ pub(super) struct Link {
 impl Link {
     fn new(rate: NonZeroU64) -> Self {
         let bytes_per_s = rate.get() as f64;
-        let burst_s = BURST_S.max(MIN_BURST_FRAME_COUNT * FRAME_BYTES / bytes_per_s);
+        let burst_s = BURST_S.max(MIN_BURST_FRAME_COUNT * FRAME_BYTES as f64 / bytes_per_s);
+        let queue_s = QUEUE_S.max(MIN_QUEUE_FRAME_COUNT * FRAME_BYTES as f64 / bytes_per_s);
         Self {
+            max_delay: Duration::from_secs_f64(queue_s),
             bytes_per_s,
             burst: Duration::from_secs_f64(burst_s),
             full_at: Duration::ZERO,
@@ -57,7 +70,7 @@ pub(super) struct Duplex {
 pub(super) struct Route {
     pub source: Option<HostIndex>,
     pub destination: Option<HostIndex>,
-    byte_count: u64,
+    pub byte_count: u64,
     /// The links that are behind it, of the source's, two racks' and the destination's.
     hop_count: u8,
 }
@@ -72,6 +85,11 @@ impl Route {
             byte_count,
             hop_count: 0,
         }
+    }
+
+    /// Returns whether a full queue has dropped it, so that it starts again at its source.
+    pub fn is_dropped(&self) -> bool {
+        self.hop_count == 0
     }
 
     pub fn is_complete(&self) -> bool {
@@ -115,6 +133,14 @@ impl Network {
     pub fn advance_route(&mut self, now: Duration, route: &mut Route) -> Duration {
         loop {
             let link = self.find_next_link(route);
+            // The source's own device delays its sockets instead of dropping.
+            let is_droppable = route.hop_count > 0 && route.byte_count >= MIN_DROPPED_BYTES;
+            if let Some(link) = link.as_ref().filter(|_| is_droppable)
+                && link.get_delay(now) >= link.max_delay
+            {
+                route.hop_count = 0;
+                return link.max_delay + RETRANSMISSION_TIMEOUT;
+            }
             let delay = link.map_or(Duration::ZERO, |link| link.enqueue(now, route.byte_count));
             route.hop_count += 1;
             if route.is_complete() {
