@@ -36,6 +36,11 @@ def find_config(config: PathArgument | None) -> str:
     return os.path.abspath(os.path.expanduser(path))
 
 
+def format_duration(duration: float | str) -> str:
+    """Returns seconds in the syntax of the command line, which a text already has."""
+    return duration if isinstance(duration, str) else f"{duration:.3f}s"
+
+
 def format_rate(rate: float | str | None) -> str | None:
     """Returns `rate`, a number of bytes per second or a text, in the syntax of the command line."""
     return rate if rate is None or isinstance(rate, str) else f"{rate:.0f}"

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from cep import _native
 
 _Value = TypeVar("_Value")
+_WARNING_INTERVAL_S = 1
 
 
 class _Dispatcher:
@@ -16,6 +17,14 @@ class _Dispatcher:
     def __init__(self) -> None:
         self.queue = _native.CompletionQueue()
         self.futures: dict[int, asyncio.Future[Any]] = {}
+        self.has_timer = False
+
+    def log_warnings(self) -> None:
+        """Logs the client's warnings, and again at intervals while there are operations."""
+        _native.log_warnings()
+        self.has_timer = bool(self.futures)
+        if self.has_timer:
+            asyncio.get_running_loop().call_later(_WARNING_INTERVAL_S, self.log_warnings)
 
     def resolve_futures(self) -> None:
         for token, result in self.queue.take_finished():
@@ -45,6 +54,8 @@ async def run_operation(operation: "_native.Operation[_Value]") -> _Value:
     future: asyncio.Future[_Value] = loop.create_future()
     dispatcher.futures[token] = future
     try:
+        if not dispatcher.has_timer:
+            dispatcher.log_warnings()
         dispatcher.queue.start(token, operation)
         return await future
     finally:

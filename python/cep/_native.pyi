@@ -14,6 +14,7 @@ _PeerSettings: TypeAlias = tuple[_Text, _Text, bool | None, _Text, _Text, _Text]
 VERSION: str
 
 def run_command(arguments: list[str], program: str, program_arguments: list[str]) -> int: ...
+def log_warnings() -> None: ...
 
 @final
 class Operation(Generic[_Value_co]):
@@ -28,7 +29,9 @@ class CompletionQueue:
 
 @final
 class Client:
-    def __new__(cls, config_path: _Path, settings: _PeerSettings) -> Client: ...
+    def __new__(
+        cls, config_path: _Path, settings: _PeerSettings, wait_limits: tuple[str, str]
+    ) -> Client: ...
     def get_authority(self) -> bytes: ...
     def publish(
         self,

@@ -16,6 +16,7 @@ from cep._arguments import (
     build_slice_read,
     convert_patterns,
     find_config,
+    format_duration,
     format_rate,
     join_url,
     split_url,
@@ -75,7 +76,7 @@ class Client:
     and `KeyboardInterrupt` cancels them. A client can be shared by threads, pickled and forked.
     An unpickled client uses `config` or else `$CEP_CONFIG`, whichever belongs to its cluster.
 
-    The other arguments are the peer options of `cep get`. Each defaults to its variable, such as
+    The other arguments are options of `cep get`. Each peer option defaults to its variable, such as
     `$CEP_ADVERTISE`, in the process that uses the client.
 
     Args:
@@ -85,6 +86,10 @@ class Client:
         upload_limit: Bytes per second, or a text such as `"50MB"`, for each scheduled request.
         download_limit: The same, and for all direct reads together.
         location: This host's position in the network, such as `"site/rack"`.
+        stall_timeout: Seconds, or a text such as `"10m"`, after which a request that receives no
+            byte raises `RetryError`. Until then it warns on the logger `cep`.
+        wait_for_holders: How long a request waits for the holders of unavailable ranges before it
+            raises `UnavailableError`.
     """
 
     def __init__(
@@ -97,6 +102,8 @@ class Client:
         upload_limit: float | str | None = None,
         download_limit: float | str | None = None,
         location: str | None = None,
+        stall_timeout: float | str = "10m",
+        wait_for_holders: float | str = 0,
     ) -> None:
         self.config = find_config(config)
         self._peer_settings = (
@@ -107,11 +114,12 @@ class Client:
             format_rate(download_limit),
             location,
         )
+        self._wait_limits = (format_duration(stall_timeout), format_duration(wait_for_holders))
         self.binding = self._create_binding(self.config)
         self._cluster_id = _compute_cluster_id(self.binding)
 
     def _create_binding(self, config: str) -> _native.Client:
-        return _native.Client(config, self._peer_settings)
+        return _native.Client(config, self._peer_settings, self._wait_limits)
 
     def __getstate__(self) -> dict[str, object]:
         return {name: value for name, value in vars(self).items() if name != "binding"}

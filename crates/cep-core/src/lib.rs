@@ -1,6 +1,7 @@
 //! State machines of schedulers and peers, without I/O.
 
 pub mod catalog;
+pub mod heartbeats;
 pub mod leader;
 pub mod nodes;
 pub mod recovery;

@@ -127,10 +127,17 @@ pub struct RecordPage {
     pub version: VersionInfo,
     pub files: Vec<FileRecord>,
     pub segments: Vec<SegmentRecord>,
-    /// The last registered address of each holder in `segments`.
-    pub addresses: BTreeMap<NodeId, SocketAddr>,
+    /// The holders in `segments` that the cluster has not forgotten.
+    pub holders: BTreeMap<NodeId, NodeContact>,
     /// The start of the next page, if there is one.
     pub next: Option<RecordCursor>,
+}
+
+/// The name and the address of a node's last registration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeContact {
+    pub name: String,
+    pub address: SocketAddr,
 }
 
 impl RecordPage {
@@ -140,7 +147,7 @@ impl RecordPage {
             version,
             files: Vec::new(),
             segments: Vec::new(),
-            addresses: BTreeMap::new(),
+            holders: BTreeMap::new(),
             next: None,
         }
     }

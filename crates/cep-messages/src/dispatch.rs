@@ -71,8 +71,9 @@ pub enum WorkerCommand {
         /// sooner only when a source has failed, or an assignment has ended and little work is left.
         report_interval_ms: u32,
     },
-    /// The periodic heartbeat.
-    SourceStatus(SourceStatus),
+    /// The receiver's missing cells that no attached holder has announced as intact. It is sent
+    /// periodically, also if it is empty, and so shows that the leader is planning.
+    LostCells(RangeSet),
 }
 
 /// Removes cells from an assignment. Blocks in flight still arrive.
@@ -84,24 +85,8 @@ pub struct Revocation {
 
 /// The time over which receivers spread their first probes after they have lost their leader.
 pub const PROBE_SPREAD: Duration = Duration::from_secs(8);
-/// The limit of a delay in [`SourceStatus::handshake_delays`].
+/// The limit of a delay of a handshake.
 pub const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(300);
-
-/// The leader's current evidence about sources. Every holder that it does not list is live.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SourceStatus {
-    /// The holders of the version that have no fresh lease in this term, or whose reads are blocked.
-    pub silent_holders: Vec<NodeId>,
-    /// The receiver's missing cells that no live holder can serve, although one may have a lease:
-    /// its data is damaged or missing.
-    pub lost_cells: RangeSet,
-    /// Those of `lost_cells` in which live relays together have all of the receiver's bytes, and for
-    /// which one has not yet been tried.
-    pub relayed_cells: RangeSet,
-    /// The live holders whose links cannot carry a handshake with each of their waiting receivers
-    /// within [`PROBE_SPREAD`], and this receiver's turn for a handshake with each.
-    pub handshake_delays: Vec<(NodeId, Duration)>,
-}
 
 /// From a receiver to the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

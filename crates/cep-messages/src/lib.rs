@@ -4,6 +4,7 @@ pub mod admin;
 pub mod catalog;
 mod codec;
 pub mod dispatch;
+pub mod liveness;
 pub mod log;
 pub mod publication;
 pub mod pull;

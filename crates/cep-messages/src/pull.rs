@@ -147,8 +147,6 @@ pub enum FromSource {
 pub struct ProbeReply {
     /// The source's ID if it is a holder.
     pub node: Option<NodeId>,
-    /// False once the source's reads have been blocked for [`BLOCKED_READ_THRESHOLD`].
-    pub is_readable: bool,
 }
 
 /// What a response has of one block.

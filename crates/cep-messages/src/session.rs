@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminCall, AdminReply};
 use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
+use crate::liveness::{LivenessQuery, LivenessReply, NodeHeartbeat};
 
 /// The largest frame on a session connection.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -38,6 +39,10 @@ pub enum ToScheduler {
     Call { id: CallId, call: Call },
     /// Input of the session. Every message, also a call, renews the lease.
     Report(Report),
+    /// Needs no session, and any replica accepts it.
+    NodeHeartbeat(NodeHeartbeat),
+    /// Any replica answers it with a [`FromScheduler::Liveness`].
+    QueryLiveness(LivenessQuery),
 }
 
 /// A message from a scheduler to a peer or command.
@@ -51,6 +56,9 @@ pub enum FromScheduler {
     },
     /// Output of the session.
     Notice(Notice),
+    Liveness(LivenessReply),
+    /// Answers a [`ToScheduler::NodeHeartbeat`].
+    Clock(Duration),
 }
 
 /// What a replica knows about the leader of its current term.
@@ -91,6 +99,18 @@ pub enum Call {
     },
     Catalog(CatalogCall),
     Admin(AdminCall),
+}
+
+impl Call {
+    /// Returns the subject of the session that this call attaches, if it attaches one.
+    pub fn get_attached_subject(&self) -> Option<Subject> {
+        match self {
+            Self::Register { registration, .. } | Self::Reattach { registration, .. } => {
+                Some(registration.get_subject())
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The result of a successful [`Call`].
@@ -231,9 +251,6 @@ pub enum HolderReport {
     /// Sent for each version after every acknowledgement, and when it changes.
     Holdings(Holdings),
     UploadLoad(UploadLoad),
-    /// Whether reads make progress. It is the first report after every acknowledgement. The leader
-    /// lists a holder as silent until then, and while it is blocked.
-    Readable(bool),
 }
 
 /// A message from a session to its peer.

@@ -67,7 +67,7 @@ pub(crate) async fn fetch_pages(
         let page = call_catalog!(client, create_call(start) => Records);
         records.files.extend(page.files);
         records.segments.extend(page.segments);
-        records.addresses.extend(page.addresses);
+        records.holders.extend(page.holders);
         records.next = page.next;
     }
     Ok(records)

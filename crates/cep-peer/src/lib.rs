@@ -14,7 +14,7 @@ mod stage;
 mod stall;
 mod transfer;
 
-pub use cep_core::worker::{UnavailableExtent, UnavailableReason};
+pub use cep_core::worker::{ReportState, StallReason, UnavailableExtent, UnavailableReason};
 pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 pub use cep_store::holder::PublicationSource;
@@ -28,6 +28,6 @@ pub use scheduler_client::{
     SessionEvent, get_cluster_status,
 };
 pub use transfer::{
-    Destination, GetRequest, Query, ResolvedQuery, Summary, Transfer, TransferEvent,
-    UnavailableRange, UnavailableRanges,
+    Destination, GetRequest, Holders, Query, ResolvedQuery, Stall, Summary, Transfer,
+    TransferEvent, UnavailableRange, UnavailableRanges, WaitLimits,
 };

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use cep_layout::{Location, parse_size};
 use cep_transport::{AddressError, resolve_server_address};
 
-use crate::{Error, ErrorKind};
+use crate::{Error, ErrorKind, WaitLimits};
 
 /// Where a peer is and listens, and how fast it may transfer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct PeerOptions {
     pub download_limit: Option<u64>,
     /// The position of this host in the network, for the planner.
     pub location: Location,
+    /// How long a worker waits for its sources.
+    pub wait_limits: WaitLimits,
 }
 
 /// [`PeerOptions`] in the syntax of the command line. An absent field stands for the environment
@@ -60,6 +62,7 @@ impl PeerSettings {
             location: setting("location", &self.location)
                 .parse(str::parse)?
                 .unwrap_or_default(),
+            wait_limits: WaitLimits::default(),
         };
         options.check_address_families()?;
         Ok(options)

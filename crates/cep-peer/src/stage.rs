@@ -134,7 +134,7 @@ impl StageContext {
                     .server
                     .add_relay(Some(peer), attachment.receiver.clone()),
                 AttachmentEvent::Failed(error) => return Err(error),
-                AttachmentEvent::Advanced | AttachmentEvent::UnavailableChanged => {}
+                _ => {}
             }
         }
         Ok(())

@@ -9,10 +9,12 @@ use cep_peer::{
 use pyo3::prelude::*;
 
 use crate::convert::{
-    PatternFields, PeerFields, ReadFields, build_peer_settings, build_read, build_unnamed_patterns,
-    convert_entry, convert_results, convert_seal, parse_version,
+    PatternFields, PeerFields, ReadFields, WaitFields, build_peer_settings, build_read,
+    build_unnamed_patterns, build_wait_limits, convert_entry, convert_results, convert_seal,
+    parse_version,
 };
 use crate::errors::{convert_error, reject_argument};
+use crate::logging::collect_warnings;
 use crate::operation::Operation;
 use crate::runtime::{ProcessLocal, get_runtime};
 
@@ -38,11 +40,21 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(py: Python<'_>, config_path: PathBuf, settings: PeerFields) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        config_path: PathBuf,
+        settings: PeerFields,
+        wait_limits: WaitFields,
+    ) -> PyResult<Self> {
+        collect_warnings();
         let settings = build_peer_settings(settings);
+        let options = PeerOptions {
+            wait_limits: build_wait_limits(wait_limits)?,
+            ..py.detach(|| settings.resolve()).map_err(reject_argument)?
+        };
         Ok(Self {
             config: Config::load(config_path).map_err(reject_argument)?,
-            options: py.detach(|| settings.resolve()).map_err(reject_argument)?,
+            options,
             client: Mutex::new(ProcessLocal::EMPTY),
         })
     }

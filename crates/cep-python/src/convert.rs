@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cep_peer::{
     ByteSelection, ClientError, NamedPattern, PathEntry, Pattern, PeerSettings, Read, VersionInfo,
-    VersionName,
+    VersionName, WaitLimits,
 };
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -31,6 +31,21 @@ pub fn build_peer_settings(fields: PeerFields) -> PeerSettings {
         download_limit,
         location,
     }
+}
+
+/// The stall timeout and the wait for holders, in the syntax of the command line.
+pub type WaitFields = (String, String);
+
+pub fn build_wait_limits((stall_timeout, wait_for_holders): WaitFields) -> PyResult<WaitLimits> {
+    let parse = |name: &str, text: &str| {
+        cep_layout::parse_duration(text).map_err(|error| {
+            reject_argument(format_args!("cannot use {text:?} as {name}: {error}"))
+        })
+    };
+    Ok(WaitLimits {
+        stall_timeout: parse("stall_timeout", &stall_timeout)?,
+        wait_for_holders: parse("wait_for_holders", &wait_for_holders)?,
+    })
 }
 
 pub fn parse_version(text: &str) -> PyResult<VersionName> {

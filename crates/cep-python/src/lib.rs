@@ -10,6 +10,7 @@ mod client;
 mod completion;
 mod convert;
 mod errors;
+mod logging;
 mod operation;
 mod runtime;
 
@@ -22,7 +23,9 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{client::Client, completion::CompletionQueue, operation::Operation};
+    use crate::{
+        client::Client, completion::CompletionQueue, logging::log_warnings, operation::Operation,
+    };
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -11,6 +11,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::errors::convert_error;
+use crate::logging::log_warnings;
 use crate::runtime::get_runtime;
 
 /// The interval at which a waiting thread runs Python's signal handlers.
@@ -55,7 +56,9 @@ impl Operation {
         let mut future = self.take_future()?;
         loop {
             let step = || runtime.block_on(tokio::time::timeout(SIGNAL_INTERVAL, &mut future));
-            match py.detach(step) {
+            let result = py.detach(step);
+            log_warnings(py)?;
+            match result {
                 Ok(outcome) => return outcome(py),
                 Err(_) => py.check_signals()?,
             }

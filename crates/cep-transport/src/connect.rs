@@ -9,18 +9,20 @@ use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 
+use crate::path::connect_path;
+
 /// The delay between the attempts on two addresses that RFC 8305 recommends.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Connects to whichever address of `name` accepts first, as in RFC 8305 ("Happy Eyeballs").
 ///
 /// The next attempt starts when an earlier one fails or after `ATTEMPT_DELAY`, and earlier attempts
-/// continue. If all fail, the error is that of the last. The caller bounds the duration.
+/// continue. If all fail, the error is that of the last.
 pub(crate) async fn connect_socket(name: impl ToSocketAddrs) -> io::Result<TcpStream> {
     let mut addresses = interleave_families(lookup_host(name).await?.collect()).into_iter();
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.extend(addresses.next().map(TcpStream::connect));
+        attempts.extend(addresses.next().map(connect_path));
         let has_next_address = addresses.len() > 0;
         tokio::select! {
             biased;

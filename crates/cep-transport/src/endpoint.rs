@@ -3,16 +3,20 @@
 use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use cep_messages::PROTOCOL_VERSION;
+use cep_messages::liveness::PATH_TIMEOUT;
 use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::connect::connect_socket;
+use crate::handshake_limit::HandshakeLimit;
+use crate::path::{set_keep_alive, set_path_timeout};
 use crate::read_ahead::ReadAhead;
 use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
 
-/// The maximum duration of a TLS handshake. Callers may apply a shorter timeout.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A server closes a connection that has not authenticated after this long. It bounds the
+/// descriptors that strangers can hold, and is far beyond the handshake of any running peer.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The bytes that a server encrypts per system call, and holds at most while its socket is full.
 const SERVER_WRITE_BYTES: usize = 256 << 10;
@@ -116,6 +120,9 @@ pub struct Endpoint {
     identity: Arc<Identity>,
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
+    /// Separate, so that a server's backlog does not delay its connections to the schedulers.
+    outbound_handshakes: Arc<HandshakeLimit>,
+    inbound_handshakes: Arc<HandshakeLimit>,
 }
 
 impl Endpoint {
@@ -126,6 +133,8 @@ impl Endpoint {
             identity: Arc::new(config.get_identity()?),
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
+            outbound_handshakes: Arc::new(HandshakeLimit::new()),
+            inbound_handshakes: Arc::new(HandshakeLimit::new()),
         })
     }
 
@@ -134,7 +143,7 @@ impl Endpoint {
         &self.identity
     }
 
-    /// Connects to any address of `address`. The caller bounds the duration of the TCP connect.
+    /// Connects to any address of `address`. It fails with the path, and waits for a slow server.
     ///
     /// In TLS 1.3, the server's rejection of this end's certificate is an error of the first read.
     pub async fn connect(
@@ -147,12 +156,17 @@ impl Endpoint {
 
         service.check_client_role(self.identity.role)?;
         socket.set_nodelay(true)?;
+        set_keep_alive(&socket, true)?;
         // An IP address is not sent as SNI, and the verifier ignores it.
         let server_name = ServerName::from(socket.peer_addr()?.ip());
+        let is_raft = service == Service::Raft;
         let handshake = TlsConnector::from(self.client_config.clone())
             .with_alpn(vec![service.to_alpn()])
             .connect(server_name, ReadAhead::new(socket));
-        let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
+        let stream =
+            finish_handshake(Box::pin(handshake), &self.outbound_handshakes, is_raft).await?;
+        set_keep_alive(stream.get_ref().0.socket(), false)?;
+        let connection = Connection::new(stream, max_frame_bytes)?;
         service.check_server_role(connection.identity.role)?;
         Ok(connection)
     }
@@ -164,13 +178,18 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
         socket.set_nodelay(true)?;
-        let handshake = TlsAcceptor::from(self.server_config.clone()).accept_with(
-            ReadAhead::new(socket),
-            |session| {
-                session.set_buffer_limit(Some(SERVER_WRITE_BYTES));
-            },
-        );
-        let connection = finish_handshake(Box::pin(handshake), max_frame_bytes).await?;
+        set_path_timeout(&socket, Some(PATH_TIMEOUT))?;
+        let accept = async {
+            let is_raft = Service::Raft.is_offered_on(&socket).await?;
+            let handshake = TlsAcceptor::from(self.server_config.clone())
+                .accept_with(ReadAhead::new(socket), |session| {
+                    session.set_buffer_limit(Some(SERVER_WRITE_BYTES))
+                });
+            finish_handshake(Box::pin(handshake), &self.inbound_handshakes, is_raft).await
+        };
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept).await;
+        let stream = stream.map_err(|_| Error::HandshakeTimeout)??;
+        let connection = Connection::new(stream, max_frame_bytes)?;
         connection
             .service
             .check_client_role(connection.identity.role)?;
@@ -179,11 +198,17 @@ impl Endpoint {
     }
 }
 
+/// Raft does not queue behind clients, and has timeouts of its own: the kernel's would also end
+/// a snapshot that its receiver is too busy to read.
 async fn finish_handshake<S: Into<TlsStream<ReadAhead>>>(
     handshake: impl Future<Output = io::Result<S>>,
-    max_frame_bytes: usize,
-) -> Result<Connection, Error> {
-    let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
-    let stream = result.map_err(|_| Error::HandshakeTimeout)??;
-    Connection::new(stream.into(), max_frame_bytes)
+    limit: &HandshakeLimit,
+    is_raft: bool,
+) -> io::Result<TlsStream<ReadAhead>> {
+    if !is_raft {
+        return Ok(limit.run_handshake(handshake).await?.into());
+    }
+    let stream: TlsStream<_> = handshake.await?.into();
+    set_path_timeout(stream.get_ref().0.socket(), None)?;
+    Ok(stream)
 }

@@ -16,6 +16,8 @@ pub enum Error {
     Closed,
     #[error("TLS handshake timed out after {HANDSHAKE_TIMEOUT:?}")]
     HandshakeTimeout,
+    #[error("no data received for {0:?}")]
+    Idle(std::time::Duration),
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(

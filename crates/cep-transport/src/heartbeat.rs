@@ -1,6 +1,6 @@
 //! Read and write loops for long-lived connections that carry small messages and heartbeats.
 
-use std::{io, time::Duration};
+use std::time::Duration;
 
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::mpsc, time::timeout};
@@ -10,19 +10,18 @@ use crate::{Error, FrameReader, FrameWriter};
 /// A batch of messages is flushed once it has this size.
 const MAX_BATCH_BYTES: usize = 64 << 10;
 
-/// Reads one message. Fails if no byte of it arrives during a whole `idle_timeout`.
+/// Reads one message. Returns `None` if no byte of it arrives during a whole `idle_timeout`.
 pub async fn read_unless_idle<T: DeserializeOwned>(
     reader: &mut FrameReader,
     idle_timeout: Duration,
-) -> Result<T, Error> {
+) -> Option<Result<T, Error>> {
     loop {
         let previous_bytes = reader.get_partial_frame_bytes();
         if let Ok(result) = timeout(idle_timeout, reader.read()).await {
-            return result;
+            return Some(result);
         }
         if reader.get_partial_frame_bytes() == previous_bytes {
-            let message = format!("no data received for {idle_timeout:?}");
-            return Err(io::Error::new(io::ErrorKind::TimedOut, message).into());
+            return None;
         }
     }
 }

@@ -10,7 +10,7 @@ use cep_messages::session::{
     CallError, CloseReason, Registration, Reply, StageRegistration, Subject, WorkerRegistration,
 };
 
-use super::{ConnectionId, FIRST_STATUS_DELAY, HolderSession, Leader, Session, SessionKind};
+use super::{ConnectionId, HolderSession, Leader, Session, SessionKind};
 use crate::nodes::NodeRecord;
 use crate::state::ClusterState;
 
@@ -93,9 +93,6 @@ impl Leader {
                 let address = find_node(state, node, peer, caller)?.address;
                 let holder = HolderSession {
                     node,
-                    address,
-                    is_readable: true,
-                    has_reported: false,
                     holdings: BTreeMap::new(),
                 };
                 self.insert_session(
@@ -220,21 +217,21 @@ impl Leader {
         if let Subject::Request(request) = subject {
             self.detached.handle_attachment(request);
         }
-        let next_heartbeat = now + FIRST_STATUS_DELAY;
+        let is_receiver = matches!(kind, SessionKind::Receiver { .. });
         let session = Session {
             subject,
             peer,
             kind,
             location,
-            last_heard: now,
-            next_heartbeat,
             has_lost_cells: false,
             timer: now,
         };
         self.sessions.insert(connection, session);
         self.by_subject.insert(subject, connection);
         self.by_peer.insert(peer, connection);
-        self.schedule_timer(connection);
+        if is_receiver {
+            self.schedule_lost_cells(now, connection);
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The volatile state of the leader of one term: sessions, their leases, and the planner.
+//! The volatile state of the leader of one term: sessions and the planner.
 //!
 //! Nothing here is replicated. A new leader starts empty and learns about a peer when the peer
 //! attaches and reports. For each batch of events the driver calls [`Leader::synchronize`], the
@@ -7,19 +7,18 @@
 
 mod abandonment;
 mod attach;
-mod liveness;
+mod lost_cells;
 mod observation;
 mod step_budget;
 #[cfg(test)]
 mod tests;
 mod versions;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{Location, NodeId, PeerId, VersionId};
+use cep_layout::{Location, NodeId, PeerId, Placement, VersionId};
 use cep_messages::dispatch::{Holdings, WorkerReport};
 use cep_messages::log::RequestCommand;
 use cep_messages::session::{CloseReason, HolderReport, Notice, Report, Subject};
@@ -30,13 +29,13 @@ pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
 pub use attach::Attachment;
 pub use cep_planner::Settings as PlannerSettings;
-pub(crate) use liveness::FIRST_STATUS_DELAY;
-pub use liveness::LEASE_TIMEOUT;
 pub use observation::{HolderObservation, Observation};
 pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
-use versions::VersionEntry;
 
 use crate::state::ClusterState;
+
+/// The leader asks for a step at least this often, for the search for abandoned requests.
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Identifies a connection of the driver. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,11 +56,9 @@ struct Session {
     peer: PeerId,
     kind: SessionKind,
     location: Location,
-    last_heard: Duration,
-    next_heartbeat: Duration,
-    /// Whether the last status of a receiver had cells without a live holder.
+    /// Whether the last list of a receiver's lost cells had any.
     has_lost_cells: bool,
-    /// This session's key in `Leader::timers`.
+    /// The time of a receiver's entry in `Leader::timers`.
     timer: Duration,
 }
 
@@ -76,11 +73,6 @@ enum SessionKind {
 
 struct HolderSession {
     node: NodeId,
-    address: SocketAddr,
-    /// While this is false, the holder is not in the planner.
-    is_readable: bool,
-    /// Whether a report has arrived. The first one says whether the holder can read.
-    has_reported: bool,
     holdings: BTreeMap<VersionId, Arc<Holdings>>,
 }
 
@@ -90,13 +82,12 @@ pub struct Leader {
     sessions: FxHashMap<ConnectionId, Session>,
     by_subject: BTreeMap<Subject, ConnectionId>,
     by_peer: FxHashMap<PeerId, ConnectionId>,
-    /// The next heartbeat or lease check of every session.
-    timers: BTreeSet<(Duration, ConnectionId)>,
+    /// When each receiver gets its next list of lost cells, in ascending order of time.
+    timers: VecDeque<(Duration, ConnectionId)>,
     last_step: Duration,
-    /// No lease expires before this time, because the leader itself was stalled.
-    grace_until: Duration,
     detached: DetachedRequests,
-    versions: BTreeMap<VersionId, VersionEntry>,
+    /// The versions that the planner has. Every receiver's session refers to one.
+    versions: BTreeMap<VersionId, Arc<Placement>>,
     /// The counters of the replicated state at the last synchronization.
     catalog_generation: Option<u64>,
     revocation_count: u64,
@@ -117,9 +108,8 @@ impl Leader {
             sessions: FxHashMap::default(),
             by_subject: BTreeMap::new(),
             by_peer: FxHashMap::default(),
-            timers: BTreeSet::new(),
+            timers: VecDeque::new(),
             last_step: now,
-            grace_until: now,
             detached: DetachedRequests::new(now),
             versions: BTreeMap::new(),
             catalog_generation: None,
@@ -145,7 +135,7 @@ impl Leader {
         }
     }
 
-    /// Handles a message of the session on `connection`, and renews its lease.
+    /// Handles a message of the session on `connection`.
     ///
     /// A report that does not fit the kind of session is ignored. The kind was authorized at
     /// attachment, so a worker cannot announce holdings.
@@ -153,10 +143,6 @@ impl Leader {
         let Some(session) = self.sessions.get_mut(&connection) else {
             return;
         };
-        session.last_heard = now;
-        if let (Report::Holder(_), SessionKind::Holder(holder)) = (&report, &mut session.kind) {
-            holder.has_reported = true;
-        }
         match (report, &mut session.kind) {
             (Report::Worker(report), SessionKind::Receiver { has_snapshot, .. }) => {
                 *has_snapshot |= matches!(report, WorkerReport::Snapshot(_));
@@ -175,9 +161,6 @@ impl Leader {
             }
             (Report::Holder(HolderReport::UploadLoad(load)), SessionKind::Holder(_)) => {
                 self.planner.handle_upload_load(now, session.peer, load);
-            }
-            (Report::Holder(HolderReport::Readable(is_readable)), SessionKind::Holder(holder)) => {
-                holder.set_readable(now, session.peer, is_readable, &mut self.planner);
             }
             _ => {}
         }
@@ -198,14 +181,20 @@ impl Leader {
         };
         self.by_subject.remove(&session.subject);
         self.by_peer.remove(&session.peer);
-        self.timers.remove(&(session.timer, connection));
         self.planner.remove_peer(now, session.peer);
         if let Subject::Request(request) = session.subject {
             self.detached.handle_detachment(now, request);
         }
     }
 
-    /// Closes every session, so that a leader without a quorum sends no assignment or heartbeat.
+    /// Closes the session of a connection that the driver has found to be silent.
+    pub fn handle_lease_expiry(&mut self, now: Duration, connection: ConnectionId) {
+        if self.sessions.contains_key(&connection) {
+            self.close_session(now, connection, CloseReason::LeaseExpired);
+        }
+    }
+
+    /// Closes every session, so that a leader without a quorum sends no assignment.
     ///
     /// If the quorum returns in this term, the peers attach again.
     pub fn handle_quorum_loss(&mut self, now: Duration) {
@@ -215,7 +204,8 @@ impl Leader {
 
     /// Does a bounded amount of timer and planner work. Returns whether more is pending.
     pub fn run_step(&mut self, now: Duration) -> bool {
-        let has_due_timers = self.run_timers(now);
+        self.last_step = now;
+        let has_due_timers = self.send_lost_cells(now);
         let has_planner_work = self.planner.run_step(now);
         self.collect_planner_outputs();
         has_due_timers || has_planner_work
@@ -234,13 +224,13 @@ impl Leader {
     /// Returns the time of the next batch, if no event arrives earlier.
     pub fn poll_timeout(&self) -> Duration {
         let timeouts = [
-            self.timers.first().map(|&(time, _)| time),
+            self.timers.front().map(|&(time, _)| time),
             self.planner.poll_timeout(),
         ];
         timeouts
             .into_iter()
             .flatten()
-            .fold(self.last_step + liveness::MAX_STEP_INTERVAL, Duration::min)
+            .fold(self.last_step + MAX_STEP_INTERVAL, Duration::min)
     }
 
     fn collect_planner_outputs(&mut self) {
@@ -281,30 +271,5 @@ impl Leader {
         self.by_subject
             .get(&subject)
             .map(|connection| &self.sessions[connection])
-    }
-}
-
-impl HolderSession {
-    /// Removes a holder from the planner while its reads are blocked, and restores it afterwards.
-    fn set_readable(
-        &mut self,
-        now: Duration,
-        peer: PeerId,
-        is_readable: bool,
-        planner: &mut Planner,
-    ) {
-        match (
-            std::mem::replace(&mut self.is_readable, is_readable),
-            is_readable,
-        ) {
-            (true, false) => planner.remove_peer(now, peer),
-            (false, true) => {
-                planner.add_holder(now, peer, self.node, self.address);
-                for holdings in self.holdings.values() {
-                    planner.handle_holdings(now, peer, holdings);
-                }
-            }
-            _ => {}
-        }
     }
 }

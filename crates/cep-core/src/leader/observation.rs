@@ -14,7 +14,7 @@ use super::{Leader, SessionKind};
 /// A copy of the leader's volatile knowledge.
 #[derive(Default)]
 pub struct Observation {
-    /// The holders that have a lease and can read.
+    /// The holders that have a lease.
     pub holders: BTreeMap<NodeId, HolderObservation>,
     pub progress: BTreeMap<RequestId, RequestProgress>,
     /// The location of each holder, and of each observed request, that has a session.
@@ -61,7 +61,7 @@ impl Leader {
         };
         for session in self.sessions.values() {
             match (&session.kind, session.subject) {
-                (SessionKind::Holder(holder), _) if holder.is_readable => {
+                (SessionKind::Holder(holder), _) => {
                     let load = self.planner.get_holder_load(session.peer);
                     let holdings = holder.holdings.clone();
                     observation

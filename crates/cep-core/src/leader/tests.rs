@@ -1,4 +1,4 @@
-//! Sessions, leases and abandonment under one leader.
+//! Sessions and abandonment under one leader.
 
 use cep_layout::{Extent, Location, RangeSet, RequestId};
 use cep_messages::admin::{Bottleneck, RequestState};
@@ -25,8 +25,6 @@ struct Scenario {
     fixture: StateFixture,
     leader: Leader,
     now: Duration,
-    /// The connections that send a heartbeat in every step.
-    live_connections: BTreeSet<ConnectionId>,
     notices: Vec<(ConnectionId, Notice)>,
     worker_peer: PeerId,
 }
@@ -39,7 +37,6 @@ impl Scenario {
             fixture,
             leader: Leader::new(Duration::ZERO, 1),
             now: Duration::ZERO,
-            live_connections: BTreeSet::new(),
             notices: Vec::new(),
         };
         for node in [1, 2] {
@@ -60,7 +57,6 @@ impl Scenario {
         subject: Subject,
         peer: PeerId,
     ) -> Result<Reply, CallError> {
-        self.live_connections.insert(connection);
         let location = Location::default();
         let attachment = match subject {
             Subject::Node(node) => Attachment::Holder {
@@ -115,10 +111,6 @@ impl Scenario {
         while self.now < end {
             self.now += STEP;
             self.leader.synchronize(self.now, &self.fixture.state);
-            for &connection in &self.live_connections {
-                self.leader
-                    .handle_report(self.now, connection, Report::Heartbeat);
-            }
             while self.leader.run_step(self.now) {}
             while let Some(output) = self.leader.poll_output() {
                 match output {
@@ -137,17 +129,15 @@ impl Scenario {
         self.notices.iter().filter_map(get_closure).collect()
     }
 
-    /// Runs until the next heartbeat, and returns its silent holders if there is one.
-    fn wait_for_silent_holders(&mut self) -> Option<Vec<NodeId>> {
+    /// Runs until the next list of lost cells, and returns whether it has any, if there is one.
+    fn wait_for_lost_cells(&mut self) -> Option<bool> {
         self.notices.clear();
         self.run_for(Duration::from_millis(2200));
         self.notices
             .iter()
             .rev()
             .find_map(|(_, notice)| match notice {
-                Notice::Worker(WorkerCommand::SourceStatus(status)) => {
-                    Some(status.silent_holders.clone())
-                }
+                Notice::Worker(WorkerCommand::LostCells(cells)) => Some(!cells.is_empty()),
                 _ => None,
             })
     }
@@ -162,35 +152,21 @@ impl Scenario {
 }
 
 #[test]
-fn silent_holder_is_listed_before_its_lease_expires() {
+fn cells_are_lost_when_their_holders_have_no_session() {
     let mut scenario = Scenario::new();
-    assert_eq!(scenario.wait_for_silent_holders(), Some(vec![]));
-    scenario.live_connections.remove(&ConnectionId(2));
-    scenario.run_for(Duration::from_millis(3500));
-    assert_eq!(scenario.wait_for_silent_holders(), Some(vec![NodeId(2)]));
-    assert_eq!(scenario.list_closures(), []);
-    scenario.run_for(Duration::from_millis(500));
+    assert_eq!(scenario.wait_for_lost_cells(), Some(false));
+    scenario
+        .leader
+        .handle_lease_expiry(scenario.now, ConnectionId(2));
+    assert_eq!(scenario.list_live_holders(), [NodeId(1)]);
+    scenario
+        .leader
+        .handle_disconnect(scenario.now, ConnectionId(1));
+    assert_eq!(scenario.wait_for_lost_cells(), Some(true));
     assert_eq!(
         scenario.list_closures(),
         [(ConnectionId(2), CloseReason::LeaseExpired)]
     );
-    assert_eq!(scenario.list_live_holders(), [NodeId(1)]);
-}
-
-#[test]
-fn closed_or_blocked_holder_is_removed_at_once() {
-    let mut scenario = Scenario::new();
-    scenario
-        .leader
-        .handle_disconnect(scenario.now, ConnectionId(1));
-    scenario.report_holder(2, HolderReport::Readable(false));
-    assert_eq!(scenario.list_live_holders(), []);
-    assert_eq!(
-        scenario.wait_for_silent_holders(),
-        Some(vec![NodeId(1), NodeId(2)])
-    );
-    scenario.report_holder(2, HolderReport::Readable(true));
-    assert_eq!(scenario.wait_for_silent_holders(), Some(vec![NodeId(1)]));
 }
 
 #[test]
@@ -240,28 +216,16 @@ fn early_disconnect_of_a_superseded_connection_keeps_the_new_session() {
 }
 
 #[test]
-fn stall_of_the_leader_expires_no_lease() {
-    let mut scenario = Scenario::new();
-    scenario.now += 2 * LEASE_TIMEOUT;
-    while scenario.leader.run_step(scenario.now) {}
-    scenario.run_for(2 * LEASE_TIMEOUT);
-    assert_eq!(scenario.list_closures(), []);
-}
-
-#[test]
 fn leader_without_a_quorum_sends_nothing_after_closing_its_sessions() {
     let mut scenario = Scenario::new();
     scenario.leader.handle_quorum_loss(scenario.now);
-    assert_eq!(scenario.wait_for_silent_holders(), None);
+    assert_eq!(scenario.wait_for_lost_cells(), None);
     assert_eq!(
         (scenario.notices.len(), scenario.list_closures().len()),
         (3, 3)
     );
     scenario.attach_worker(WORKER).unwrap();
-    assert_eq!(
-        scenario.wait_for_silent_holders(),
-        Some(vec![NodeId(1), NodeId(2)])
-    );
+    assert_eq!(scenario.wait_for_lost_cells(), Some(true));
 }
 
 #[test]

@@ -1,23 +1,13 @@
 //! Keeps the planner's versions equal to the sealed versions of the catalog.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, Placement, VersionId};
+use cep_layout::VersionId;
 use cep_messages::session::CloseReason;
 
 use super::{Leader, SessionKind};
 use crate::state::ClusterState;
-
-/// A version that the planner has. Every receiver's session refers to one.
-pub(super) struct VersionEntry {
-    placement: Arc<Placement>,
-    /// Every node in `placement`.
-    pub holders: BTreeSet<NodeId>,
-    /// The expiry of the latest list of silent holders, and the list.
-    pub silent_holders: Option<(Duration, Vec<NodeId>)>,
-}
 
 impl Leader {
     pub(super) fn synchronize_versions(&mut self, now: Duration, state: &ClusterState) {
@@ -31,21 +21,13 @@ impl Leader {
             if self
                 .versions
                 .get(&id)
-                .is_some_and(|entry| Arc::ptr_eq(&entry.placement, placement))
+                .is_some_and(|known| Arc::ptr_eq(known, placement))
             {
                 continue;
             }
             self.planner
                 .set_version(id, sealed.manifest.clone(), placement.clone());
-            let holders = placement.list_holders();
-            self.versions.insert(
-                id,
-                VersionEntry {
-                    placement: placement.clone(),
-                    holders,
-                    silent_holders: None,
-                },
-            );
+            self.versions.insert(id, placement.clone());
         }
     }
 

@@ -8,7 +8,7 @@ use cep_layout::{LEAF_BYTES, NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
 use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
-use super::availability::{DirectPull, PullPurpose};
+use super::availability::DirectPull;
 use super::coverage::{ClaimedBlock, Coverage};
 use super::positions::{PositionSet, clip};
 
@@ -43,6 +43,10 @@ impl AssignedSource {
     pub fn add_shortfall(&mut self, cause: ShortfallCause, positions: &RangeSet) {
         let ranges = positions.iter();
         self.shortfalls.entry(cause).or_default().extend(ranges);
+    }
+
+    pub fn add_failure(&mut self, positions: &RangeSet) {
+        self.add_shortfall(ShortfallCause::Failed, positions);
     }
 
     /// Removes and returns the pending positions within `range`.
@@ -83,16 +87,9 @@ impl ActiveAssignment {
         )
     }
 
-    /// A direct pull precedes the leader's assignments, because it may be what shows that a range
-    /// is unavailable. Tests and keep-alives precede other direct pulls.
     pub fn direct(pull: DirectPull) -> Self {
         let assigned = AssignedSource::new(pull.address, None, Some(pull.node));
-        Self::new(
-            vec![assigned],
-            pull.positions,
-            u8::from(pull.purpose == PullPurpose::Transfer),
-            None,
-        )
+        Self::new(vec![assigned], pull.positions, pull.priority, None)
     }
 
     fn new(

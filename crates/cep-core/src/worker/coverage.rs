@@ -65,13 +65,6 @@ impl Coverage {
         !self.unverified.is_empty()
     }
 
-    pub fn has_missing(&self, positions: &RangeSet) -> bool {
-        positions
-            .ranges()
-            .iter()
-            .any(|range| self.missing.overlaps(range))
-    }
-
     pub fn has_in_flight(&self, positions: &RangeSet) -> bool {
         self.in_flight.iter().any(|range| positions.overlaps(range))
     }
@@ -150,6 +143,17 @@ impl Coverage {
         self.missing.remove(positions.clone());
         self.unverified.remove(positions.clone());
         self.resolved.insert(positions);
+    }
+
+    /// Returns whether every leaf of `block` is missing.
+    pub fn is_missing(&self, block: &ClaimedBlock) -> bool {
+        let mut runs = self.positions.locate_leaves(block.segment, &block.leaves);
+        runs.all(|run| self.missing.gaps(&run).next().is_none())
+    }
+
+    /// Puts `positions` in flight again, after [`Self::release`].
+    pub fn reclaim(&mut self, positions: &RangeSet) {
+        self.in_flight.extend(positions.iter());
     }
 
     /// Ends the flight of `block`.

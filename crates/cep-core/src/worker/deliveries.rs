@@ -1,7 +1,5 @@
-//! Applies the results of pulls: deferrals, deliveries and failed connections.
+//! Applies the results of pulls: deferrals and deliveries.
 
-use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use cep_messages::dispatch::ShortfallCause;
@@ -37,7 +35,9 @@ impl Worker {
 
     /// Ends a pull. A delivery for a pull that has already ended is ignored.
     pub fn handle_delivery(&mut self, now: Duration, delivery: &Delivery) {
-        let Some(pull) = self.end_pull(delivery.id) else {
+        let late = self.late_pulls.remove(&delivery.id);
+        let late = late.inspect(|pull| self.end_late_pull(pull));
+        let Some(pull) = late.or_else(|| self.end_pull(delivery.id)) else {
             return;
         };
         let round_trip = now
@@ -53,7 +53,6 @@ impl Worker {
             source.heard_at = now;
             source.delivered_at = now;
         }
-        self.availability.handle_answer(now, pull.address);
         self.held_bytes += delivery.selected_bytes;
         let unserved_bytes = pull.byte_count.saturating_sub(delivery.wire_bytes);
         self.next_pull_at = self
@@ -84,82 +83,60 @@ impl Worker {
             BlockOutcome::Partial { served, reason } => (served, Some(*reason)),
         };
         self.coverage.add_held(block.segment, served);
-        let Some(assignment) = self.assignments.get(&pull.assignment) else {
-            return;
-        };
-        let assigned = &assignment.sources[pull.source_index];
-        let segment = self
-            .coverage
-            .positions
-            .get_segment(block.segment)
-            .map(|segment| segment.get_range());
+        let positions = self.coverage.positions.locate_leaves(block.segment, served);
+        self.availability.handle_response(now, pull.node, positions);
         if !served.is_empty() {
-            self.availability.handle_delivery();
-            if assigned.node.is_none() {
-                self.availability
-                    .handle_relay_delivery(now, &block.positions);
-            }
+            self.progress_at = now;
         }
-        let Some(absence) = absence else {
-            if let Some(node) = assigned.node {
-                self.availability.handle_service(node, &block.positions);
-            }
-            return;
-        };
-        self.apply_absence(now, pull, block, absence, segment);
+        if let Some(absence) = absence {
+            self.apply_absence(now, pull, block, absence);
+        }
     }
 
-    /// Records why the source has not served all of `block`, whose segment has the positions
-    /// `segment`, and passes the rest to the next fallback.
+    /// Records why the source has not served all of `block`, and passes the rest to the next fallback.
     fn apply_absence(
         &mut self,
         now: Duration,
         pull: &OutstandingPull,
         block: &ClaimedBlock,
         absence: Absence,
-        segment: Option<Range<u64>>,
     ) {
+        let mut unserved = self.coverage.intersect_missing(&block.positions);
+        // A holder that lacks some leaves for this reason has nothing of their segment.
+        let segment = self.coverage.positions.get_segment(block.segment);
+        let absent_segment = segment
+            .filter(|_| absence == Absence::NotHeld && pull.node.is_some())
+            .map(|segment| segment.get_range());
+        let reason = match absence {
+            Absence::Unready => None,
+            Absence::NotHeld => Some(UnavailableReason::Missing),
+            Absence::Damaged => Some(UnavailableReason::Corrupt),
+            // Unpublished leaves are lacking only while the segment's other holders do not answer.
+            Absence::NotPublished | Absence::Blocked => Some(UnavailableReason::Unreachable),
+        };
+        if let (Some(node), Some(reason)) = (pull.node, reason) {
+            let lacking = absent_segment
+                .clone()
+                .map_or_else(|| unserved.clone(), Into::into);
+            self.availability
+                .handle_negative_reply(now, node, &lacking, reason);
+        }
         let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
             return;
         };
         let assigned = &mut assignment.sources[pull.source_index];
-        let mut unserved = self.coverage.intersect_missing(&block.positions);
-        match (absence, assigned.node, segment) {
-            (Absence::Unready, ..) => {
-                assigned.add_shortfall(ShortfallCause::Unready, &unserved);
-                assigned.abandon(ShortfallCause::Unready);
-                return;
-            }
-            // The holder has nothing of the segment.
-            (Absence::NotHeld, Some(node), Some(segment)) => {
-                unserved = unserved.union(&assigned.take_pending(segment.clone()));
-                self.availability.handle_denial(
-                    now,
-                    node,
-                    &segment.into(),
-                    UnavailableReason::Missing,
-                );
-            }
-            // The leaves are missing only as long as the segment's other holders do not answer.
-            (Absence::NotPublished | Absence::Blocked, Some(node), _) => {
-                self.availability.handle_denial(
-                    now,
-                    node,
-                    &unserved,
-                    UnavailableReason::Unreachable,
-                );
-            }
-            (Absence::Damaged, Some(node), _) => {
-                self.availability
-                    .handle_denial(now, node, &unserved, UnavailableReason::Corrupt);
-            }
-            _ => {}
+        if absence == Absence::Unready {
+            assigned.add_shortfall(ShortfallCause::Unready, &unserved);
+            return assigned.abandon(ShortfallCause::Unready);
+        }
+        if let Some(segment) = absent_segment {
+            unserved = unserved.union(&assigned.take_pending(segment));
         }
         assignment.mark_exhausted(pull.source_index, &unserved);
     }
 
     /// Removes pull `id` from every record.
-    fn end_pull(&mut self, id: u64) -> Option<OutstandingPull> {
+    pub(super) fn end_pull(&mut self, id: u64) -> Option<OutstandingPull> {
         let pull = self.pulls.remove(&id)?;
         for block in &pull.blocks {
             self.coverage.release(block);
@@ -174,42 +151,5 @@ impl Worker {
         self.relay_revision += 1;
         self.may_pull = true;
         Some(pull)
-    }
-
-    /// The connection to `address` has failed or has carried an invalid response. Ends its pulls
-    /// and stops every assignment from using it.
-    pub fn handle_source_failure(&mut self, address: SocketAddr) {
-        let Some(source) = self.sources.remove(address) else {
-            return;
-        };
-        if source.is_idle() {
-            return;
-        }
-        self.availability
-            .handle_failure(source.heard_at, address, source.pull_count > 0);
-        let pulls = self
-            .pulls
-            .iter()
-            .filter(|(_, pull)| pull.address == address);
-        for id in pulls.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let Some(pull) = self.end_pull(id) else {
-                continue;
-            };
-            let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
-                continue;
-            };
-            for block in &pull.blocks {
-                assignment.sources[pull.source_index]
-                    .add_shortfall(ShortfallCause::Failed, &block.positions);
-            }
-        }
-        let sources = self
-            .assignments
-            .values_mut()
-            .flat_map(|assignment| &mut assignment.sources);
-        for assigned in sources.filter(|assigned| assigned.address == address) {
-            assigned.abandon(ShortfallCause::Failed);
-        }
-        self.may_pull = true;
     }
 }

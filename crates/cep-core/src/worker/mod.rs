@@ -1,22 +1,25 @@
 //! The state machine of a receiver: what to pull, when to report, and what is unavailable.
 //!
 //! The driver passes every event to a `handle_*` method, then calls [`Worker::poll_action`] until
-//! it returns none, and sleeps no longer than [`Worker::poll_timeout`]. It verifies and stores a
-//! response before it calls [`Worker::handle_delivery`].
+//! it returns none, and sleeps no longer than [`Worker::poll_timeout`]. It passes a response to
+//! [`Worker::accept_response`], verifies and stores it, and calls [`Worker::handle_delivery`].
 
 mod assignment;
 mod availability;
 mod coverage;
 mod deliveries;
+mod late_pulls;
 mod positions;
 mod pulls;
 mod relay;
 mod reporter;
 mod reports;
 mod sources;
+mod stall;
 mod supervision;
 #[cfg(test)]
 mod tests;
+mod unavailable;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,10 +29,13 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_messages::dispatch::{AssignmentId, UploadLoad, WorkerCommand, WorkerReport};
+use cep_messages::liveness::LivenessQuery;
 
 use assignment::{ActiveAssignment, AssignmentKey};
 use availability::Availability;
-pub use availability::{UNAVAILABLE_THRESHOLD, UnavailableReason};
+pub use availability::{
+    PROBE_INTERVAL, PathError, ReportState, UNAVAILABLE_THRESHOLD, UnavailableReason,
+};
 pub use coverage::ClaimedBlock;
 use coverage::Coverage;
 pub use deliveries::Delivery;
@@ -39,18 +45,24 @@ pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 pub use reporter::{ReportKind, Reporter};
 pub use sources::MIN_STALL_TIMEOUT;
 use sources::Sources;
-pub use supervision::UnavailableExtent;
+pub use stall::{STALL_THRESHOLD, Stall, StallReason};
+use unavailable::Report;
+pub use unavailable::UnavailableExtent;
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
 
 /// What the driver must do.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Send a pull, after connecting if necessary.
     Pull(PlannedPull),
-    /// Send a probe, after connecting if necessary.
+    /// Send a probe on the connection that has pulls.
     Probe(SocketAddr),
-    /// Send a probe if there is a connection, and otherwise a ping, which needs no TLS handshake.
+    /// Ask the holder for its holdings of the version, after connecting if necessary.
+    ListHoldings(SocketAddr),
+    /// Send a ping, which has a connection of its own and no TLS handshake.
     Ping(SocketAddr),
+    /// Send the query to every replica that has a connection.
+    QueryLiveness(LivenessQuery),
     /// Close the connection. Its pulls have ended, so nothing more from it may be stored.
     Disconnect(SocketAddr),
     /// Send a report to the leader.
@@ -66,7 +78,7 @@ pub enum Action {
 pub enum Completion {
     /// Every selected byte is held.
     Complete,
-    /// Every selected byte is held or unavailable, and some are unavailable.
+    /// Every selected byte is held or in a confirmed report, and that report is not empty.
     Unavailable,
 }
 
@@ -78,6 +90,7 @@ pub struct Worker {
     assignment_count: u64,
     last_assignment: Option<AssignmentId>,
     pulls: BTreeMap<u64, OutstandingPull>,
+    late_pulls: BTreeMap<u64, OutstandingPull>,
     pull_count: u64,
     sources: Sources,
     window: DeliveryWindow,
@@ -89,25 +102,31 @@ pub struct Worker {
     /// Whether an event since the last attempt may have made another pull possible.
     may_pull: bool,
     availability: Availability,
-    unavailable: Vec<(UnavailableReason, RangeSet)>,
-    /// Whether every missing selected byte was unavailable at the last check.
-    is_exhausted: bool,
+    report: Report,
     reporter: Reporter,
     upload_load: UploadLoad,
-    /// Whether a leader has acknowledged the request in this run.
+    /// Whether a leader has acknowledged the request, in this run or an earlier one.
     is_acknowledged: bool,
     checked_at: Duration,
     /// The moving average of the time by which the periodic check is late.
     timer_delay: Duration,
-    next_refresh_at: Duration,
+    /// The time of the last verified byte.
+    progress_at: Duration,
     relay_revision: u64,
     actions: VecDeque<Action>,
 }
 
 impl Worker {
-    /// Creates the state of a request of which nothing is held. `download_limit` is in bytes per
-    /// second. Call [`Worker::set_holders`] next.
-    pub fn new(now: Duration, layout: Arc<RequestLayout>, download_limit: Option<u64>) -> Self {
+    /// Creates the state of a request of which nothing is held, and for which the caller has been
+    /// waiting since `started_at`. `download_limit` is in bytes per second, and `seed` must differ
+    /// between workers. Call [`Worker::set_holders`] next.
+    pub fn new(
+        now: Duration,
+        started_at: Duration,
+        layout: Arc<RequestLayout>,
+        download_limit: Option<u64>,
+        seed: u64,
+    ) -> Self {
         Self {
             coverage: Coverage::new(layout),
             held_bytes: 0,
@@ -115,6 +134,7 @@ impl Worker {
             assignment_count: 0,
             last_assignment: None,
             pulls: BTreeMap::new(),
+            late_pulls: BTreeMap::new(),
             pull_count: 0,
             sources: Sources::default(),
             window: DeliveryWindow::default(),
@@ -123,15 +143,14 @@ impl Worker {
             download_limit,
             next_pull_at: now,
             may_pull: false,
-            availability: Availability::default(),
-            unavailable: Vec::new(),
-            is_exhausted: false,
+            availability: Availability::new(now, started_at, seed),
+            report: Report::default(),
             reporter: Reporter::new(now),
             upload_load: UploadLoad::default(),
             is_acknowledged: false,
             checked_at: now,
             timer_delay: Duration::ZERO,
-            next_refresh_at: now,
+            progress_at: started_at,
             relay_revision: 0,
             actions: VecDeque::new(),
         }
@@ -140,7 +159,6 @@ impl Worker {
     /// Adds the holders of `segments`, and sets the addresses of holders.
     pub fn set_holders(
         &mut self,
-        now: Duration,
         segments: &[SegmentRecord],
         addresses: impl IntoIterator<Item = (NodeId, SocketAddr)>,
     ) {
@@ -152,7 +170,7 @@ impl Worker {
             }
         }
         for (node, positions) in holdings {
-            self.availability.add_holdings(now, node, &positions);
+            self.availability.add_holdings(node, &positions);
         }
         for (node, address) in addresses {
             self.availability.set_address(node, address);
@@ -169,6 +187,7 @@ impl Worker {
     pub fn handle_verified(&mut self, segment: SegmentId, leaves: &RangeSet, selected_bytes: u64) {
         self.coverage.add_held(segment, leaves);
         self.held_bytes += selected_bytes;
+        self.progress_at = self.progress_at.max(self.checked_at);
         self.relay_revision += 1;
     }
 
@@ -182,9 +201,15 @@ impl Worker {
 
     /// A leader has acknowledged the request on a new session.
     pub fn handle_attached(&mut self) {
-        self.is_acknowledged = true;
-        self.availability.handle_attached(self.checked_at);
+        let is_first = !std::mem::replace(&mut self.is_acknowledged, true);
+        self.availability.handle_attached(self.checked_at, is_first);
         self.reporter.set_attached(true);
+    }
+
+    /// No leader has answered this run, but one has acknowledged the request in an earlier run.
+    pub fn handle_earlier_acknowledgement(&mut self) {
+        self.is_acknowledged = true;
+        self.availability.handle_missing_leader();
     }
 
     /// The session has ended. Assignments in progress continue.
@@ -194,9 +219,9 @@ impl Worker {
 
     pub fn handle_command(&mut self, now: Duration, command: WorkerCommand) {
         match command {
-            WorkerCommand::SourceStatus(status) => {
-                self.availability
-                    .handle_status(now, &status, &self.coverage.positions);
+            WorkerCommand::LostCells(cells) => {
+                let lost = self.coverage.positions.expand_cells(&cells);
+                self.availability.handle_lost_cells(now, lost);
             }
             WorkerCommand::Assign {
                 assignments,
@@ -268,7 +293,8 @@ impl Worker {
         if self.coverage.is_complete() {
             Some(Completion::Complete)
         } else {
-            self.is_exhausted.then_some(Completion::Unavailable)
+            (self.report.is_exhaustive && self.report.state == ReportState::Confirmed)
+                .then_some(Completion::Unavailable)
         }
     }
 

@@ -80,6 +80,18 @@ impl Positions {
         Some(self.locate(self.layout.get_segment(segment)?))
     }
 
+    /// Iterates over the positions of `leaves` of `segment`.
+    pub fn locate_leaves(
+        &self,
+        segment: SegmentId,
+        leaves: &RangeSet,
+    ) -> impl Iterator<Item = Range<u64>> + Clone {
+        let segment = self.get_segment(segment);
+        leaves
+            .iter()
+            .filter_map(move |run| Some(segment?.to_positions(&run)))
+    }
+
     /// Returns the request's segments that overlap `positions`, each with its part of them.
     pub fn split(
         &self,

@@ -6,10 +6,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cep_layout::{LEAF_BYTES, PeerId};
+use cep_layout::{LEAF_BYTES, NodeId, PeerId};
 use cep_messages::dispatch::Rank;
 
 use super::assignment::AssignmentKey;
+use super::sources::SourceState;
 use super::window::PullLimits;
 use super::{Action, ClaimedBlock, Worker};
 
@@ -32,12 +33,16 @@ pub struct PlannedPull {
 
 pub(super) struct OutstandingPull {
     pub address: SocketAddr,
+    /// Set if the source is a holder.
+    pub node: Option<NodeId>,
     pub assignment: AssignmentKey,
     pub source_index: usize,
     pub blocks: Vec<ClaimedBlock>,
     pub byte_count: u64,
     pub sent_at: Duration,
     pub is_deferred: bool,
+    /// Whether the driver is storing the response.
+    pub is_accepted: bool,
 }
 
 impl Worker {
@@ -105,13 +110,10 @@ impl Worker {
         limits: PullLimits,
     ) -> Option<u64> {
         let assigned = &self.assignments.get(&key)?.sources[source_index];
-        let address = assigned.address;
+        let (address, node) = (assigned.address, assigned.node);
         if assigned.pending.is_empty() || !self.has_source_window(now, key, address, limits) {
             return None;
         }
-        let evicted = self.sources.take_evicted();
-        self.actions
-            .extend(evicted.into_iter().map(Action::Disconnect));
         let assignment = self.assignments.get_mut(&key)?;
         let blocks = assignment.claim_blocks(source_index, &mut self.coverage, limits.pull_bytes);
         let leaf_count: u64 = blocks.iter().map(|block| block.leaves.count()).sum();
@@ -121,12 +123,14 @@ impl Worker {
         }
         self.start_pull(OutstandingPull {
             address,
+            node,
             assignment: key,
             source_index,
             blocks,
             byte_count,
             sent_at: now,
             is_deferred: false,
+            is_accepted: false,
         })?;
         Some(byte_count)
     }
@@ -142,16 +146,28 @@ impl Worker {
         if !self.sources.allows_pull(address) {
             return false;
         }
-        let source = self.sources.open(now, address);
-        let recent_bytes = source.window.get_bytes(now, self.request_delay);
+        let request_delay = self.request_delay;
+        let source = self.open_source(now, address);
+        let recent_bytes = source.window.get_bytes(now, request_delay);
+        let (pull_count, outstanding_bytes) = (source.pull_count, source.outstanding_bytes);
         let window_bytes = limits.get_source_window_bytes(recent_bytes);
         // Deferred pulls of one assignment must not block another, whose rank may be lower.
         let is_blocked_by_others = || {
             let mut pulls = self.pulls.values().filter(|pull| pull.address == address);
             pulls.all(|pull| pull.is_deferred && pull.assignment != key)
         };
-        source.pull_count < MAX_SOURCE_PULL_COUNT
-            && (source.outstanding_bytes < window_bytes || is_blocked_by_others())
+        pull_count < MAX_SOURCE_PULL_COUNT
+            && (outstanding_bytes < window_bytes || is_blocked_by_others())
+    }
+
+    /// Returns the state of the source at `address`, for which it may close another connection.
+    pub(super) fn open_source(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
+        if let Some(evicted) = self.sources.select_evicted(address) {
+            self.drop_pulls(evicted);
+            self.sources.remove(evicted);
+            self.actions.push_back(Action::Disconnect(evicted));
+        }
+        self.sources.open(now, address)
     }
 
     /// Adds `pull` to every record, and queues it for the driver.

@@ -92,7 +92,7 @@ impl Worker {
             assignments: assignments.collect(),
             last_assignment: self.last_assignment,
             held_bytes: self.get_reported_bytes(),
-            idle_time: self.availability.get_idle_time(now),
+            idle_time: now.saturating_sub(self.progress_at),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Tracks each source connection: its outstanding bytes, and whether it has stalled.
+//! Tracks each source connection: its outstanding bytes, and whether it is slow.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use super::window::DeliveryWindow;
 
-/// The limit of the connections with pulls, and of all connections while any is idle. Unanswered
-/// probes have a limit of their own, so that waiting pulls cannot keep them from being sent.
+/// The limit of the connections to sources.
 const MAX_SOURCE_COUNT: usize = 64;
-/// A source that owes a response has failed after this many mean round trips of silence, within
-/// these bounds, and is probed after a third of that. On a slow link, one retransmission can take
-/// seconds.
+/// A source that owes a response is slow after this many mean round trips of silence, within these
+/// bounds, and is probed after a third of that. On a slow link, one retransmission can take seconds.
 const STALL_ROUND_TRIPS: u32 = 16;
 pub const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
-/// A relay that answers probes has failed after this long without a block. It exceeds the time
+/// The limit of a source's unanswered probes, so that they cannot fill a slow link. They outlast
+/// the time after which the source's kernel drops a connection.
+const MAX_PROBE_COUNT: u32 = 5;
+/// A relay that answers probes is slow after this long without a block. It exceeds the time
 /// for which a correct relay defers a pull.
 const RELAY_DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -24,33 +25,50 @@ const RELAY_DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) struct SourceState {
     pub window: DeliveryWindow,
     pub pull_count: usize,
+    /// The pulls that other sources may take over. They are not in `pull_count`.
+    pub late_pull_count: usize,
     /// The bytes of all outstanding pulls, deferred ones included.
     pub outstanding_bytes: u64,
     pub is_holder: bool,
-    pub is_probe_pending: bool,
+    /// The probes and requests for holdings that it has not answered.
+    probe_count: u32,
+    probed_at: Duration,
     /// When the source last sent anything, or started to owe a response.
     pub heard_at: Duration,
     /// When the source last answered a pull, or started to owe one.
     pub delivered_at: Duration,
+    /// When the source was last found to be slow.
+    slow_at: Duration,
 }
 
 impl SourceState {
+    /// Returns whether a probe may be sent, and if so counts it.
+    pub fn take_probe(&mut self, now: Duration) -> bool {
+        let is_allowed = self.probe_count < MAX_PROBE_COUNT;
+        if is_allowed {
+            (self.probe_count, self.probed_at) = (self.probe_count + 1, now);
+        }
+        is_allowed
+    }
+
+    pub fn handle_probe_reply(&mut self, now: Duration) {
+        (self.probe_count, self.heard_at) = (self.probe_count.saturating_sub(1), now);
+    }
+
     pub fn is_idle(&self) -> bool {
-        self.pull_count == 0 && !self.is_probe_pending
+        self.pull_count + self.late_pull_count == 0
     }
 }
 
 /// What a silent source needs next.
 pub(super) enum Silence {
     NeedsProbe,
-    Stalled,
+    Slow,
 }
 
 #[derive(Default)]
 pub(super) struct Sources {
     states: BTreeMap<SocketAddr, SourceState>,
-    /// The idle connections that were closed to make room, for the driver.
-    evicted: Vec<SocketAddr>,
 }
 
 impl Sources {
@@ -58,40 +76,41 @@ impl Sources {
         self.states.get_mut(&address)
     }
 
-    /// Returns whether `address` has pulls, or fewer than [`MAX_SOURCE_COUNT`] sources have.
+    /// Returns whether `address` has no late pull, and can have a connection.
     pub fn allows_pull(&self, address: SocketAddr) -> bool {
-        let has_pulls = |state: &&SourceState| state.pull_count > 0;
-        self.states.len() < MAX_SOURCE_COUNT
-            || self.states.get(&address).filter(has_pulls).is_some()
-            || self.states.values().filter(has_pulls).count() < MAX_SOURCE_COUNT
+        match self.states.get(&address) {
+            Some(state) => state.late_pull_count == 0,
+            None => self.states.len() < MAX_SOURCE_COUNT || self.find_evictable().is_some(),
+        }
     }
 
-    /// Returns the state of `address` for a new request. A new source replaces idle ones.
+    /// Returns the source that must be removed before `address` is opened, if any.
+    pub fn select_evicted(&self, address: SocketAddr) -> Option<SocketAddr> {
+        let is_full = self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address);
+        is_full.then(|| self.find_evictable()).flatten()
+    }
+
+    /// Returns the source that has been idle for longest, or else has had only late pulls.
+    fn find_evictable(&self) -> Option<SocketAddr> {
+        let unused = self
+            .states
+            .iter()
+            .filter(|(_, state)| state.pull_count == 0);
+        let oldest = unused.min_by_key(|(_, state)| (!state.is_idle(), state.heard_at));
+        oldest.map(|(&address, _)| address)
+    }
+
+    /// Returns the state of `address` for a new request.
     pub fn open(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
-        while self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address) {
-            let idle = self.states.iter().filter(|(_, state)| state.is_idle());
-            let Some((&oldest, _)) = idle.min_by_key(|(_, state)| state.heard_at) else {
-                break;
-            };
-            self.states.remove(&oldest);
-            self.evicted.push(oldest);
-        }
         let state = self.states.entry(address).or_default();
         if state.is_idle() {
-            state.heard_at = now;
-        }
-        if state.pull_count == 0 {
-            state.delivered_at = now;
+            (state.heard_at, state.delivered_at) = (now, now);
         }
         state
     }
 
-    pub fn remove(&mut self, address: SocketAddr) -> Option<SourceState> {
-        self.states.remove(&address)
-    }
-
-    pub fn take_evicted(&mut self) -> Vec<SocketAddr> {
-        std::mem::take(&mut self.evicted)
+    pub fn remove(&mut self, address: SocketAddr) {
+        self.states.remove(&address);
     }
 
     /// Excludes a pause of this process from every source's silence.
@@ -102,29 +121,30 @@ impl Sources {
         }
     }
 
-    pub fn find_silent(
-        &self,
+    /// Returns the sources that are due for a probe or are slow. Both repeat during a silence: the
+    /// kernel notices a lost path, or a connection that the source has dropped, only by sending.
+    pub fn take_silent(
+        &mut self,
         now: Duration,
         mean_round_trip: Duration,
     ) -> Vec<(SocketAddr, Silence)> {
-        let stall_timeout =
+        let timeout =
             (mean_round_trip * STALL_ROUND_TRIPS).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
-        let classify = |state: &SourceState| {
-            let silence = now.saturating_sub(state.heard_at);
-            let is_withholding = !state.is_holder
-                && state.pull_count > 0
-                && now.saturating_sub(state.delivered_at) >= RELAY_DELIVERY_TIMEOUT;
-            if state.is_idle() {
-                None
-            } else if silence >= stall_timeout || is_withholding {
-                Some(Silence::Stalled)
-            } else {
-                (silence >= stall_timeout / 3 && !state.is_probe_pending)
-                    .then_some(Silence::NeedsProbe)
+        let classify = |state: &mut SourceState| {
+            let get_age = |time: Duration| now.saturating_sub(time.max(state.slow_at));
+            let silence = get_age(state.heard_at);
+            if silence >= timeout
+                || (!state.is_holder && get_age(state.delivered_at) >= RELAY_DELIVERY_TIMEOUT)
+            {
+                state.slow_at = now;
+                return Some(Silence::Slow);
             }
+            let is_probed = state.probe_count > 0 && state.probed_at > state.slow_at;
+            (silence >= timeout / 3 && !is_probed && state.take_probe(now))
+                .then_some(Silence::NeedsProbe)
         };
-        let states = self.states.iter();
-        states
+        let waiting = self.states.iter_mut().filter(|(_, state)| !state.is_idle());
+        waiting
             .filter_map(|(&address, state)| Some((address, classify(state)?)))
             .collect()
     }

@@ -1,104 +1,102 @@
-//! The periodic check for stalled sources and unavailable ranges.
+//! The events of the failure detector, and the periodic check that acts on them.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cep_layout::{Extent, FileId, LEAF_BYTES, RangeSet};
+use cep_layout::RangeSet;
+use cep_messages::dispatch::Holdings;
+use cep_messages::liveness::LivenessReply;
 use cep_messages::pull::ProbeReply;
 
 use super::assignment::ActiveAssignment;
-use super::availability::{PROBE_BATCH_INTERVAL, PullPurpose};
+use super::availability::DirectPull;
 use super::sources::Silence;
-use super::{Action, UnavailableReason, Worker};
+use super::{Action, PathError, Worker};
 
-/// The interval of the check while there are assignments, and otherwise.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(700);
 /// The limit of one sample of the timer's delay.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
-/// A check that is this late shows that the process was paused.
+/// A check that is this late shows that the process was paused or starved.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
-/// The interval at which the holder list is fetched again while ranges lack evidence.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-
-/// Selected bytes of one segment without a reachable, intact source.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct UnavailableExtent {
-    pub file: FileId,
-    pub bytes: Extent,
-    pub reason: UnavailableReason,
-}
 
 impl Worker {
-    /// Part of a response has arrived from `address`.
+    /// The handshake with `address` has completed, or part of a response has arrived.
     pub fn handle_activity(&mut self, now: Duration, address: SocketAddr) {
         if let Some(source) = self.sources.get_mut(address) {
             source.heard_at = now;
-        }
-    }
-
-    /// The source at `address` has answered a probe.
-    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr, reply: ProbeReply) {
-        if !reply.is_readable {
-            self.availability.handle_blockage(now, address);
-            self.disconnect(address);
-        } else if let Some(source) = self.sources.get_mut(address) {
-            source.is_probe_pending = false;
-            source.heard_at = now;
-            let has_returned = self.availability.is_failing(address);
-            self.availability
-                .handle_probe_reply(now, address, reply.node);
-            // The answer postpones a report, and the holder may be gone again by the next check.
-            if has_returned && self.is_acknowledged {
-                self.recover_ranges(now);
+            if source.is_holder {
+                self.availability.handle_activity(now, address);
             }
         }
     }
 
-    /// The caller has failed to reach the holder at `address` before it created this worker. The
-    /// leader's word about that holder then does not postpone a report.
-    pub fn handle_earlier_failure(&mut self, address: SocketAddr) {
-        self.availability.handle_earlier_failure(address);
+    /// The source at `address` has answered an [`Action::Probe`].
+    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr) {
+        if let Some(source) = self.sources.get_mut(address) {
+            source.handle_probe_reply(now);
+            if source.is_holder && !source.is_idle() {
+                self.availability.handle_probe_reply(now, address);
+            }
+        }
     }
 
-    /// Returns the unavailable selected bytes as disjoint extents, in no particular order.
-    pub fn list_unavailable(&self) -> Vec<UnavailableExtent> {
+    /// An [`Action::Ping`] has ended, however late.
+    ///
+    /// Any node counts: one that has taken over the address then says that it lacks the bytes.
+    pub fn handle_ping_result(
+        &mut self,
+        now: Duration,
+        address: SocketAddr,
+        result: Result<ProbeReply, PathError>,
+    ) {
+        match result {
+            Ok(reply) if reply.node.is_some() => self.availability.handle_activity(now, address),
+            Err(PathError::Local) => {}
+            _ => self.availability.handle_ping_error(now, address),
+        }
+    }
+
+    /// A replica has answered an [`Action::QueryLiveness`].
+    pub fn handle_liveness(&mut self, now: Duration, reply: &LivenessReply) {
+        self.availability.handle_liveness(now, reply);
+    }
+
+    /// The holder at `address` has answered an [`Action::ListHoldings`].
+    pub fn handle_holdings(&mut self, now: Duration, address: SocketAddr, holdings: &Holdings) {
         let positions = &self.coverage.positions;
-        let mut extents = Vec::new();
-        for (reason, set) in &self.unavailable {
-            let missing = self.coverage.intersect_missing(set);
-            let parts: Vec<_> = missing
-                .iter()
-                .flat_map(|range| positions.split(range))
-                .collect();
-            for parts in parts.chunk_by(|left, right| left.0.record.id == right.0.record.id) {
-                let segment = parts[0].0;
-                let selected = positions.layout().get_selected_extent(segment.record.id);
-                let clipped = parts.iter().map(|(_, range)| {
-                    let leaves = segment.to_leaves(range);
-                    selected.clip(leaves.start * LEAF_BYTES..leaves.end * LEAF_BYTES)
-                });
-                let clipped = clipped.filter(|extent| !extent.is_empty()).collect();
-                extents.push(UnavailableExtent {
-                    file: segment.record.file,
-                    bytes: Extent::from_extents(clipped).expect("their bounds are disjoint"),
-                    reason: *reason,
-                });
-            }
+        let records = positions.layout().segments().iter();
+        let held: RangeSet = records
+            .filter(|record| holdings.segments.contains(record.id.into()))
+            .map(|record| positions.locate(record).get_range())
+            .collect();
+        let intact = held.subtract(&positions.expand_cells(&holdings.damaged_cells));
+        self.availability.handle_holdings(address, &intact);
+        self.handle_probe_reply(now, address);
+    }
+
+    /// The connection to `address` has ended. Its work goes back to the leader.
+    pub fn handle_source_failure(&mut self, now: Duration, address: SocketAddr, error: PathError) {
+        let source = self.sources.get_mut(address);
+        let Some(source) = source.filter(|source| !source.is_idle()) else {
+            return self.sources.remove(address);
+        };
+        if error != PathError::Local {
+            self.availability
+                .handle_pull_error(now, source.heard_at, address, error);
         }
-        extents.retain(|extent| !extent.bytes.is_empty());
-        extents
+        self.release_source(address);
+        self.drop_pulls(address);
+        self.sources.remove(address);
+    }
+
+    /// A pull of the caller from the holder at `address` has failed before this worker existed.
+    pub fn handle_earlier_failure(&mut self, now: Duration, address: SocketAddr) {
+        self.availability
+            .handle_pull_error(now, Duration::ZERO, address, PathError::Rejection);
     }
 
     pub(super) fn get_next_check(&self) -> Duration {
-        self.checked_at
-            + if self.availability.has_queued_probes() {
-                PROBE_BATCH_INTERVAL
-            } else if self.assignments.is_empty() {
-                IDLE_CHECK_INTERVAL
-            } else {
-                CHECK_INTERVAL
-            }
+        self.checked_at + CHECK_INTERVAL
     }
 
     /// Runs the check if it is due.
@@ -109,141 +107,49 @@ impl Worker {
         self.checked_at = now;
         self.timer_delay = (self.timer_delay * 3 + delay.min(MAX_TIMER_DELAY)) / 4;
         if delay >= PAUSE_THRESHOLD {
+            self.progress_at = now.min(self.progress_at + delay);
             self.sources.skip_pause(now, delay);
             self.availability.skip_pause(now, delay);
         }
-        for (address, silence) in self
-            .sources
-            .find_silent(now, self.window.get_mean_round_trip())
-        {
+        if self.coverage.is_complete() {
+            return;
+        }
+        let round_trip = self.window.get_mean_round_trip();
+        for (address, silence) in self.sources.take_silent(now, round_trip) {
             match silence {
-                Silence::NeedsProbe => self.probe(now, address),
-                Silence::Stalled if self.is_awaiting_probe(now, address) => {}
-                Silence::Stalled => self.handle_stall(address),
+                Silence::NeedsProbe => self.actions.push_back(Action::Probe(address)),
+                Silence::Slow => self.release_source(address),
             }
         }
         // Pulls may have become overdue, which frees window.
         self.may_pull |= !self.assignments.is_empty();
-        if self.is_acknowledged && !self.coverage.is_complete() {
-            self.recover_ranges(now);
-            self.update_unavailable(now);
-        }
-    }
-
-    fn handle_stall(&mut self, address: SocketAddr) {
-        let source = self.sources.get_mut(address);
-        if let Some(source) = source.filter(|source| source.pull_count > 0) {
-            self.availability.handle_stall(source.heard_at);
-        }
-        self.disconnect(address);
-    }
-
-    fn is_awaiting_probe(&mut self, now: Duration, address: SocketAddr) -> bool {
-        let source = self.sources.get_mut(address);
-        source.is_some_and(|source| source.pull_count == 0)
-            && self.availability.is_probe_running(now, address)
-    }
-
-    /// Sends a probe unless one is pending.
-    fn probe(&mut self, now: Duration, address: SocketAddr) {
-        let source = self.sources.open(now, address);
-        let is_ping = source.pull_count == 0 && self.availability.allows_ping(address);
-        let is_new = !std::mem::replace(&mut source.is_probe_pending, true);
-        self.actions.extend(
-            self.sources
-                .take_evicted()
-                .into_iter()
-                .map(Action::Disconnect),
-        );
-        if is_new {
-            self.actions.push_back(if is_ping {
-                Action::Ping(address)
-            } else {
-                Action::Probe(address)
-            });
-        }
-    }
-
-    /// Closes the connection of an unanswered probe, unless it has pulls. That is no failure.
-    fn cancel_probe(&mut self, address: SocketAddr) {
-        if self
-            .sources
-            .get_mut(address)
-            .is_some_and(|source| source.pull_count == 0)
-        {
-            self.sources.remove(address);
-            self.actions.push_back(Action::Disconnect(address));
-        }
-    }
-
-    fn disconnect(&mut self, address: SocketAddr) {
-        self.handle_source_failure(address);
-        self.actions.push_back(Action::Disconnect(address));
-    }
-
-    /// Probes the holders of ranges without evidence, and pulls directly from those that answer.
-    fn recover_ranges(&mut self, now: Duration) {
         let recovery = self.availability.plan_recovery(now, &self.coverage);
-        for address in recovery.probes.cancelled {
-            self.cancel_probe(address);
-        }
-        for address in recovery.probes.added {
-            self.probe(now, address);
-            self.availability.handle_probe_sent(now, address);
-        }
-        if !recovery.unplanned.is_empty() && now >= self.next_refresh_at {
-            self.next_refresh_at = now + REFRESH_INTERVAL;
-            self.actions.push_back(Action::RefreshHolders);
-        }
-        // A direct pull ends as soon as the leader can plan its range again.
-        for assignment in self
-            .assignments
-            .values_mut()
-            .filter(|assignment| assignment.message.is_none())
-        {
-            assignment.revoke(&assignment.positions.subtract(&recovery.unplanned));
-        }
-        for pull in recovery.direct_pulls {
-            let is_keep_alive = pull.purpose == PullPurpose::KeepAlive;
-            let direct = ActiveAssignment::direct(pull);
-            let identify =
-                |assignment: &ActiveAssignment| (assignment.sources[0].node, assignment.priority);
-            let mut active = self
-                .assignments
-                .values()
-                .filter(|assignment| assignment.message.is_none());
-            if is_keep_alive || !active.any(|assignment| identify(assignment) == identify(&direct))
+        for action in recovery.actions {
+            if let Action::ListHoldings(address) = action
+                && !self.open_source(now, address).take_probe(now)
             {
-                self.add_assignment(direct);
+                continue;
             }
+            self.actions.push_back(action);
+        }
+        self.update_direct_pulls(recovery.direct_pulls);
+        if self.is_acknowledged {
+            self.update_report(now);
         }
     }
 
-    fn update_unavailable(&mut self, now: Duration) {
-        let mut unavailable = self.availability.find_unavailable(now, &self.coverage);
-        unavailable.retain(|(_, positions)| self.has_selected_leaf(positions));
-        // A relay may have some bytes of a reported cell, so the request lasts while any arrive.
-        self.is_exhausted = !unavailable.is_empty()
-            && !self.coverage.is_verifying()
-            && !self.availability.is_relay_delivering(now)
-            && !self.has_selected_leaf(&self.subtract_from_missing(&unavailable));
-        if unavailable != self.unavailable {
-            self.unavailable = unavailable;
-            self.actions.push_back(Action::AnnounceUnavailable);
+    /// Restricts the running direct pulls to `planned`, and starts those of it that are due.
+    fn update_direct_pulls(&mut self, mut planned: Vec<DirectPull>) {
+        let assignments = self.assignments.values_mut();
+        for running in assignments.filter(|assignment| assignment.message.is_none()) {
+            let index = planned.iter().position(|pull| {
+                (Some(pull.node), pull.priority) == (running.sources[0].node, running.priority)
+            });
+            let kept = index.map(|index| planned.swap_remove(index).positions);
+            running.revoke(&running.positions.subtract(&kept.unwrap_or_default()));
         }
-    }
-
-    fn subtract_from_missing(&self, groups: &[(UnavailableReason, RangeSet)]) -> RangeSet {
-        let sets = groups.iter().map(|(_, positions)| positions);
-        sets.fold(self.coverage.get_missing(), |rest, set| rest.subtract(set))
-    }
-
-    fn has_selected_leaf(&self, set: &RangeSet) -> bool {
-        let positions = &self.coverage.positions;
-        let mut parts = set
-            .ranges()
-            .iter()
-            .flat_map(|range| positions.split(range.clone()));
-        parts.any(|(segment, range)| positions.has_selected_leaf(segment, &range))
+        for pull in planned.into_iter().filter(|pull| pull.is_due) {
+            self.add_assignment(ActiveAssignment::direct(pull));
+        }
     }
 }

@@ -148,7 +148,7 @@ fn build_location(entry: PathEntry, records: &RecordPage) -> Location {
             addresses: record
                 .holders
                 .iter()
-                .filter_map(|node| records.addresses.get(node).copied())
+                .filter_map(|node| Some(records.holders.get(node)?.address))
                 .collect(),
             record: record.clone(),
         });

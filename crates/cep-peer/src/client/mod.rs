@@ -190,7 +190,13 @@ impl Client {
             peer: self.0.peer.clone(),
         };
         let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
-        while !matches!(transfer.next_event().await, TransferEvent::Finished(_)) {}
+        loop {
+            let event = transfer.next_event().await;
+            event.log_stall();
+            if matches!(event, TransferEvent::Finished(_)) {
+                break;
+            }
+        }
         let summary = transfer.shutdown().await;
         ClientError::check_summary(&summary)?;
         Ok(summary)

@@ -7,13 +7,14 @@ use cep_store::worker::WorkerStore;
 
 use super::ClientError;
 use super::packed::LocatedRead;
-use crate::UnavailableRanges;
+use crate::{Error, UnavailableRanges};
 
 /// The state of a request that has reported unavailable ranges.
 #[derive(Clone)]
 pub(super) struct PartialDelivery {
     pub store: Arc<WorkerStore>,
     pub unavailable: UnavailableRanges,
+    pub is_confirmed: bool,
 }
 
 impl PartialDelivery {
@@ -24,7 +25,15 @@ impl PartialDelivery {
         }
         let ranges = self.unavailable.intersect(read.get_path(), &read.extent);
         let version = &self.store.layout().version().name;
-        (!ranges.is_empty()).then(|| Err(ClientError::unavailable(version, ranges)))
+        if ranges.is_empty() {
+            None
+        } else if self.is_confirmed {
+            Some(Err(ClientError::unavailable(version, ranges)))
+        } else {
+            let report = ranges.describe(version);
+            let message = format_args!("{report}; overload or congestion may be the cause");
+            Some(Err(Error::retry(message).into()))
+        }
     }
 
     fn extract_bytes(&self, read: &LocatedRead) -> Option<Vec<u8>> {

@@ -21,8 +21,8 @@ use super::read::FailurePolicy;
 use super::statistics::SharedStatistics;
 use crate::transfer::PriorWait;
 use crate::{
-    Destination, Error, GetRequest, PeerOptions, Query, SchedulerClient, Summary, Transfer,
-    TransferEvent,
+    Destination, Error, GetRequest, PeerOptions, Query, ReportState, SchedulerClient, Summary,
+    Transfer, TransferEvent,
 };
 
 /// How long a small request waits for other reads to join it.
@@ -234,6 +234,7 @@ impl Submitter {
         loop {
             let event = transfer.next_event().await;
             let is_finished = matches!(event, TransferEvent::Finished(_));
+            event.log_stall();
             let summary = event.into_summary();
             self.record_traffic(&previous, &summary);
             unavailable_at = (!summary.unavailable.is_empty())
@@ -241,11 +242,13 @@ impl Submitter {
             let is_due = |time: Instant| is_finished || time.elapsed() >= UNAVAILABLE_TIMEOUT;
             let store = transfer
                 .get_store()
-                .filter(|_| unavailable_at.is_some_and(is_due));
+                .filter(|_| unavailable_at.is_some_and(is_due))
+                .filter(|_| summary.report_state != ReportState::Pending);
             partial.send_if_modified(|state| {
                 *state = store.map(|store| PartialDelivery {
                     store: store.clone(),
                     unavailable: summary.unavailable.clone(),
+                    is_confirmed: summary.report_state == ReportState::Confirmed,
                 });
                 state.is_some()
             });

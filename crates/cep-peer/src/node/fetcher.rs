@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use crate::source::connect_source;
+use crate::transfer::Holders;
 
 /// A holder that takes longer than this for one block is not asked again.
 const PULL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -34,7 +35,7 @@ impl BlockFetcher {
             endpoint,
             runtime: Handle::current(),
             version: records.version.id,
-            addresses: records.addresses.clone(),
+            addresses: Holders(records.holders.clone()).iter_addresses().collect(),
             connection: None,
         }
     }

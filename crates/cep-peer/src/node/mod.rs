@@ -1,6 +1,7 @@
 //! The holder process: a store, its range server, its session with the leader, and its tasks.
 
 mod fetcher;
+mod heartbeats;
 mod session;
 mod tasks;
 
@@ -55,6 +56,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
 
     let client = SchedulerClient::with_endpoint(config, endpoint.clone())
         .with_location(options.peer.location.clone());
+    let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node)?;
     let ip = wait_for_advertised_ip(&client, &options.peer).await?;
     let address = SocketAddr::new(ip, get_advertised_port(&options.peer, port));
     let name = options

@@ -25,12 +25,6 @@ pub(super) struct Holder {
     pub address: SocketAddr,
 }
 
-/// What the current leader has been told.
-#[derive(Default)]
-struct Reported {
-    load: UploadLoad,
-}
-
 impl Holder {
     /// Keeps the session with whichever replica leads, and returns the reason for its end.
     pub(super) async fn run_session(
@@ -52,7 +46,7 @@ impl Holder {
             match event {
                 Some(SessionEvent::Attached { peer }) => {
                     self.store.request_announcement(None);
-                    attachment = Some((peer, Reported::default()));
+                    attachment = Some((peer, UploadLoad::default()));
                 }
                 Some(SessionEvent::Detached) => attachment = None,
                 Some(SessionEvent::Holder(command)) => {
@@ -67,19 +61,19 @@ impl Holder {
                 Some(SessionEvent::Worker(_)) | None => {}
             }
             self.server.update_blocked_files();
-            if let Some((_, reported)) = &mut attachment {
-                self.report_changes(&session, reported);
+            if let Some((_, reported_load)) = &mut attachment {
+                self.report_changes(&session, reported_load);
             }
         }
     }
 
-    fn report_changes(&self, session: &Session, reported: &mut Reported) {
+    fn report_changes(&self, session: &Session, reported_load: &mut UploadLoad) {
         let send = |report| session.send(Report::Holder(report));
         for holdings in self.store.take_announcements() {
             send(HolderReport::Holdings(holdings));
         }
         let load = self.server.get_upload_load();
-        if std::mem::replace(&mut reported.load, load) != load {
+        if std::mem::replace(reported_load, load) != load {
             send(HolderReport::UploadLoad(load));
         }
     }

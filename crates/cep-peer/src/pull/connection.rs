@@ -9,13 +9,14 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cep_core::worker::PlannedPull;
+use cep_core::worker::{PathError, PlannedPull};
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
-use cep_transport::{Connection, FrameReader, FrameWriter, send_ping};
+use cep_transport::{Connection, FrameReader, FrameWriter};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use super::pings::classify_error;
 use super::response::MalformedResponse;
 use super::storing::{Response, StoreTasks};
 use super::{Receiver, SourceRequest};
@@ -38,28 +39,28 @@ pub(super) enum SourceError {
     Stopped,
 }
 
+impl SourceError {
+    pub fn classify(&self) -> PathError {
+        match self {
+            Self::Transport(error) => classify_error(error),
+            Self::Malformed(_) | Self::Corrupt(_) => PathError::Rejection,
+            Self::Stopped => PathError::Local,
+        }
+    }
+}
+
 /// A pull that awaits its response.
 pub(super) struct SentPull {
     pub pull: Pull,
     pub is_from_holder: bool,
 }
 
-/// Connects at the first request that is no ping, and runs until the connection fails.
-/// The state machine detects stalls and aborts this task.
+/// Connects, and runs until the connection fails. No slowness of the source ends it.
 pub(super) async fn exchange_messages(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
-    mut requests: mpsc::UnboundedReceiver<SourceRequest>,
+    requests: mpsc::UnboundedReceiver<SourceRequest>,
 ) -> Result<Infallible, SourceError> {
-    let first_request = loop {
-        match requests.recv().await.ok_or(SourceError::Stopped)? {
-            SourceRequest::Ping => {
-                let reply = send_ping(address).await?;
-                receiver.update(|worker, now| worker.handle_probe_reply(now, address, reply));
-            }
-            request => break request,
-        }
-    };
     let mut connection = connect_source(&receiver.endpoint, address).await?;
     receiver.update(|worker, now| worker.handle_activity(now, address));
     let mut store_tasks = StoreTasks::new();
@@ -67,7 +68,6 @@ pub(super) async fn exchange_messages(
         receiver,
         address,
         &mut connection,
-        first_request,
         requests,
         &mut store_tasks,
     )
@@ -84,13 +84,11 @@ async fn run_connection(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
     Connection { reader, writer, .. }: &mut Connection,
-    first_request: SourceRequest,
     mut requests: mpsc::UnboundedReceiver<SourceRequest>,
     store_tasks: &mut StoreTasks,
 ) -> Result<Infallible, SourceError> {
     let mut sent_pulls: FxHashMap<u64, SentPull> = FxHashMap::default();
-    queue_request(receiver, writer, &mut sent_pulls, first_request)?;
-    let (mut reported_at, mut needs_flush) = (Instant::now(), true);
+    let (mut reported_at, mut needs_flush) = (Instant::now(), false);
     loop {
         tokio::select! {
             biased;
@@ -125,7 +123,12 @@ fn queue_request(
     request: SourceRequest,
 ) -> Result<(), cep_transport::Error> {
     match request {
-        SourceRequest::Probe | SourceRequest::Ping => writer.queue(&ToSource::Probe),
+        // Any unsent request has the effect of a probe.
+        SourceRequest::Probe if writer.get_queued_bytes() > 0 => Ok(()),
+        SourceRequest::Probe => writer.queue(&ToSource::Probe),
+        SourceRequest::ListHoldings => writer.queue(&ToSource::ListHoldings {
+            version: receiver.version,
+        }),
         SourceRequest::Pull(planned) => {
             let sent = prepare_pull(receiver, planned);
             writer.queue(&ToSource::Pull(sent.pull.clone()))?;
@@ -204,8 +207,11 @@ fn handle_message(
         FromSource::Deferred { id } if sent_pulls.contains_key(&id) => {
             receiver.update(|worker, now| worker.handle_deferred(now, id));
         }
-        FromSource::ProbeReply(reply) => {
-            receiver.update(|worker, now| worker.handle_probe_reply(now, address, reply));
+        FromSource::ProbeReply(_) => {
+            receiver.update(|worker, now| worker.handle_probe_reply(now, address));
+        }
+        FromSource::Holdings(holdings) => {
+            receiver.update(|worker, now| worker.handle_holdings(now, address, &holdings));
         }
         FromSource::Deferred { .. } | FromSource::Busy { .. } | FromSource::Holdings(_) => {
             return Err(MalformedResponse.into());

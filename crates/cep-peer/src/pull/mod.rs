@@ -4,6 +4,7 @@
 //! response leads to the next pull without a detour through another task.
 
 mod connection;
+mod pings;
 mod response;
 mod storing;
 
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use cep_core::worker::{Action, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, RequestLayout, VersionId};
 use cep_messages::dispatch::WorkerReport;
+use cep_messages::liveness::LivenessQuery;
 use cep_store::worker::WorkerStore;
 use cep_transport::Endpoint;
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
+use pings::Pings;
 pub(crate) use response::split_response;
 
 /// One TLS connection carries what one core can encrypt or decrypt, so bulk pulls alternate between
@@ -38,6 +41,7 @@ pub(crate) enum ReceiverEvent {
     Report(WorkerReport),
     /// A block has failed verification.
     ChecksumFailure,
+    QueryLiveness(LivenessQuery),
     RefreshHolders,
     AnnounceUnavailable,
     /// The request has a completion, or the state machine's timeout has moved forward.
@@ -50,7 +54,7 @@ pub(crate) enum ReceiverEvent {
 enum SourceRequest {
     Pull(PlannedPull),
     Probe,
-    Ping,
+    ListHoldings,
 }
 
 impl SourceRequest {
@@ -78,6 +82,7 @@ struct ConnectionHandle {
 struct ReceiverState {
     worker: Worker,
     sources: FxHashMap<SocketAddr, SourceHandle>,
+    pings: Pings,
     /// The time until which the owner sleeps.
     timeout: Duration,
     has_completion: bool,
@@ -101,7 +106,7 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    /// Creates a receiver whose connections run on `runtime`, and whose clock counts from `origin`.
+    /// Creates a receiver whose connections run on `runtime`, and whose caller waits since `origin`.
     pub fn new(
         layout: Arc<RequestLayout>,
         store: Arc<WorkerStore>,
@@ -113,7 +118,14 @@ impl Receiver {
         let (events, event_receiver) = mpsc::unbounded_channel();
         let version = layout.version().id;
         let state = ReceiverState {
-            worker: Worker::new(origin.elapsed(), layout, download_limit),
+            worker: Worker::new(
+                origin.elapsed(),
+                Duration::ZERO,
+                layout,
+                download_limit,
+                rand::random(),
+            ),
+            pings: Pings::default(),
             sources: FxHashMap::default(),
             timeout: Duration::ZERO,
             has_completion: false,
@@ -188,6 +200,12 @@ impl Receiver {
         let mut state = self.state.lock();
         state.is_stopped = true;
         state.sources.clear();
+        state.pings = Pings::default();
+    }
+
+    /// Returns whether the response to pull `id` may be stored.
+    fn accept_response(&self, id: u64) -> bool {
+        self.state.lock().worker.accept_response(id)
     }
 
     fn update_state(self: &Arc<Self>, function: impl FnOnce(&mut ReceiverState, Duration)) {
@@ -202,9 +220,12 @@ impl Receiver {
                 Action::Probe(address) => {
                     self.send_request(&mut state, address, SourceRequest::Probe);
                 }
-                Action::Ping(address) => {
-                    self.send_request(&mut state, address, SourceRequest::Ping);
+                Action::ListHoldings(address) => {
+                    self.send_request(&mut state, address, SourceRequest::ListHoldings);
                 }
+                Action::Ping(_) if state.is_stopped => {}
+                Action::Ping(address) => state.pings.start_ping(self, address),
+                Action::QueryLiveness(query) => self.emit(ReceiverEvent::QueryLiveness(query)),
                 Action::Disconnect(address) => drop(state.sources.remove(&address)),
                 Action::Report(report) => self.emit(ReceiverEvent::Report(report)),
                 Action::RefreshHolders => self.emit(ReceiverEvent::RefreshHolders),
@@ -263,7 +284,7 @@ impl Receiver {
     ) {
         let Err(error) = connection::exchange_messages(&self, address, requests).await;
         tracing::debug!("the connection to source {address} has ended: {error}");
-        self.update_state(|state, _| {
+        self.update_state(|state, now| {
             // The state machine may have replaced this connection already.
             let source = state.sources.get(&address);
             let mut connections = source
@@ -273,7 +294,9 @@ impl Receiver {
                 .any(|connection| connection.task.abort_handle().id() == tokio::task::id())
             {
                 state.sources.remove(&address);
-                state.worker.handle_source_failure(address);
+                state
+                    .worker
+                    .handle_source_failure(now, address, error.classify());
             }
         });
     }

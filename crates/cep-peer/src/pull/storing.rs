@@ -47,6 +47,9 @@ impl Response {
         receiver: &Arc<Receiver>,
         tasks: &mut StoreTasks,
     ) -> Result<(), SourceError> {
+        if !receiver.accept_response(self.sent.pull.id) {
+            return Ok(());
+        }
         if self.payload.len() >= MIN_OFFLOADED_BYTES
             && let Ok(permit) = receiver.offload_permits.clone().try_acquire_owned()
         {

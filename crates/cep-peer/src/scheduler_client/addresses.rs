@@ -17,7 +17,7 @@ use super::link::connect_replica;
 const CONFIGURED_ADDRESS_DELAY: Duration = Duration::from_millis(200);
 
 /// Shared by the clients that descend from one configuration. Replicas are identified by their index.
-pub(super) struct ReplicaAddresses {
+pub(crate) struct ReplicaAddresses {
     endpoint: Endpoint,
     configured: Vec<SchedulerAddress>,
     /// The announcement of the highest term, and within that term of its leader.

@@ -24,6 +24,8 @@ pub(super) struct LeaderLink {
 #[derive(Default)]
 pub(super) struct LeaderView {
     pub leader: Option<Arc<LeaderLink>>,
+    /// The open links, the leader's included.
+    pub links: Vec<Arc<Link>>,
     /// Set while the replicas refuse this client for a reason that a retry cannot fix.
     rejection: Option<Error>,
     /// The state of each replica that was tried, for error messages.
@@ -164,6 +166,16 @@ impl Discovery {
             };
             view.leader.take().filter(is_same).unwrap_or_else(create)
         });
+        let get_link = |observation: &Observation| match observation {
+            Observation::Open(link, _) => Some(link.clone()),
+            Observation::Failed(_) => None,
+        };
+        view.links = self
+            .observations
+            .iter()
+            .flatten()
+            .filter_map(get_link)
+            .collect();
         view.rejection = self.find_rejection();
         view.description = self.describe_replicas();
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use cep_messages::liveness::{LivenessQuery, LivenessReply};
 use cep_messages::session::{
     Call, CallError, CallId, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership,
     MAX_CONCURRENT_CALLS, MAX_FRAME_BYTES, Notice, Reply, Report, STANDBY_HEARTBEAT_INTERVAL,
@@ -18,11 +19,6 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
-/// The longest connect and handshake. A replica that accepts thousands of peers at once is slow.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
-/// A link to the leader closes after this much silence. A new connection is then likely to be
-/// faster than the retransmission backoff of the old one.
-const LEADER_IDLE_TIMEOUT: Duration = Duration::from_secs(12);
 /// A link with this many unsent messages closes.
 const MAX_QUEUED_MESSAGES: usize = 4096;
 /// The ID of every `Register` and `Reattach`, whose replies are ordered with the notices.
@@ -46,6 +42,8 @@ pub(super) struct Link {
     /// `None` once the connection has closed.
     pending_calls: Mutex<Option<FxHashMap<CallId, oneshot::Sender<CallResult>>>>,
     session: Mutex<Option<mpsc::UnboundedSender<SessionInput>>>,
+    /// The receiver of the liveness replies, and the number of nodes that the replica watches for it.
+    watcher: Mutex<Option<(mpsc::UnboundedSender<LivenessReply>, usize)>>,
     is_serving: AtomicBool,
     last_received: Mutex<Instant>,
 }
@@ -91,12 +89,30 @@ impl Link {
         receiver
     }
 
-    /// Returns `serving` while the replica is the serving leader, and `standby` otherwise.
-    fn select_duration(&self, serving: Duration, standby: Duration) -> Duration {
+    /// Sends `query` without the watched nodes that an earlier one has carried.
+    pub(super) fn query_liveness(
+        &self,
+        query: &LivenessQuery,
+        replies: &mpsc::UnboundedSender<LivenessReply>,
+    ) {
+        let watcher = (replies.clone(), query.watched_nodes.len());
+        let sent_count = self
+            .watcher
+            .lock()
+            .replace(watcher)
+            .map_or(0, |(_, count)| count);
+        self.send(ToScheduler::QueryLiveness(LivenessQuery {
+            sent_at: query.sent_at,
+            watched_nodes: query.watched_nodes[sent_count..].to_vec(),
+            failed_nodes: query.failed_nodes.clone(),
+        }));
+    }
+
+    fn get_heartbeat_interval(&self) -> Duration {
         if self.is_serving.load(Ordering::Relaxed) {
-            serving
+            HEARTBEAT_INTERVAL
         } else {
-            standby
+            STANDBY_HEARTBEAT_INTERVAL
         }
     }
 
@@ -106,8 +122,8 @@ impl Link {
         report_leadership: impl Fn(&Arc<Self>, Leadership),
     ) -> Result<(), Error> {
         loop {
-            let idle_timeout = self.select_duration(LEADER_IDLE_TIMEOUT, IDLE_TIMEOUT);
-            let message = read_unless_idle(reader, idle_timeout).await?;
+            let message = read_unless_idle(reader, IDLE_TIMEOUT).await;
+            let message = message.ok_or(Error::Idle(IDLE_TIMEOUT))??;
             *self.last_received.lock() = Instant::now();
             match message {
                 FromScheduler::Leadership(leadership) => {
@@ -130,7 +146,11 @@ impl Link {
                     // The caller may have been cancelled.
                     caller.map(|caller| caller.send(result));
                 }
-                FromScheduler::Notice(Notice::Heartbeat) => {}
+                FromScheduler::Liveness(reply) => {
+                    let watcher = self.watcher.lock();
+                    watcher.as_ref().map(|(replies, _)| replies.send(reply));
+                }
+                FromScheduler::Notice(Notice::Heartbeat) | FromScheduler::Clock(_) => {}
                 FromScheduler::Notice(notice) => self.deliver(SessionInput::Notice(notice)),
             }
         }
@@ -150,9 +170,9 @@ pub(super) async fn connect_replica(
     address: &str,
 ) -> Result<Connection, Error> {
     let connect = endpoint.connect(address, Service::Session, MAX_FRAME_BYTES);
-    timeout(CONNECT_TIMEOUT, connect)
+    timeout(IDLE_TIMEOUT, connect)
         .await
-        .map_err(std::io::Error::from)?
+        .unwrap_or(Err(Error::Idle(IDLE_TIMEOUT)))
 }
 
 /// Runs a link on `connection` until it fails. The first message of a replica is its leadership.
@@ -169,12 +189,12 @@ pub(super) async fn run_link(
         next_call_id: AtomicU64::new(ATTACH_CALL_ID + 1),
         pending_calls: Mutex::new(Some(FxHashMap::default())),
         session: Mutex::new(None),
-        // Until the first message, the shorter idle timeout applies.
+        watcher: Mutex::new(None),
         is_serving: AtomicBool::new(true),
         last_received: Mutex::new(Instant::now()),
     });
     let heartbeat = ToScheduler::Report(Report::Heartbeat);
-    let get_interval = || link.select_duration(HEARTBEAT_INTERVAL, STANDBY_HEARTBEAT_INTERVAL);
+    let get_interval = || link.get_heartbeat_interval();
     let result = tokio::select! {
         result = link.read_messages(&mut connection.reader, report_leadership) => result,
         result = write_with_heartbeats(&mut connection.writer, &mut outgoing, heartbeat, get_interval) => result,

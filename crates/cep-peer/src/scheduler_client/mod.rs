@@ -7,6 +7,7 @@ mod addresses;
 mod admin;
 mod discovery;
 mod link;
+mod liveness;
 mod locator;
 mod session;
 

@@ -18,11 +18,13 @@ const MAX_HOLDER_CONNECTION_COUNT: usize = 32_768;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The time of a connection's last request, or none until it has authenticated.
+///
+/// An unfinished handshake counts as used at its start: closing it first would only repeat it.
 pub(super) type LastUse = Arc<Mutex<Option<Instant>>>;
 
 pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerState>) {
     let mut tasks = JoinSet::new();
-    let mut connections: FxHashMap<_, (LastUse, AbortHandle)> = FxHashMap::default();
+    let mut connections: FxHashMap<_, (Instant, LastUse, AbortHandle)> = FxHashMap::default();
     loop {
         let socket = tokio::select! {
             Some(result) = tasks.join_next_with_id() => {
@@ -41,8 +43,10 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
         if connections.len() >= get_connection_limit(&state) {
             let oldest = connections
                 .iter()
-                .min_by_key(|(_, (last_use, _))| *last_use.lock());
-            if let Some((_, task)) = oldest
+                .min_by_key(|(_, (accepted_at, last_use, _))| {
+                    last_use.lock().unwrap_or(*accepted_at)
+                });
+            if let Some((.., task)) = oldest
                 .map(|(&id, _)| id)
                 .and_then(|id| connections.remove(&id))
             {
@@ -55,7 +59,7 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
             state.clone(),
             last_use.clone(),
         ));
-        connections.insert(task.id(), (last_use, task));
+        connections.insert(task.id(), (Instant::now(), last_use, task));
     }
 }
 

@@ -79,7 +79,6 @@ impl ServerState {
     fn get_probe_reply(&self) -> ProbeReply {
         ProbeReply {
             node: self.holder.get().map(|&(node, _)| node),
-            is_readable: true,
         }
     }
 }

@@ -1,26 +1,25 @@
 //! Connects a receiver to its session with the leader. Workers and stages share it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use cep_layout::{PeerId, Selection};
+use cep_messages::catalog::RecordPage;
+use cep_messages::liveness::LivenessReply;
 use cep_messages::session::{Registration, Report};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::ResolvedQuery;
+use super::{Holders, ResolvedQuery};
 use crate::pull::{Receiver, ReceiverEvent};
 use crate::server::RangeServer;
 use crate::{Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
-
-/// The limit of one refresh of the holder list.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the owner of an [`Attachment`] must handle.
 pub(crate) enum AttachmentEvent {
     /// A leader has acknowledged the registration.
     Attached(PeerId),
     UnavailableChanged,
+    HoldersChanged,
     /// The state machine has advanced, and may have a completion.
     Advanced,
     /// The request cannot continue.
@@ -31,11 +30,14 @@ pub(crate) enum AttachmentEvent {
 pub(crate) struct Attachment {
     pub receiver: Arc<Receiver>,
     pub session: Session,
+    pub holders: Holders,
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
     client: SchedulerClient,
     server: Option<RangeServer>,
     selection: Arc<Selection>,
-    refresh: JoinSet<()>,
+    refresh: JoinSet<Option<RecordPage>>,
+    liveness_sender: mpsc::UnboundedSender<LivenessReply>,
+    liveness_replies: mpsc::UnboundedReceiver<LivenessReply>,
 }
 
 impl Attachment {
@@ -47,13 +49,9 @@ impl Attachment {
         server: Option<RangeServer>,
     ) -> Self {
         receiver.update(|worker, _| {
-            // The time without evidence starts at the origin of the receiver's clock.
-            worker.set_holders(
-                Duration::ZERO,
-                query.layout.segments(),
-                query.addresses.clone(),
-            );
+            worker.set_holders(query.layout.segments(), query.holders.iter_addresses());
         });
+        let (liveness_sender, liveness_replies) = mpsc::unbounded_channel();
         Self {
             receiver,
             session: client.open_session(registration),
@@ -61,7 +59,10 @@ impl Attachment {
             client,
             server,
             selection: query.layout.selection().clone(),
+            holders: query.holders.clone(),
             refresh: JoinSet::new(),
+            liveness_sender,
+            liveness_replies,
         }
     }
 
@@ -72,6 +73,13 @@ impl Attachment {
                 biased;
                 Some(event) = self.events.recv() => self.handle_receiver_event(event),
                 event = self.session.next_event() => self.handle_session_event(event),
+                Some(reply) = self.liveness_replies.recv() => {
+                    self.receiver.update(|worker, now| worker.handle_liveness(now, &reply));
+                    None
+                }
+                Some(records) = self.refresh.join_next() => {
+                    records.ok().flatten().map(|records| self.update_holders(records))
+                }
                 () = tokio::time::sleep_until(self.receiver.poll_timeout().into()) => {
                     self.receiver.update(|worker, _| {
                         if let Some(server) = &self.server {
@@ -93,6 +101,9 @@ impl Attachment {
         match event {
             ReceiverEvent::Report(report) => self.session.send(Report::Worker(report)),
             ReceiverEvent::ChecksumFailure => self.session.send(Report::ChecksumFailure),
+            ReceiverEvent::QueryLiveness(query) => {
+                self.client.query_liveness(&query, &self.liveness_sender);
+            }
             ReceiverEvent::RefreshHolders => self.refresh_holders(),
             ReceiverEvent::AnnounceUnavailable => return Some(AttachmentEvent::UnavailableChanged),
             ReceiverEvent::Wake => return Some(AttachmentEvent::Advanced),
@@ -127,23 +138,24 @@ impl Attachment {
 
     /// Learns of replicas that were added, and of holders that have moved, in the background.
     fn refresh_holders(&mut self) {
-        while self.refresh.try_join_next().is_some() {}
         if !self.refresh.is_empty() {
             return;
         }
-        let (client, receiver, selection) = (
-            self.client.clone(),
-            self.receiver.clone(),
-            self.selection.clone(),
-        );
+        let (client, selection) = (self.client.clone(), self.selection.clone());
+        let version = self.receiver.get_version();
         self.refresh.spawn(async move {
-            let records = catalog::fetch_records(&client, receiver.get_version(), &selection);
-            if let Ok(Ok(records)) = tokio::time::timeout(REFRESH_TIMEOUT, records).await {
-                receiver.update(|worker, now| {
-                    worker.set_holders(now, &records.segments, records.addresses);
-                });
-            }
+            catalog::fetch_records(&client, version, &selection)
+                .await
+                .ok()
         });
+    }
+
+    fn update_holders(&mut self, records: RecordPage) -> AttachmentEvent {
+        let holders = Holders(records.holders);
+        self.receiver
+            .update(|worker, _| worker.set_holders(&records.segments, holders.iter_addresses()));
+        self.holders.0.extend(holders.0);
+        AttachmentEvent::HoldersChanged
     }
 }
 

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{Completion, Worker};
+use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, Worker};
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_store::worker::{StoreError, WorkerStore};
+use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
+use super::waiting::{StallAction, Waits};
 use super::{
-    Attachment, AttachmentEvent, Destination, GetRequest, PriorWait, StoreCell, Summary,
+    Attachment, AttachmentEvent, Destination, GetRequest, PriorWait, Stall, StoreCell, Summary,
     TransferEvent, UnavailableRanges, resume_panic, run_blocking, startup,
 };
 use crate::pull::Receiver;
@@ -54,6 +56,9 @@ struct Driver {
     is_syncing: bool,
     is_request_synced: bool,
     is_registered: bool,
+    /// Whether a leader has acknowledged the request in an earlier run.
+    was_acknowledged: bool,
+    waits: Waits,
     /// Whether the unavailable ranges have changed since `announced_at`.
     has_announcement: bool,
     announced_at: Option<Instant>,
@@ -100,10 +105,16 @@ pub(super) async fn run_transfer(
                     is_syncing: false,
                     is_request_synced: false,
                     is_registered: false,
+                    was_acknowledged: started.was_acknowledged,
+                    waits: Waits::new(request.peer.wait_limits),
                     has_announcement: false,
                     announced_at: None,
                 };
-                let deadline = deadline.max(Instant::now() + min_timeout);
+                let deadline = if driver.was_acknowledged {
+                    Instant::from(prior_wait.started_at) + PROBE_INTERVAL
+                } else {
+                    deadline.max(Instant::now() + min_timeout)
+                };
                 return driver.run(deadline, stop).await;
             }
         }
@@ -162,7 +173,7 @@ impl Driver {
                 _ = timer.tick() => self.handle_tick(deadline),
                 Some(result) = self.disk_tasks.join_next() => {
                     let result = resume_panic(result).await.map_err(Error::from);
-                    result.map(|result| self.handle_disk_result(result))
+                    result.and_then(|result| self.handle_disk_result(result))
                 }
                 event = self.attachment.next_event() => self.handle_event(event),
             };
@@ -172,7 +183,9 @@ impl Driver {
                 .inspect(|worker| worker.get_completion());
             match (result, completion) {
                 (Err(error), _) => return Some(Err(error)),
-                (_, Some(Completion::Unavailable)) => {
+                (_, Some(Completion::Unavailable))
+                    if self.get_report_state() == ReportState::Confirmed =>
+                {
                     return Some(Err(self.describe_unavailable()));
                 }
                 (_, Some(Completion::Complete)) if self.is_acknowledged() => {
@@ -190,12 +203,13 @@ impl Driver {
         match event {
             AttachmentEvent::Attached(_) if !self.is_registered => {
                 self.is_registered = true;
-                self.announce_acknowledgement();
+                self.announce_acknowledgement()?;
             }
             AttachmentEvent::UnavailableChanged => {
                 self.has_announcement = true;
                 self.announce_unavailable();
             }
+            AttachmentEvent::HoldersChanged => self.save_holders()?,
             AttachmentEvent::Failed(error) => return Err(error),
             AttachmentEvent::Attached(_) | AttachmentEvent::Advanced => {}
         }
@@ -208,17 +222,36 @@ impl Driver {
         self.is_registered && self.is_request_synced
     }
 
-    fn announce_acknowledgement(&mut self) {
+    fn announce_acknowledgement(&mut self) -> Result<(), Error> {
         if self.is_acknowledged() {
+            self.save_holders()?;
             self.emit(TransferEvent::Acknowledged);
         }
+        Ok(())
+    }
+
+    fn save_holders(&self) -> Result<(), Error> {
+        if let Destination::Path { path, .. } = &self.destination
+            && self.is_acknowledged()
+        {
+            let request = self.store.get_request_id();
+            self.attachment.holders.save(path, request)?;
+        }
+        Ok(())
     }
 
     fn handle_tick(&mut self, deadline: Instant) -> Result<(), Error> {
         if !self.is_registered && Instant::now() >= deadline {
-            return Err(Error::retry(format_args!(
-                "no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}"
-            )));
+            if !self.was_acknowledged {
+                return Err(Error::retry(format_args!(
+                    "no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}"
+                )));
+            }
+            self.attachment
+                .receiver
+                .update(|worker, _| worker.handle_earlier_acknowledgement());
+            self.is_registered = true;
+            self.announce_acknowledgement()?;
         }
         self.requeue_lost_leaves();
         if !self.is_syncing && self.store.get_held_bytes() != self.summary.durable_bytes {
@@ -233,14 +266,48 @@ impl Driver {
             self.emit(TransferEvent::Progress);
         }
         self.announce_unavailable();
+        self.check_stall()
+    }
+
+    /// Announces a stall, and fails at the stall timeout.
+    fn check_stall(&mut self) -> Result<(), Error> {
+        let (receiver, holders) = (&self.attachment.receiver, &self.attachment.holders);
+        let duration = receiver.inspect(Worker::get_idle_time);
+        let Some(action) = self.waits.check_stall(Instant::now(), duration) else {
+            return Ok(());
+        };
+        let cause = receiver.inspect(Worker::describe_stall);
+        let stall = Stall {
+            reason: cause.reason,
+            nodes: cause
+                .nodes
+                .iter()
+                .map(|&node| holders.get_name(node))
+                .sorted()
+                .collect(),
+            duration,
+        };
+        match action {
+            StallAction::Announce => self.emit(|summary| TransferEvent::Stalled(summary, stall)),
+            StallAction::Fail => {
+                return Err(Error::retry(format_args!(
+                    "{stall}; the same request resumes it"
+                )));
+            }
+        }
         Ok(())
     }
 
-    fn handle_disk_result(&mut self, result: DiskResult) {
+    fn get_report_state(&self) -> ReportState {
+        let state = self.attachment.receiver.inspect(Worker::get_report_state);
+        self.waits.limit_report_state(Instant::now(), state)
+    }
+
+    fn handle_disk_result(&mut self, result: DiskResult) -> Result<(), Error> {
         match result {
             DiskResult::RequestSynced => {
                 self.is_request_synced = true;
-                self.announce_acknowledgement();
+                self.announce_acknowledgement()?;
             }
             DiskResult::Synced { durable_bytes } => {
                 self.is_syncing = false;
@@ -259,6 +326,7 @@ impl Driver {
                 resumed_bytes: None,
             } => {}
         }
+        Ok(())
     }
 
     fn start_verification(&mut self) {
@@ -368,7 +436,10 @@ impl Driver {
 
     fn update_unavailable(&mut self) {
         let extents = self.attachment.receiver.inspect(Worker::list_unavailable);
-        self.summary.unavailable = UnavailableRanges::new(&self.layout, extents);
+        self.summary.unavailable =
+            UnavailableRanges::new(&self.layout, &self.attachment.holders, extents);
+        let has_report = !self.summary.unavailable.is_empty();
+        self.waits.set_reported(Instant::now(), has_report);
     }
 
     fn announce_unavailable(&mut self) {
@@ -397,7 +468,8 @@ impl Driver {
         Error::new(ErrorKind::Unavailable, message)
     }
 
-    fn emit(&mut self, create_event: fn(Summary) -> TransferEvent) {
+    fn emit(&mut self, create_event: impl FnOnce(Summary) -> TransferEvent) {
+        self.summary.report_state = self.get_report_state();
         (self.summary.received_bytes, self.summary.relayed_bytes) =
             self.attachment.receiver.get_received_bytes();
         // A caller that has dropped the transfer also aborts this task.

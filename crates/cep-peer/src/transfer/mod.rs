@@ -2,10 +2,12 @@
 
 mod attachment;
 mod driver;
+mod holders;
 mod request;
 mod startup;
 mod summary;
 mod unavailable;
+mod waiting;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -20,9 +22,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, PeerOptions, SchedulerClient};
 pub(crate) use attachment::{Attachment, AttachmentEvent};
+pub use holders::Holders;
 pub use request::{Destination, Query, ResolvedQuery};
 pub use summary::{Summary, TransferEvent};
 pub use unavailable::{UnavailableRange, UnavailableRanges};
+pub use waiting::{Stall, WaitLimits};
 
 /// The parameters of a [`Transfer`].
 #[derive(Clone, Debug)]

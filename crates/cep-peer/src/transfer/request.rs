@@ -1,18 +1,17 @@
 //! Turns a request in the user's terms into a selection and the records that it touches.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use cep_layout::{
-    Extent, FileId, NamedPattern, NodeId, Pattern, RequestLayout, Selection, SelectionItem,
-    VersionName,
+    Extent, FileId, NamedPattern, Pattern, RequestLayout, Selection, SelectionItem, VersionName,
 };
 use cep_messages::catalog::{PathEntry, RecordPage};
 use cep_store::worker::OutputForm;
 use serde::Serialize;
 
+use super::Holders;
 use crate::{Error, SchedulerClient, catalog};
 
 /// Bytes of one version.
@@ -47,8 +46,7 @@ pub enum Destination {
 #[derive(Clone)]
 pub struct ResolvedQuery {
     pub layout: Arc<RequestLayout>,
-    /// The last registered address of each holder.
-    pub addresses: BTreeMap<NodeId, SocketAddr>,
+    pub holders: Holders,
     pub form: OutputForm,
 }
 
@@ -63,7 +61,7 @@ impl ResolvedQuery {
             RequestLayout::new(records.version, selection, records.files, records.segments);
         Ok(Self {
             layout: Arc::new(layout.map_err(Error::invalid)?),
-            addresses: records.addresses,
+            holders: Holders(records.holders),
             form,
         })
     }

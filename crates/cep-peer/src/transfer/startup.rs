@@ -3,14 +3,14 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cep_core::worker::Worker;
+use cep_core::worker::{PROBE_INTERVAL, Worker};
 use cep_layout::{RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
-use super::{Attachment, Destination, GetRequest, PriorWait, ResolvedQuery, run_blocking};
+use super::{Attachment, Destination, GetRequest, Holders, PriorWait, ResolvedQuery, run_blocking};
 use crate::pull::Receiver;
 use crate::server::RangeServer;
 use crate::server::address::{bind_worker_listener, find_advertised_ip};
@@ -31,11 +31,15 @@ pub(super) struct Started {
     pub store: Arc<WorkerStore>,
     /// None if an existing output has been verified without a cluster.
     pub attachment: Option<Attachment>,
+    /// Whether a leader has acknowledged the request in an earlier run.
+    pub was_acknowledged: bool,
 }
 
 /// The store of a request, or the end of a rerun that needs no cluster.
 enum Opened {
     Store(ResolvedQuery, Arc<WorkerStore>),
+    /// An acknowledged request, with the records that an earlier run has stored.
+    ResumedOffline(ResolvedQuery, Arc<WorkerStore>),
     VerifiedOffline(Started),
 }
 
@@ -46,9 +50,10 @@ pub(super) async fn start(
 ) -> Result<Started, Error> {
     let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(prior_wait.started_at.elapsed());
-    let (query, store) =
+    let (query, store, has_leader) =
         match open_store(&startup_client, &endpoint.identity().name, request).await? {
-            Opened::Store(query, store) => (query, store),
+            Opened::Store(query, store) => (query, store, true),
+            Opened::ResumedOffline(query, store) => (query, store, false),
             Opened::VerifiedOffline(started) => return Ok(started),
         };
     let layout = query.layout.clone();
@@ -64,7 +69,8 @@ pub(super) async fn start(
     );
     receiver.update(|worker, _| declare_resumed_leaves(worker, &store, &layout));
     let (mut server, mut address) = (None, None);
-    if !request.peer.no_relay {
+    // The address to advertise is that of the connection to a leader.
+    if has_leader && !request.peer.no_relay {
         let advertised_ip = find_advertised_ip(&startup_client, &request.peer).await?;
         let _guard = runtime.enter();
         let (listener, advertised_address) = bind_worker_listener(&request.peer, advertised_ip)?;
@@ -81,15 +87,16 @@ pub(super) async fn start(
     });
     let client = client.with_location(request.peer.location.clone());
     let attachment = Attachment::new(client, registration, &query, (receiver, events), server);
-    attachment.receiver.update(|worker, _| {
+    attachment.receiver.update(|worker, now| {
         let addresses = prior_wait.failed_holders.iter();
-        addresses.for_each(|&address| worker.handle_earlier_failure(address));
+        addresses.for_each(|&address| worker.handle_earlier_failure(now, address));
     });
     Ok(Started {
         request_id,
         layout,
         store,
         attachment: Some(attachment),
+        was_acknowledged: matches!(&request.destination, Destination::Path { path, .. } if Holders::load(path, request_id).is_some()),
     })
 }
 
@@ -110,14 +117,29 @@ async fn open_store(
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
-    let (path, overwrite) = (path.clone(), *overwrite);
-    let lock = run_blocking(move || OutputLock::acquire(&path, overwrite)).await?;
+    let (output, overwrite) = (path.clone(), *overwrite);
+    let lock = run_blocking(move || OutputLock::acquire(&output, overwrite)).await?;
     let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
     let previous = lock
         .get_finished_request()
         .filter(|stored| stored.key == key)
         .cloned();
-    let result = resolve_query(client, request, previous.is_some()).await;
+    let acknowledged = lock
+        .get_request()
+        .filter(|stored| stored.key == key && stored.owner == owner);
+    let acknowledged = acknowledged.and_then(|stored| {
+        Some(ResolvedQuery {
+            holders: Holders::load(path, stored.id)?,
+            layout: stored.layout.clone(),
+            form: stored.form.clone(),
+        })
+    });
+    let limit = previous
+        .as_ref()
+        .map(|_| RERUN_TIMEOUT)
+        .or(acknowledged.as_ref().map(|_| PROBE_INTERVAL));
+    let result = resolve_query(client, request, limit).await;
+    let is_offline = result.is_err();
     let query = match (result, previous) {
         (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
             let started = verify_offline(lock, previous, error).await?;
@@ -127,6 +149,7 @@ async fn open_store(
             }
             return Ok(Opened::VerifiedOffline(started));
         }
+        (Err(error), None) if error.kind() == ErrorKind::Retry => acknowledged.ok_or(error)?,
         (result, _) => result?,
     };
     if *has_index && query.form != OutputForm::Packed {
@@ -142,7 +165,12 @@ async fn open_store(
         layout: query.layout.clone(),
     };
     let store = run_blocking(move || WorkerStore::open(lock, stored)).await?;
-    Ok(Opened::Store(query, Arc::new(store)))
+    let open = if is_offline {
+        Opened::ResumedOffline
+    } else {
+        Opened::Store
+    };
+    Ok(open(query, Arc::new(store)))
 }
 
 /// Tells `worker` which leaves `store` has from earlier runs.
@@ -163,14 +191,14 @@ fn declare_resumed_leaves(worker: &mut Worker, store: &WorkerStore, layout: &Req
 async fn resolve_query(
     client: &SchedulerClient,
     request: &GetRequest,
-    is_rerun: bool,
+    limit: Option<Duration>,
 ) -> Result<ResolvedQuery, Error> {
     let resolution = request.query.resolve(client);
-    if !is_rerun {
+    let Some(limit) = limit else {
         return resolution.await;
-    }
-    let result = tokio::time::timeout(RERUN_TIMEOUT, resolution).await;
-    result.unwrap_or_else(|_| Err(client.describe_timeout(RERUN_TIMEOUT)))
+    };
+    let result = tokio::time::timeout(limit, resolution).await;
+    result.unwrap_or_else(|_| Err(client.describe_timeout(limit)))
 }
 
 /// Accepts the output of the same command if it is complete, and fails with `error` otherwise.
@@ -187,6 +215,7 @@ async fn verify_offline(
             layout,
             store: Arc::new(store),
             attachment: None,
+            was_acknowledged: true,
         })
     } else {
         Err(error)

@@ -1,8 +1,9 @@
 //! What a transfer tells its caller.
 
+use cep_core::worker::ReportState;
 use cep_layout::RequestId;
 
-use super::UnavailableRanges;
+use super::{Stall, UnavailableRanges};
 use crate::Error;
 
 /// The progress of a transfer. [`TransferEvent::Finished`] is the last event.
@@ -14,16 +15,26 @@ pub enum TransferEvent {
     Progress(Summary),
     /// The unavailable ranges have changed. The transfer goes on with the others.
     Unavailable(Summary),
+    /// No byte has arrived for 25 s. Sent every 10 s while that holds.
+    Stalled(Summary, Stall),
     /// The output is complete, or [`Summary::error`] says why it is not.
     Finished(Summary),
 }
 
 impl TransferEvent {
+    /// Logs the event if it is a stall, for a caller that has no other means to show one.
+    pub(crate) fn log_stall(&self) {
+        if let Self::Stalled(_, stall) = self {
+            tracing::warn!("{stall}");
+        }
+    }
+
     pub(crate) fn into_summary(self) -> Summary {
         match self {
             Self::Acknowledged(summary)
             | Self::Progress(summary)
             | Self::Unavailable(summary)
+            | Self::Stalled(summary, _)
             | Self::Finished(summary) => summary,
         }
     }
@@ -45,6 +56,8 @@ pub struct Summary {
     pub durable_bytes: u64,
     /// Set in [`TransferEvent::Unavailable`] and [`TransferEvent::Finished`].
     pub unavailable: UnavailableRanges,
+    /// What `unavailable` means for a reader of those ranges.
+    pub report_state: ReportState,
     /// Why the transfer has ended without a complete output.
     pub error: Option<Error>,
 }

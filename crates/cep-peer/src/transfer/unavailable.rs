@@ -9,6 +9,9 @@ use cep_layout::{Extent, MAX_FILE_COUNT, RequestLayout, VersionName};
 use itertools::Itertools;
 use serde::{Serialize, Serializer};
 
+use super::Holders;
+use super::waiting::format_nodes;
+
 /// The largest flat array that [`UnavailableRanges::write_json`] writes.
 const MAX_FLAT_JSON_BYTES: usize = 64 << 20;
 /// The most patterns that it writes instead: one for each file of the largest version.
@@ -34,12 +37,15 @@ struct Part {
     file: Arc<str>,
     bytes: Extent,
     reason: UnavailableReason,
+    /// The names of the holders.
+    nodes: Arc<[String]>,
 }
 
 impl UnavailableRanges {
     /// Returns the set of the disjoint `extents` of the files of `layout`.
     pub fn new(
         layout: &RequestLayout,
+        holders: &Holders,
         extents: impl IntoIterator<Item = UnavailableExtent>,
     ) -> Self {
         let nonempty = extents
@@ -50,6 +56,11 @@ impl UnavailableRanges {
                 file: Arc::from(&*layout.get_file(extent.file)?.name),
                 bytes: extent.bytes,
                 reason: extent.reason,
+                nodes: extent
+                    .holders
+                    .iter()
+                    .map(|&node| holders.get_name(node))
+                    .collect(),
             })
         });
         Self::from_parts(parts.collect())
@@ -66,7 +77,7 @@ impl UnavailableRanges {
         let mut parts = parts.into_iter().peekable();
         while let Some(first) = parts.next() {
             let mut end = first.bytes.bounds().end;
-            let mut extents = vec![first.bytes.clone()];
+            let (mut extents, mut nodes) = (vec![first.bytes.clone()], first.nodes.to_vec());
             while let Some(next) = parts.next_if(|next| {
                 next.file == first.file
                     && next.reason == first.reason
@@ -74,7 +85,9 @@ impl UnavailableRanges {
             }) {
                 end = end.max(next.bytes.bounds().end);
                 extents.push(next.bytes);
+                nodes.extend_from_slice(&next.nodes);
             }
+            let nodes: Arc<[_]> = nodes.into();
             if extents.len() > 1
                 && let Ok(union) = Extent::from_extents(extents.clone())
             {
@@ -84,6 +97,7 @@ impl UnavailableRanges {
                 file: first.file.clone(),
                 bytes,
                 reason: first.reason,
+                nodes: nodes.clone(),
             }));
         }
         Self(united.into())
@@ -95,6 +109,17 @@ impl UnavailableRanges {
 
     pub fn count_bytes(&self) -> u64 {
         self.0.iter().map(|part| part.bytes.byte_count()).sum()
+    }
+
+    /// Returns the sorted names of the nodes that have published the ranges.
+    pub fn list_nodes(&self) -> Vec<String> {
+        let names = self.0.iter().flat_map(|part| part.nodes.iter());
+        names.unique().sorted().cloned().collect()
+    }
+
+    /// Returns the first names of [`Self::list_nodes`] for a message.
+    pub fn describe_holders(&self) -> String {
+        format_nodes(&self.list_nodes())
     }
 
     /// Iterates lazily over the ranges, sorted and merged.
@@ -170,6 +195,7 @@ impl UnavailableRanges {
                 bytes: (part.bytes.intersect(extent))
                     .unwrap_or_else(|_| part.bytes.intersect_approximately(extent)),
                 reason: part.reason,
+                nodes: part.nodes.clone(),
             });
         Self(parts.filter(|part| !part.bytes.is_empty()).collect())
     }
@@ -185,8 +211,8 @@ impl UnavailableRanges {
                 range.reason
             )
         });
-        let byte_count = self.count_bytes();
-        format!("{byte_count} bytes of {version} are unavailable{first}")
+        let (byte_count, nodes) = (self.count_bytes(), self.describe_holders());
+        format!("{byte_count} bytes of {version} are unavailable{first}; {nodes}")
     }
 }
 
@@ -263,6 +289,7 @@ mod tests {
             file: file.into(),
             bytes: Extent::from_patterns([pattern]).unwrap(),
             reason: UnavailableReason::Missing,
+            nodes: Arc::default(),
         }
     }
 
@@ -323,6 +350,7 @@ mod tests {
             bytes: Extent::from_patterns([Pattern::new(offset, 2, [(10, 1 << 40)]).unwrap()])
                 .unwrap(),
             reason,
+            nodes: Arc::default(),
         };
         let ranges = UnavailableRanges(Arc::new([
             create_part(4, UnavailableReason::Corrupt),

@@ -313,7 +313,7 @@ impl Cluster {
                 self.assignment_count += assignments.len();
                 receiver.assignments.extend(assignments);
             }
-            Output::Worker(WorkerCommand::SourceStatus(_)) => panic!("the leader sends heartbeats"),
+            Output::Worker(WorkerCommand::LostCells(_)) => panic!("the leader sends these"),
             Output::Holder(StageCommand::Start {
                 stage_id,
                 version,

@@ -5,7 +5,7 @@
 
 use cep_core::catalog::{Catalog, SealedVersion};
 use cep_layout::{VersionId, VersionName};
-use cep_messages::catalog::{CatalogReply, RecordPage};
+use cep_messages::catalog::{CatalogReply, NodeContact, RecordPage};
 use cep_messages::session::CallError;
 
 use super::CatalogService;
@@ -86,7 +86,10 @@ impl CatalogService {
         self.raft.read(|state| {
             for &node in page.segments.iter().flat_map(|segment| &segment.holders) {
                 if let Some(record) = state.nodes.get(node) {
-                    page.addresses.insert(node, record.address);
+                    page.holders.entry(node).or_insert_with(|| NodeContact {
+                        name: record.name.clone(),
+                        address: record.address,
+                    });
                 }
             }
         });

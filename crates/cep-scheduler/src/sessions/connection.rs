@@ -4,13 +4,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_core::leader::ConnectionId;
+use cep_layout::NodeId;
 use cep_messages::session::{
-    Call, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CONCURRENT_CALLS,
-    MAX_FRAME_BYTES, Notice, Report, STANDBY_HEARTBEAT_INTERVAL, ToScheduler,
+    FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CONCURRENT_CALLS,
+    MAX_FRAME_BYTES, Notice, Report, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
 };
 use cep_transport::{
-    Connection, Error, FrameReader, Identity, read_unless_idle, write_with_heartbeats,
+    Connection, Error, FrameReader, Identity, Role, read_unless_idle, write_with_heartbeats,
 };
 use serde::Serialize;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -21,7 +23,7 @@ use super::leader_thread::Event;
 
 /// A connection with this many unsent messages is closed.
 const MAX_QUEUED_MESSAGES: usize = 4096;
-/// Longer than the interval of a worker's source status, which then replaces the heartbeat.
+/// Longer than the interval of a worker's list of lost cells, which then replaces the heartbeat.
 const LEADER_HEARTBEAT_INTERVAL: Duration =
     HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
 
@@ -126,7 +128,8 @@ async fn announce_leadership(client: &Client, mut leadership: watch::Receiver<Le
     }
 }
 
-/// Forwards reports and starts calls. Sets `has_session` once a session may have been attached.
+/// Forwards reports, answers queries and starts calls. Sets `has_session` once a session may have
+/// been attached.
 async fn read_messages(
     sessions: &Sessions,
     client: &Arc<Client>,
@@ -135,20 +138,37 @@ async fn read_messages(
 ) -> Result<(), Error> {
     let call_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS));
     let mut calls = JoinSet::new();
+    let (liveness, mut watched_nodes, mut node) = (&sessions.0.liveness, Vec::new(), None);
     loop {
-        let (report, call) = match read_unless_idle(reader, IDLE_TIMEOUT).await? {
-            ToScheduler::Report(report) => (report, None),
-            ToScheduler::Call { id, call } => (Report::Heartbeat, Some((id, call))),
-        };
-        if *has_session {
-            sessions
-                .0
-                .leader
-                .send(Event::Report(client.id, report))
-                .await;
+        let (id, call) =
+            match read_within_lease(sessions, client, reader, *has_session, node).await? {
+                ToScheduler::Call { id, call } => (id, call),
+                ToScheduler::Report(report) => {
+                    if *has_session && !matches!(report, Report::Heartbeat) {
+                        let event = Event::Report(client.id, report);
+                        sessions.0.leader.send(event).await;
+                    }
+                    continue;
+                }
+                ToScheduler::NodeHeartbeat(heartbeat) => {
+                    // One connection adds at most one entry to the table.
+                    if client.identity.role == Role::Node
+                        && *node.get_or_insert(heartbeat.node) == heartbeat.node
+                    {
+                        client.send(FromScheduler::Clock(liveness.handle_heartbeat(heartbeat)));
+                    }
+                    continue;
+                }
+                ToScheduler::QueryLiveness(query) => {
+                    let reply = liveness.answer_query(query, &mut watched_nodes)?;
+                    client.send(FromScheduler::Liveness(reply));
+                    continue;
+                }
+            };
+        if let Some(Subject::Node(attached)) = call.get_attached_subject() {
+            node = Some(attached);
         }
-        let Some((id, call)) = call else { continue };
-        *has_session |= matches!(call, Call::Register { .. } | Call::Reattach { .. });
+        *has_session |= call.get_attached_subject().is_some();
         while calls.try_join_next().is_some() {}
         let slot = call_slots.clone().acquire_owned().await.ok();
         let (sessions, client) = (sessions.clone(), client.clone());
@@ -158,4 +178,36 @@ async fn read_messages(
             }
         });
     }
+}
+
+/// Reads one message. Meanwhile ends the lease of a silent session, which is that of the holder
+/// `node` if one is given. Fails after [`IDLE_TIMEOUT`] without a byte.
+async fn read_within_lease(
+    sessions: &Sessions,
+    client: &Client,
+    reader: &mut FrameReader,
+    mut has_lease: bool,
+    node: Option<NodeId>,
+) -> Result<ToScheduler, Error> {
+    for _ in 0..IDLE_TIMEOUT.as_secs() / LEASE_TIMEOUT.as_secs() {
+        if let Some(result) = read_unless_idle(reader, LEASE_TIMEOUT).await {
+            return result;
+        }
+        if has_lease
+            && sessions.0.raft.get_leadership().is_serving
+            && sessions.0.liveness.is_lease_expired(node)
+        {
+            let Client {
+                identity, address, ..
+            } = client;
+            tracing::info!(
+                "the lease of {} {:?} at {address} has expired after {LEASE_TIMEOUT:?} of silence",
+                identity.role,
+                identity.name
+            );
+            sessions.0.leader.send(Event::LeaseExpiry(client.id)).await;
+            has_lease = false;
+        }
+    }
+    Err(Error::Idle(IDLE_TIMEOUT))
 }

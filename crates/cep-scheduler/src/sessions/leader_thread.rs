@@ -8,12 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::leader::{
-    Attachment, ConnectionId, LEASE_TIMEOUT, Leader, MAX_BATCH_EVENTS, Output, PlannerSettings,
-    StepBudget,
+    Attachment, ConnectionId, Leader, MAX_BATCH_EVENTS, Output, PlannerSettings, StepBudget,
 };
-use cep_messages::session::{
-    CallError, CallId, CloseReason, FromScheduler, Leadership, Notice, Report,
-};
+use cep_messages::session::{CallError, CallId, FromScheduler, Leadership, Report};
 use rustc_hash::FxHashMap;
 use tokio::runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -36,6 +33,8 @@ pub(super) enum Event {
         attachment: Attachment,
     },
     Report(ConnectionId, Report),
+    /// The connection has been silent for too long.
+    LeaseExpiry(ConnectionId),
     Disconnect(ConnectionId),
     /// Dropped without being called unless this replica is serving.
     Inspect(Inspection),
@@ -254,8 +253,11 @@ impl LeaderThread {
             (Event::Report(connection, report), Some(leader)) => {
                 leader.handle_report(now, connection, report);
             }
+            (Event::LeaseExpiry(connection), Some(leader)) => {
+                leader.handle_lease_expiry(now, connection);
+            }
             (Event::Inspect(inspection), Some(leader)) => inspection(leader, now),
-            (Event::Report(..) | Event::Inspect(_), None) => {}
+            (Event::Report(..) | Event::LeaseExpiry(_) | Event::Inspect(_), None) => {}
         }
     }
 
@@ -268,18 +270,6 @@ impl LeaderThread {
             match output {
                 Output::Notice(connection, notice) => {
                     if let Some(client) = self.clients.get(&connection) {
-                        if self.is_serving
-                            && matches!(notice, Notice::Closed(CloseReason::LeaseExpired))
-                        {
-                            let Client {
-                                identity, address, ..
-                            } = &**client;
-                            tracing::info!(
-                                "the lease of {} {:?} at {address} has expired after {LEASE_TIMEOUT:?} of silence",
-                                identity.role,
-                                identity.name
-                            );
-                        }
                         client.send(FromScheduler::Notice(notice));
                     }
                 }

@@ -2,12 +2,14 @@
 //!
 //! Each [`connection`] is a task of the replica's runtime, which does its TLS, encoding and
 //! [`calls`]. One [`leader_thread`] owns the leader and the planner. Connections wait for capacity in
-//! its event queue, but it never waits for a connection: one whose queue is full is closed.
+//! its event queue, but it never waits for a connection: one whose queue is full is closed. The
+//! [`liveness`] of peers is measured by the connections, outside that thread.
 
 mod admin;
 mod calls;
 mod connection;
 mod leader_thread;
+mod liveness;
 
 use std::io;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use crate::PlannerSettings;
 use crate::catalog::CatalogService;
 use crate::raft::RaftHandle;
 use leader_thread::LeaderHandle;
+use liveness::Liveness;
 
 /// The service for peers and commands on one replica. Cheap to clone.
 #[derive(Clone)]
@@ -31,6 +34,7 @@ struct Shared {
     raft: RaftHandle,
     catalog: CatalogService,
     leader: LeaderHandle,
+    liveness: Arc<Liveness>,
     next_connection_id: AtomicU64,
     /// One status is computed at a time.
     status_lock: tokio::sync::Mutex<()>,
@@ -42,6 +46,7 @@ impl Sessions {
         Ok(Self(Arc::new(Shared {
             catalog: CatalogService::new(raft.clone()),
             leader: LeaderHandle::start(raft.clone(), settings)?,
+            liveness: Liveness::start(),
             raft,
             next_connection_id: AtomicU64::new(0),
             status_lock: tokio::sync::Mutex::new(()),

@@ -14,7 +14,7 @@ use super::network::{HostId, ProcessId, Timer};
 use super::scheduler::VERSION;
 use super::world::World;
 
-/// The interval at which a holder reports changes of its load and of its ability to read.
+/// The interval at which a holder reports changes of its load and of its blocked reads.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 impl World {
@@ -27,39 +27,44 @@ impl World {
         };
         self.open_session(process, Registration::Holder(registration));
         self.step_holder(process);
+        self.send_heartbeats(process);
     }
 
     pub fn announce_holdings(&mut self, process: ProcessId) {
-        let host = self.network.get_host(process);
+        let holdings = self.get_holdings(self.network.get_host(process));
+        self.send_report(process, Report::Holder(HolderReport::Holdings(holdings)));
+    }
+
+    pub fn get_holdings(&self, host: HostId) -> Holdings {
+        let is_blocked = self.hosts[host].is_blocked(self.network.now);
         let store = &self.hosts[host].store;
         let segments = self
             .dataset
             .iter_placed_segments(host)
             .filter(|&segment| store.held.overlaps(&get_segment_keys(segment)));
-        let holdings = Holdings {
+        Holdings {
             version: VERSION,
             segments: segments
                 .map(|segment| u64::from(segment)..u64::from(segment) + 1)
                 .collect(),
-            damaged_cells: self.dataset.find_cells(&store.retired),
-        };
-        self.send_report(process, Report::Holder(HolderReport::Holdings(holdings)));
-        let is_readable = self.hosts[host].reported_readable;
-        self.send_report(process, Report::Holder(HolderReport::Readable(is_readable)));
+            damaged_cells: self.dataset.find_cells(if is_blocked {
+                &store.held
+            } else {
+                &store.retired
+            }),
+        }
     }
 
     pub fn step_holder(&mut self, process: ProcessId) {
         let now = self.network.now;
         let host = &mut self.hosts[self.network.get_host(process)];
-        let (load, is_readable) = (host.upload_load, host.is_readable(now));
-        let reports = [
-            (std::mem::replace(&mut host.reported_load, load) != load)
-                .then_some(HolderReport::UploadLoad(load)),
-            (std::mem::replace(&mut host.reported_readable, is_readable) != is_readable)
-                .then_some(HolderReport::Readable(is_readable)),
-        ];
-        for report in reports.into_iter().flatten() {
-            self.send_report(process, Report::Holder(report));
+        let (load, is_blocked) = (host.upload_load, host.is_blocked(now));
+        let was_blocked = std::mem::replace(&mut host.reported_blocked, is_blocked);
+        if std::mem::replace(&mut host.reported_load, load) != load {
+            self.send_report(process, Report::Holder(HolderReport::UploadLoad(load)));
+        }
+        if was_blocked != is_blocked {
+            self.announce_holdings(process);
         }
         self.network
             .set_timer(process, Timer::Step, now + REPORT_INTERVAL);

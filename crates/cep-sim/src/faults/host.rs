@@ -53,13 +53,15 @@ pub struct Host {
     /// `None` if reads take no time.
     pub disk: Option<Disk>,
     pub disk_blockage: Range<Duration>,
+    /// The start of the first read within `disk_blockage`, or of an earlier one.
+    pub blocked_read_at: Option<Duration>,
     /// The latest period in which no peer could get an answer from this host.
     pub outage: Range<Duration>,
     /// The end of the latest fault that kept this host from serving what it stores.
     pub disturbed_until: Duration,
     /// What a holder has last told the leader.
     pub reported_load: UploadLoad,
-    pub reported_readable: bool,
+    pub reported_blocked: bool,
 }
 
 impl Host {
@@ -79,12 +81,27 @@ impl Host {
             outage: Range::default(),
             disturbed_until: Duration::ZERO,
             reported_load: UploadLoad::default(),
-            reported_readable: true,
+            blocked_read_at: None,
+            reported_blocked: false,
         }
     }
 
-    pub fn is_readable(&self, now: Duration) -> bool {
-        !(self.disk_blockage.start + BLOCKED_READ_THRESHOLD..self.disk_blockage.end).contains(&now)
+    /// Starts a read, and returns when it returns or its pull is answered as blocked.
+    pub fn start_read(&mut self, now: Duration) -> Duration {
+        if !self.disk_blockage.contains(&now) {
+            return now;
+        }
+        self.blocked_read_at
+            .take_if(|time| *time < self.disk_blockage.start);
+        let started_at = *self.blocked_read_at.get_or_insert(now);
+        (started_at + BLOCKED_READ_THRESHOLD).clamp(now, self.disk_blockage.end)
+    }
+
+    pub fn is_blocked(&self, now: Duration) -> bool {
+        self.blocked_read_at.is_some_and(|time| {
+            time >= self.disk_blockage.start
+                && (time + BLOCKED_READ_THRESHOLD..self.disk_blockage.end).contains(&now)
+        })
     }
 
     /// Records that the host answers nobody during `period`.

@@ -12,6 +12,7 @@ mod holder;
 mod host;
 mod injection;
 mod lifecycle;
+mod liveness;
 mod network;
 mod overload;
 mod receiver;
@@ -63,7 +64,7 @@ pub enum InjectedBug {
     DropLeaf,
     /// A probe succeeds without an answer from the source.
     FakeProbeReply,
-    /// A worker has no address for its holders, so it reports them without a probe.
+    /// A worker has no address for its holders and asks no replica, so it reports them without a probe.
     ForgetHolderAddresses,
     /// A restarted worker ignores its journal.
     IgnoreJournal,

@@ -1,6 +1,7 @@
 //! The virtual clock, processes, timers, and connections that behave like TCP.
 //!
-//! A connection delivers in order. A partition or a pause delays its messages and loses none.
+//! A connection delivers in order. A partition or a pause delays its messages, and the
+//! sender's kernel ends it if a partition lasts for [`PATH_TIMEOUT`].
 //! It starts with a handshake, which the processes pay for but do not see.
 
 use std::collections::BTreeMap;
@@ -8,6 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_core::worker::{Delivery, PlannedPull};
+use cep_messages::dispatch::Holdings;
+use cep_messages::liveness::PATH_TIMEOUT;
 use cep_messages::pull::ProbeReply;
 use cep_messages::session::{FromScheduler, ToScheduler};
 use rand::Rng;
@@ -34,13 +37,18 @@ pub enum Message {
     FromScheduler(FromScheduler),
     ToSource(ToSource),
     FromSource(FromSource),
+    Ping,
+    PingReply(ProbeReply),
     Closed,
+    /// From the process's own kernel.
+    TimedOut,
 }
 
 #[derive(Debug)]
 pub enum ToSource {
     Pull(PlannedPull),
     Probe,
+    ListHoldings,
     /// A block with these leaves has failed verification.
     Check(Leaves),
 }
@@ -55,7 +63,8 @@ pub enum FromSource {
     /// A part of a long response.
     Fragment,
     Deferred(u64),
-    ProbeReply(ProbeReply),
+    ProbeReply,
+    Holdings(Holdings),
 }
 
 /// A process has at most one pending timer of each kind.
@@ -67,6 +76,8 @@ pub enum Timer {
     Session,
     /// Its send queue.
     Serve,
+    /// A holder's heartbeats, which have a thread of their own.
+    Heartbeat,
 }
 
 #[derive(Debug)]
@@ -90,6 +101,8 @@ pub enum Event {
 struct Connection {
     ends: [ProcessId; 2],
     is_open: [bool; 2],
+    /// Whether a kernel has timed out, and has dropped the messages that it was still sending.
+    is_aborted: bool,
     /// The arrival time of the latest message from each end.
     last_arrival: [Duration; 2],
     /// What the client has sent during the handshake, or `None` after it.
@@ -174,6 +187,14 @@ impl Network {
         loop {
             let ((time, sequence), (event, passed_count)) = self.events.pop_first()?;
             self.now = time;
+            if let Event::Message {
+                connection,
+                message: Message::TimedOut,
+                ..
+            } = event
+            {
+                self.connections[connection].is_aborted = true;
+            }
             let Some(ready_at) = self.get_delivery_time(&event) else {
                 continue;
             };
@@ -226,6 +247,7 @@ impl Network {
     ) -> Option<(usize, Duration)> {
         let (sender, receiver) = match *event {
             Event::Message { from, to, .. } => (Some(self.get_host(from)), self.get_host(to)),
+            Event::Timer(_, Timer::Heartbeat) => return None,
             Event::Timer(process, _) => (None, self.get_host(process)),
             _ => return None,
         };
@@ -242,14 +264,18 @@ impl Network {
                 connection,
                 from,
                 to,
-                ..
+                ref message,
             } => {
                 let connection = &self.connections[connection];
                 let (from_host, to_host) = (self.get_host(from), self.get_host(to));
-                let time = self
-                    .get_blockage_end(from_host, to_host)
-                    .max(self.get_pause_end(to_host));
-                connection.is_open[usize::from(connection.ends[1] == to)].then_some(time)
+                let blockage_end = match message {
+                    Message::TimedOut => self.now,
+                    Message::Closed => self.get_blockage_end(from_host, to_host),
+                    _ if connection.is_aborted => return None,
+                    _ => self.get_blockage_end(from_host, to_host),
+                };
+                connection.is_open[usize::from(connection.ends[1] == to)]
+                    .then(|| blockage_end.max(self.get_pause_end(to_host)))
             }
             Event::Timer(process, _) => self
                 .is_alive(process)
@@ -284,16 +310,28 @@ impl Network {
 
     /// Opens a connection. If `server` is dead, its host refuses.
     pub fn connect(&mut self, client: ProcessId, server: ProcessId) -> ConnectionId {
+        let id = self.connect_plain(client, server);
+        self.send(id, client, Message::ClientHello);
+        self.connections[id].backlog = Some(Vec::new());
+        id
+    }
+
+    pub fn get_client(&self, id: ConnectionId) -> ProcessId {
+        self.connections[id].ends[0]
+    }
+
+    /// Like [`Self::connect`], without a handshake.
+    pub fn connect_plain(&mut self, client: ProcessId, server: ProcessId) -> ConnectionId {
         let id = self.connections.len();
         self.connections.push(Connection {
             ends: [client, server],
             is_open: [true; 2],
             last_arrival: [self.now; 2],
-            backlog: Some(Vec::new()),
+            is_aborted: false,
+            backlog: None,
         });
         self.processes[client].connections.push(id);
         self.processes[server].connections.push(id);
-        self.send(id, client, Message::ClientHello);
         if !self.is_alive(server) {
             self.close(id, server);
         }
@@ -328,17 +366,37 @@ impl Network {
         from: ProcessId,
         message: Message,
     ) {
+        let end = usize::from(self.connections[id].ends[1] == from);
+        let to = self.connections[id].ends[1 - end];
+        let (local, remote) = (self.get_host(from), self.get_host(to));
+        let timeout_at = self.now + delay + PATH_TIMEOUT;
+        // Data needs the path in one direction, and its acknowledgement in the other.
+        if !matches!(message, Message::Closed)
+            && self
+                .get_blockage_end(local, remote)
+                .max(self.get_blockage_end(remote, local))
+                > timeout_at
+        {
+            let (connection, message) = (id, Message::TimedOut);
+            self.schedule(
+                timeout_at,
+                Event::Message {
+                    connection,
+                    from,
+                    to: from,
+                    message,
+                },
+            );
+        }
         let connection = &mut self.connections[id];
-        let end = usize::from(connection.ends[1] == from);
         if let (0, Some(backlog)) = (end, &mut connection.backlog)
-            && !matches!(message, Message::ClientHello | Message::Closed)
+            && !matches!(message, Message::Closed)
         {
             backlog.push(message);
         } else if connection.is_open[end] {
             let latency = self.max_latency.mul_f64(self.rng.random_range(0.1..1.0));
             let arrival = connection.last_arrival[end].max(self.now + delay + latency);
             connection.last_arrival[end] = arrival;
-            let to = connection.ends[1 - end];
             self.schedule(
                 arrival,
                 Event::Message {

@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{Action, ClaimedBlock, Delivery, PlannedPull, Worker};
+use cep_core::worker::{Action, ClaimedBlock, Delivery, PathError, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RecordCursor, RequestLayout, Selection};
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::pull::{BlockOutcome, ProbeReply};
 use cep_messages::session::{Registration, Report};
+use rand::Rng;
 
 use super::dataset::{Dataset, Leaves, Query, join_leaves, select_segment_leaves};
 use super::host::{Store, find_host, get_address};
@@ -58,7 +59,7 @@ impl World {
         );
         let layout = Arc::new(layout.expect("the records match the selection"));
         let receiver = Receiver {
-            worker: Worker::new(now, layout.clone(), None),
+            worker: Worker::new(now, now, layout.clone(), None, self.rng.random()),
             layout,
             query,
             run: None,
@@ -75,14 +76,11 @@ impl World {
     }
 
     fn refresh_holders(&mut self, process: ProcessId) {
-        let (
-            now,
-            Dataset {
-                manifest,
-                placement,
-                ..
-            },
-        ) = (self.network.now, &self.dataset);
+        let Dataset {
+            manifest,
+            placement,
+            ..
+        } = &self.dataset;
         let segments = self.receivers[&process].layout.segments().iter();
         let records: Vec<_> = segments
             .map(|segment| manifest.get_segment_record(segment.id, placement))
@@ -95,7 +93,7 @@ impl World {
         let addresses = (0..known_count).map(|holder| (NodeId(holder as u64), get_address(holder)));
         self.get_receiver(process)
             .worker
-            .set_holders(now, &records, addresses);
+            .set_holders(&records, addresses);
     }
 
     pub fn get_receiver(&mut self, process: ProcessId) -> &mut Receiver {
@@ -190,21 +188,21 @@ impl World {
                     .insert(pull.id, pull.clone());
                 self.send_to_source(process, pull.address, ToSource::Pull(pull));
             }
-            Action::Probe(address) | Action::Ping(address)
-                if self.has_bug(InjectedBug::FakeProbeReply) =>
-            {
-                let now = self.network.now;
-                let reply = ProbeReply {
-                    node: Some(NodeId(find_host(address) as u64)),
-                    is_readable: true,
-                };
-                self.get_receiver(process)
-                    .worker
-                    .handle_probe_reply(now, address, reply);
+            Action::Ping(address) if self.has_bug(InjectedBug::FakeProbeReply) => {
+                let (now, node) = (self.network.now, Some(NodeId(find_host(address) as u64)));
+                self.get_receiver(process).worker.handle_ping_result(
+                    now,
+                    address,
+                    Ok(ProbeReply { node }),
+                );
             }
-            Action::Probe(address) | Action::Ping(address) => {
-                self.send_to_source(process, address, ToSource::Probe)
+            Action::Ping(address) => self.start_ping(process, address),
+            Action::Probe(address) => self.send_to_source(process, address, ToSource::Probe),
+            Action::ListHoldings(address) => {
+                self.send_to_source(process, address, ToSource::ListHoldings)
             }
+            Action::QueryLiveness(_) if self.has_bug(InjectedBug::ForgetHolderAddresses) => {}
+            Action::QueryLiveness(query) => self.query_liveness(process, query),
             Action::Disconnect(address) => self.disconnect_source(process, address),
             Action::Report(report) => self.send_report(process, Report::Worker(report)),
             Action::RefreshHolders if self.sessions[&process].is_attached => {
@@ -251,12 +249,18 @@ impl World {
     }
 
     /// Does nothing unless `connection` leads to a source of `process`.
-    pub fn handle_source_closure(&mut self, process: ProcessId, connection: ConnectionId) {
+    pub fn handle_source_closure(
+        &mut self,
+        process: ProcessId,
+        connection: ConnectionId,
+        error: PathError,
+    ) {
         if let Some(address) = self.find_source(process, connection) {
+            let now = self.network.now;
             self.disconnect_source(process, address);
             self.get_receiver(process)
                 .worker
-                .handle_source_failure(address);
+                .handle_source_failure(now, address, error);
             self.step_receiver(process);
         }
     }
@@ -278,13 +282,13 @@ impl World {
         match response {
             FromSource::Fragment => worker.handle_activity(now, address),
             FromSource::Deferred(id) => worker.handle_deferred(now, id),
-            FromSource::ProbeReply(reply) => {
-                worker.handle_probe_reply(now, address, reply);
-            }
+            FromSource::ProbeReply => worker.handle_probe_reply(now, address),
+            FromSource::Holdings(holdings) => worker.handle_holdings(now, address, &holdings),
+            FromSource::Blocks { delivery, .. } if !worker.accept_response(delivery.id) => {}
             FromSource::Blocks { corrupt, .. } if is_verifying && !corrupt.is_empty() => {
                 self.increment(Counter::FailedProofs);
                 self.send_to_source(process, address, ToSource::Check(corrupt));
-                return self.handle_source_closure(process, connection);
+                return self.handle_source_closure(process, connection, PathError::Rejection);
             }
             FromSource::Blocks { delivery, corrupt } => {
                 self.store_delivery(process, delivery, &corrupt);

@@ -140,6 +140,7 @@ impl World {
             stale_state: None,
         });
         cluster.has_quorum = true;
+        self.start_replica(process);
         self.step_leader(self.cluster.terms.len() - 1);
         self.increment(Counter::Elections);
         self.check_acknowledged_requests();
@@ -214,8 +215,17 @@ impl World {
         message: Message,
     ) {
         let (now, id) = (self.network.now, leader::ConnectionId(connection as u64));
+        let process = self.cluster.terms[term_index].process;
+        let message = match message {
+            Message::ToScheduler(message) => {
+                match self.handle_replica_input(process, connection, message) {
+                    Some(message) => Message::ToScheduler(message),
+                    None => return,
+                }
+            }
+            message => message,
+        };
         let term = &mut self.cluster.terms[term_index];
-        let process = term.process;
         match message {
             Message::ToScheduler(ToScheduler::Call { id, call }) => {
                 let result = self.execute_call(term_index, connection, call);
@@ -237,6 +247,16 @@ impl World {
         // Events that arrive during this delay form a batch.
         self.network
             .set_timer(process, Timer::Step, now + STEP_DURATION);
+    }
+
+    pub fn expire_leases(&mut self, term_index: usize) {
+        for connection in self.tick_replica(self.cluster.terms[term_index].process) {
+            let id = leader::ConnectionId(connection as u64);
+            self.cluster.terms[term_index]
+                .leader
+                .handle_lease_expiry(self.network.now, id);
+        }
+        self.step_leader(term_index);
     }
 
     pub fn step_leader(&mut self, term_index: usize) {

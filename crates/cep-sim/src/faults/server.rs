@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use cep_core::worker::{Delivery, MAX_DEFERRAL, PlannedPull, RelayState, UNASSIGNED_GRACE};
-use cep_layout::{LEAF_BYTES, NodeId};
-use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, ProbeReply};
+use cep_layout::LEAF_BYTES;
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::Anchors;
 
 use super::Counter;
@@ -40,14 +40,18 @@ impl World {
         connection: ConnectionId,
         request: ToSource,
     ) {
-        let (now, host) = (self.network.now, self.network.get_host(process));
+        let host = self.network.get_host(process);
         match request {
             ToSource::Pull(pull) => self.enqueue_pull(process, connection, pull),
             ToSource::Probe => {
-                let reply = FromSource::ProbeReply(ProbeReply {
-                    node: (host < self.holder_count).then_some(NodeId(host as u64)),
-                    is_readable: self.hosts[host].is_readable(now),
-                });
+                self.network.send(
+                    connection,
+                    process,
+                    Message::FromSource(FromSource::ProbeReply),
+                );
+            }
+            ToSource::ListHoldings => {
+                let reply = FromSource::Holdings(self.get_holdings(host));
                 self.network
                     .send(connection, process, Message::FromSource(reply));
             }
@@ -110,6 +114,9 @@ impl World {
             let deadline = queued.arrived_at + MAX_DEFERRAL;
             (queued.ready_at, queued.unassigned_since) =
                 match self.get_relay_state(queued, &queued.blocks) {
+                    RelayState::Ready if queued.relay.is_none() => {
+                        (self.hosts[host].start_read(now), None)
+                    }
                     RelayState::Ready => (now, None),
                     RelayState::Receiving => (deadline, None),
                     RelayState::Unassigned => {
@@ -118,11 +125,7 @@ impl World {
                     }
                 };
         }
-        let get_free_time = |world: &Self| {
-            world.hosts[host]
-                .uplink_free_at
-                .max(world.hosts[host].disk_blockage.end)
-        };
+        let get_free_time = |world: &Self| world.hosts[host].uplink_free_at;
         let ready = queue
             .iter()
             .enumerate()
@@ -166,7 +169,11 @@ impl World {
             None => &self.hosts[host].store,
         };
         let mut all_served = Leaves::new();
+        let is_blocked = queued.relay.is_none() && self.hosts[host].is_blocked(self.network.now);
         let read_block = |block: &BlockRequest| {
+            if is_blocked {
+                return BlockOutcome::absent(Absence::Blocked);
+            }
             let requested = join_leaves(block.segment, &block.leaves);
             let stored = requested.intersect(&store.held);
             let served = stored.subtract(&store.retired);

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cep_core::worker::PathError;
+use cep_messages::session::FromScheduler;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::dataset::Dataset;
 use super::host::{Host, Job};
+use super::liveness::Liveness;
 use super::network::{ConnectionId, Event, HostId, Message, NEVER, Network, ProcessId, Timer};
 use super::receiver::Receiver;
 use super::schedule::{generate_fault, sample_log_uniform};
@@ -26,6 +29,7 @@ pub struct World {
     pub network: Network,
     pub dataset: Dataset,
     pub cluster: Cluster,
+    pub liveness: Liveness,
     pub hosts: Vec<Host>,
     pub holder_count: usize,
     pub sessions: BTreeMap<ProcessId, SessionClient>,
@@ -53,6 +57,7 @@ impl World {
             rng,
             cluster: Cluster::new(&dataset),
             dataset,
+            liveness: Liveness::default(),
             hosts: Vec::new(),
             holder_count,
             sessions: BTreeMap::new(),
@@ -182,12 +187,25 @@ impl World {
     }
 
     fn handle_message(&mut self, process: ProcessId, connection: ConnectionId, message: Message) {
-        if matches!(message, Message::Closed) {
+        if matches!(
+            message,
+            Message::Closed | Message::TimedOut | Message::PingReply(_)
+        ) {
             self.network.close(connection, process);
         }
         match (message, self.find_term(process)) {
             (message, Some(term_index)) => {
                 self.handle_scheduler_input(term_index, connection, message);
+            }
+            (Message::FromScheduler(FromScheduler::Liveness(reply)), _) => {
+                let now = self.network.now;
+                self.get_receiver(process)
+                    .worker
+                    .handle_liveness(now, &reply);
+            }
+            (Message::Ping, _) => self.answer_ping(process, connection),
+            (Message::PingReply(reply), _) => {
+                self.end_liveness_connection(process, connection, Ok(reply))
             }
             (Message::FromScheduler(message), _) => self.handle_session_input(process, message),
             (Message::ToSource(request), _) => {
@@ -196,12 +214,17 @@ impl World {
             (Message::FromSource(response), _) => {
                 self.handle_source_response(process, connection, response);
             }
-            (Message::Closed, _) => {
+            (message @ (Message::Closed | Message::TimedOut), _) => {
+                let error = match message {
+                    Message::TimedOut => PathError::Timeout,
+                    _ => PathError::Rejection,
+                };
+                self.end_liveness_connection(process, connection, Err(error));
                 self.hosts[self.network.get_host(process)]
                     .send_queue
                     .retain(|queued| queued.connection != connection);
                 self.handle_session_closure(process, connection);
-                self.handle_source_closure(process, connection);
+                self.handle_source_closure(process, connection, error);
             }
             (message, None) => {
                 unreachable!("a peer has received {message:?}")
@@ -211,6 +234,8 @@ impl World {
 
     fn handle_timer(&mut self, process: ProcessId, timer: Timer) {
         match (timer, self.find_term(process)) {
+            (Timer::Session, Some(term_index)) => self.expire_leases(term_index),
+            (Timer::Heartbeat, _) => self.send_heartbeats(process),
             (_, Some(term_index)) => self.step_leader(term_index),
             (Timer::Session, _) => self.step_session(process),
             (Timer::Serve, _) => self.run_send_queue(self.network.get_host(process)),

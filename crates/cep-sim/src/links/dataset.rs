@@ -93,17 +93,13 @@ impl Dataset {
     }
 
     /// Returns the reports with which `holder` starts a session.
-    pub fn list_holder_reports(&self, holder: HostIndex) -> [Report; 2] {
+    pub fn list_holder_reports(&self, holder: HostIndex) -> [Report; 1] {
         let holdings = Holdings {
             version: VERSION,
             segments: self.holdings[holder].clone(),
             damaged_cells: RangeSet::new(),
         };
-        [
-            HolderReport::Readable(true),
-            HolderReport::Holdings(holdings),
-        ]
-        .map(Report::Holder)
+        [HolderReport::Holdings(holdings)].map(Report::Holder)
     }
 
     pub(super) fn build_layout(&self, selection: Arc<Selection>) -> RequestLayout {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_messages::pull::{BlockOutcome, ProbeReply, Pull};
+use cep_messages::pull::{BlockOutcome, Pull};
 
 use super::PeerIndex;
 use super::scheduler::{SessionInput, SessionOutput};
@@ -48,7 +48,7 @@ pub(super) enum Response {
         payload_bytes: u64,
         source_wait: Duration,
     },
-    ProbeReply(ProbeReply),
+    ProbeReply,
     Reset,
 }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_core::worker::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
-use cep_layout::{NodeId, RangeSet};
+use cep_layout::RangeSet;
 use cep_messages::dispatch::{Rank, UploadLoad};
-use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, ProbeReply, Pull};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
 
 use super::messages::{Connection, HANDSHAKE_BYTES, Message, Request, Response};
 use super::store::count_payload_bytes;
@@ -94,10 +94,7 @@ impl Simulation<'_> {
             _ if !server.is_alive => Response::Reset,
             Request::Handshake(index) if index + 1 == HANDSHAKE_BYTES.len() => return,
             Request::Handshake(index) => Response::Handshake(index + 1),
-            Request::Probe => Response::ProbeReply(ProbeReply {
-                node: server.is_holder().then_some(NodeId(server.host as u64)),
-                is_readable: true,
-            }),
+            Request::Probe => Response::ProbeReply,
             Request::Pull(pull) => match self.accept_pull(connection, pull) {
                 Some(id) => Response::Deferred(id),
                 None => return,

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{Action, Completion, Delivery, PlannedPull, Worker};
+use cep_core::worker::{Action, Completion, Delivery, PathError, PlannedPull, Worker};
 use cep_layout::{NodeId, RequestLayout, Selection};
-use cep_messages::pull::Pull;
+use cep_messages::liveness::LivenessReply;
+use cep_messages::pull::{ProbeReply, Pull};
 use cep_messages::session::Report;
 use rustc_hash::FxHashMap;
 
@@ -31,9 +32,9 @@ impl Receiver {
     /// Returns a receiver that resumes from `store`.
     pub fn new(now: Duration, dataset: &Dataset, selection: Arc<Selection>, store: Store) -> Self {
         let layout = Arc::new(dataset.build_layout(selection));
-        let mut worker = Worker::new(now, layout.clone(), None);
+        let mut worker = Worker::new(now, now, layout.clone(), None, 0);
         let addresses = (0..dataset.holdings.len()).map(|i| (NodeId(i as u64), get_address(i)));
-        worker.set_holders(now, layout.segments(), addresses);
+        worker.set_holders(layout.segments(), addresses);
         for (&segment, leaves) in &store.leaves {
             let byte_count = count_selected_bytes(&layout, segment, leaves);
             worker.handle_verified(segment, leaves, byte_count);
@@ -94,8 +95,26 @@ impl Simulation<'_> {
                     let (address, pull) = (planned.address, receiver.create_pull(planned));
                     self.send_request(peer, address, Request::Pull(pull));
                 }
-                Action::Probe(address) | Action::Ping(address) => {
+                Action::Probe(address) | Action::ListHoldings(address) => {
                     self.send_request(peer, address, Request::Probe);
+                }
+                // Heartbeats and pings use no link of the model.
+                Action::Ping(address) => {
+                    let node = Some(NodeId(find_host(address) as u64));
+                    receiver
+                        .worker
+                        .handle_ping_result(now, address, Ok(ProbeReply { node }));
+                }
+                Action::QueryLiveness(query) => {
+                    let reply = LivenessReply {
+                        sent_at: now,
+                        watched_count: query.watched_nodes.len(),
+                        heartbeat_age: Duration::ZERO,
+                        late_nodes: Vec::new(),
+                        saturated_nodes: Vec::new(),
+                        healthy_duration: now,
+                    };
+                    receiver.worker.handle_liveness(now, &reply);
                 }
                 Action::Disconnect(address) => drop(receiver.connections.remove(&address)),
                 Action::Report(report) => self.send_report(peer, Report::Worker(report)),
@@ -153,11 +172,14 @@ impl Simulation<'_> {
                 }
             }
             Response::Deferred(id) => receiver.worker.handle_deferred(now, id),
-            Response::ProbeReply(reply) => receiver.worker.handle_probe_reply(now, address, reply),
+            Response::ProbeReply => receiver.worker.handle_probe_reply(now, address),
             Response::Reset => {
                 receiver.connections.remove(&address);
-                receiver.worker.handle_source_failure(address);
+                receiver
+                    .worker
+                    .handle_source_failure(now, address, PathError::Rejection);
             }
+            Response::Blocks { pull, .. } if !receiver.worker.accept_response(pull.id) => {}
             Response::Blocks {
                 pull,
                 outcomes,

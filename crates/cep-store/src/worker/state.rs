@@ -173,6 +173,11 @@ impl OutputLock {
         Ok(lock)
     }
 
+    /// Returns the request of an earlier run.
+    pub fn get_request(&self) -> Option<&StoredRequest> {
+        self.stored_request.as_ref()
+    }
+
     /// Returns the request of an earlier run if that run has renamed its payload to the output.
     pub fn get_finished_request(&self) -> Option<&StoredRequest> {
         let is_renamed = self.paths.output.exists() && !self.paths.payload.exists();

@@ -1,191 +1,242 @@
-//! The evidence about one holder.
+//! The evidence about one holder, and the schedule of its probes.
 
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
-use cep_messages::pull::BLOCKED_READ_THRESHOLD;
+use rustc_hash::FxBuildHasher;
 
-use super::UnavailableReason;
-use super::denials::Denials;
-use crate::leader::LEASE_TIMEOUT;
+use super::negative_replies::NegativeReplies;
+use super::{
+    CONFIRMATION_DELAY, PROBE_INTERVAL, PROBE_TIMEOUT, UNAVAILABLE_THRESHOLD, UnavailableReason,
+};
 
-/// A denial is confirmed when the holder repeats it after this long. Time that the range has
-/// already been without a source shortens it, down to the minimum.
-const DENIAL_THRESHOLD: Duration = Duration::from_secs(10);
-const MIN_DENIAL_THRESHOLD: Duration = Duration::from_secs(2);
-/// An outage of up to this length, followed by a whole [`DENIAL_THRESHOLD`], is reported in time.
-const TOLERATED_OUTAGE: Duration = Duration::from_secs(8);
-/// How long after its end an outage counts toward the holder's denials and blockages.
-const OUTAGE_LIFETIME: Duration = Duration::from_secs(15);
+/// The consecutive failed probes that a report needs, and the errors that confirm it.
+const FAILURE_COUNT: u32 = 2;
+
+/// Why a connection to a source has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathError {
+    /// The kernel got no acknowledgement, or has no route.
+    Timeout,
+    /// A refusal, a reset, a failed handshake or proof, or an invalid response.
+    Rejection,
+    /// This process lacks a resource, such as a descriptor. That says nothing about the source.
+    Local,
+}
+
+/// What counts as evidence for a holder.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum PathState {
+    /// Its heartbeats, and anything that it sends to this worker.
+    #[default]
+    Open,
+    /// Anything that it sends to this worker.
+    Suspect,
+    /// Only what arrives behind a pull on its connection: a path can pass small messages and drop
+    /// large ones. It has been failing since this time.
+    Failed(Duration),
+}
 
 #[derive(Default)]
 pub(super) struct Holder {
     pub address: Option<SocketAddr>,
     pub positions: RangeSet,
-    pub denials: Denials,
-    pub evidence_at: Duration,
-    pub reported_live_at: Duration,
-    /// Set if the holder is *crowded*: its link is too slow for a handshake with each waiting
-    /// worker. The value is this worker's turn.
-    pub handshake_delay: Option<Duration>,
-    /// Whether the last status has listed the holder as silent.
-    pub is_reported_silent: bool,
-    /// Whether the holder has answered this worker, and has not failed since.
-    pub has_answered: bool,
-    /// Whether the holder has answered after a failure, and the leader has not called it live since.
-    pub has_returned: bool,
-    /// Whether this worker's last attempt to reach the holder failed.
-    pub is_failing: bool,
-    /// Whether a pull from it has failed since its last answer and the last bytes from any source.
-    pub has_failed_pull: bool,
-    /// Whether any source has stalled since the holder's last answer.
-    pub is_status_doubted: bool,
-    /// Whether the leader has heard the holder since this worker began to fail at it.
-    pub is_partitioned: bool,
-    /// Whether the holder's last answer was that its reads are blocked.
-    pub is_blocked: bool,
-    /// The first failed or unanswered attempt since the holder last answered or this process was last paused.
-    pub failing_since: Option<Duration>,
-    /// The last period without evidence in which the holder failed, and after which it answered.
-    pub outage: Option<Range<Duration>>,
-    /// When the probe was sent that has neither been answered nor ended.
-    pub probed_at: Option<Duration>,
-    pub next_probe_at: Duration,
-    pub next_retry_at: Duration,
-    pub next_keep_alive_at: Duration,
-    /// Until this time its missing positions are pulled directly, whatever the leader plans.
-    pub starved_until: Duration,
+    pub negative_replies: NegativeReplies,
+    /// Those of `positions` that its last list of holdings lacks, rounded out to cells.
+    pub unlisted: RangeSet,
+    /// The end of its current or last period as a source of direct transfers.
+    pub direct_until: Duration,
+    /// When it may next be asked for its holdings and for the positions that it lacks.
+    pub next_query_at: Duration,
+    path: PathState,
+    evidence_at: Duration,
+    heartbeat_at: Duration,
+    saturated_at: Option<Duration>,
+    /// The probes and the connection errors since the last evidence.
+    probe_count: u32,
+    error_count: u32,
+    probed_at: Option<Duration>,
+    error_at: Duration,
+    probe_phase: Duration,
+    /// The last evidence before the first failure since its last verified block.
+    unserved_since: Option<Duration>,
 }
 
 impl Holder {
     /// Returns a holder without evidence since `started_at`.
-    pub fn new(started_at: Duration) -> Self {
+    pub fn new(started_at: Duration, seed: u64) -> Self {
+        let fraction = f64::from(FxBuildHasher.hash_one(seed) as u16) / f64::from(u16::MAX);
         Self {
             evidence_at: started_at,
-            reported_live_at: started_at,
+            heartbeat_at: started_at,
+            probe_phase: (PROBE_INTERVAL / 2).mul_f64(fraction),
             ..Self::default()
         }
     }
 
     pub fn set_address(&mut self, address: SocketAddr) {
         if self.address.replace(address) != Some(address) {
-            self.failing_since = None;
-            self.probed_at = None;
+            (self.path, self.probed_at) = (PathState::Open, None);
+            (self.probe_count, self.error_count) = (0, 0);
         }
     }
 
-    pub fn handle_live_status(&mut self, status_at: Duration, delay: Option<Duration>) {
-        let has_crowded_return = self.is_crowded() && self.is_reported_silent;
-        // The outage explains the failures. Every waiter's own test would overload the holder.
-        if has_crowded_return {
-            self.is_failing = false;
-            self.has_failed_pull = false;
-            self.is_status_doubted = false;
+    pub fn handle_heartbeat(&mut self, now: Duration, heard_at: Duration, is_saturated: bool) {
+        self.heartbeat_at = self.heartbeat_at.max(heard_at);
+        if is_saturated {
+            self.saturated_at = self.saturated_at.max(Some(heard_at));
         }
-        // The planner may not know its holdings yet.
-        let delay = delay.or(self.handshake_delay.filter(|_| has_crowded_return));
-        self.is_reported_silent = false;
-        self.has_returned = false;
-        self.handshake_delay = delay;
-        self.reported_live_at = status_at;
-        if !self.is_failing {
-            self.failing_since = self.probed_at;
-        }
-        let has_outlived = |time| status_at >= time + LEASE_TIMEOUT;
-        self.is_partitioned = self.is_failing && self.failing_since.is_some_and(has_outlived);
-        if !(self.is_failing || self.is_blocked || self.is_status_doubted) {
-            self.evidence_at = self.evidence_at.max(status_at);
+        if self.path == PathState::Open {
+            self.add_evidence(now, heard_at);
         }
     }
 
-    /// Ignores the leader's word from `time` until the holder answers.
-    pub fn doubt_status(&mut self, time: Duration) {
-        self.is_status_doubted = true;
-        self.evidence_at = self.evidence_at.min(time);
-    }
-
-    /// Returns whether a ping can replace a probe. It cannot after a failed pull: with an expired
-    /// certificate, or without large packets, only pings succeed.
-    pub fn allows_ping(&self) -> bool {
-        let is_only_doubted = self.is_status_doubted && self.reported_live_at > self.evidence_at;
-        !self.has_failed_pull && (self.is_crowded() || (is_only_doubted && !self.is_failing))
-    }
-
-    pub fn is_crowded(&self) -> bool {
-        self.handshake_delay.is_some()
-    }
-
-    pub fn handle_answer(&mut self, now: Duration) {
-        if self.is_failing {
-            self.outage = Some(self.evidence_at..now);
-        }
-        self.evidence_at = now;
-        self.has_answered = true;
-        self.has_returned |= self.is_failing;
-        self.is_failing = false;
-        self.has_failed_pull = false;
-        self.is_status_doubted = false;
-        self.is_partitioned = false;
-        self.is_blocked = false;
-        self.probed_at = None;
-        self.failing_since = None;
-    }
-
-    pub fn handle_failure(&mut self, attempt_at: Duration, is_pull: bool) {
-        self.evidence_at = self.evidence_at.min(attempt_at);
-        self.has_answered = false;
-        self.has_returned = false;
-        self.is_failing = true;
-        self.has_failed_pull |= is_pull;
-        self.probed_at = None;
-        self.failing_since.get_or_insert(attempt_at);
-    }
-
-    pub fn handle_blockage(&mut self, now: Duration) {
-        self.is_blocked = true;
-        self.evidence_at = self
-            .evidence_at
-            .min(now.saturating_sub(BLOCKED_READ_THRESHOLD));
-        // Its answers since a recent outage came before it had noticed.
-        if let Some(outage) = self.find_recent_outage(now) {
-            self.evidence_at = self.evidence_at.min(outage.start);
+    pub fn handle_activity(&mut self, now: Duration) {
+        if !self.has_failed_pull() {
+            self.path = PathState::Open;
+            self.add_evidence(now, now);
         }
     }
 
-    fn find_recent_outage(&self, now: Duration) -> Option<Range<Duration>> {
-        let outage = self.outage.clone();
-        outage.filter(|outage| now < outage.end + OUTAGE_LIFETIME)
+    /// A response that the path drops would hold up this reply, so the holder has yet to send one.
+    pub fn handle_probe_reply(&mut self, now: Duration) {
+        self.handle_activity(now);
+        self.add_evidence(now, now);
     }
 
-    /// Records a denial. The request has waited `startup_delay` for its acknowledgement.
-    pub fn handle_denial(
+    pub fn handle_response(&mut self, now: Duration, served: impl Iterator<Item = Range<u64>>) {
+        self.path = PathState::Open;
+        self.add_evidence(now, now);
+        for run in served {
+            self.unserved_since = None;
+            self.negative_replies.withdraw(&run);
+        }
+    }
+
+    fn add_evidence(&mut self, now: Duration, time: Duration) {
+        self.evidence_at = self.evidence_at.max(time);
+        if !self.is_suspect(now) {
+            (self.probe_count, self.error_count) = (0, 0);
+        }
+    }
+
+    /// A negative reply is final at once if the holder has served nothing since a long outage, so
+    /// that the two waits do not add up.
+    pub fn handle_negative_reply(
         &mut self,
         now: Duration,
         positions: &RangeSet,
         reason: UnavailableReason,
-        startup_delay: Duration,
     ) {
-        let outage = self.find_recent_outage(now).unwrap_or_default();
-        let elapsed = startup_delay.max(outage.end.saturating_sub(outage.start + TOLERATED_OUTAGE));
-        let threshold = DENIAL_THRESHOLD
-            .saturating_sub(elapsed)
-            .max(MIN_DENIAL_THRESHOLD);
+        let outage_limit = self.unserved_since.map(|time| time + UNAVAILABLE_THRESHOLD);
+        let final_at = outage_limit
+            .unwrap_or(Duration::MAX)
+            .min(now + CONFIRMATION_DELAY);
         // An assignment's fallbacks are also asked for each other's segments.
-        let denied = positions.intersect(&self.positions);
-        // The rest of a denied sample's segment is tested at once.
-        if denied.count() == 1 && !denied.subtract(&self.denials.select_all()).is_empty() {
-            self.next_retry_at = now;
-        }
-        self.denials.add(now, &denied, reason, threshold);
+        let lacking = positions.intersect(&self.positions);
+        self.negative_replies.add(now, &lacking, reason, final_at);
+    }
+
+    pub fn handle_error(&mut self, now: Duration) {
+        (self.error_count, self.error_at) = (self.error_count + 1, now);
+    }
+
+    /// Only a response ends a series of failed pulls, so the evidence since the first is discarded.
+    pub fn handle_pull_error(&mut self, now: Duration, failed_at: Duration) {
+        let since = match self.path {
+            PathState::Failed(since) => since,
+            _ => failed_at.min(self.evidence_at),
+        };
+        self.path = PathState::Failed(since);
+        self.suspect_path(now, since);
+        self.mark_unserved(since);
+    }
+
+    /// Discards the evidence since `time`, at which a connection that may share this path failed.
+    pub fn suspect_path(&mut self, now: Duration, time: Duration) {
+        self.path = self.path.max(PathState::Suspect);
+        self.evidence_at = self.evidence_at.min(time);
+        self.handle_error(now);
+    }
+
+    pub fn mark_unserved(&mut self, time: Duration) {
+        self.unserved_since.get_or_insert(time);
     }
 
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         let shift = |time: Duration| now.min(time + pause);
         self.evidence_at = shift(self.evidence_at);
-        self.reported_live_at = shift(self.reported_live_at);
-        self.failing_since = self.probed_at.map(|_| now);
-        self.denials = Denials::default();
+        self.unserved_since = self.unserved_since.map(shift);
+        if let PathState::Failed(since) = &mut self.path {
+            *since = shift(*since);
+        }
+        (self.probe_count, self.error_count) = (0, 0);
+    }
+
+    pub fn is_suspect(&self, now: Duration) -> bool {
+        now >= self.evidence_at + PROBE_INTERVAL
+    }
+
+    pub fn has_path_error(&self) -> bool {
+        self.error_count > 0
+    }
+
+    pub fn has_failed_pull(&self) -> bool {
+        matches!(self.path, PathState::Failed(_))
+    }
+
+    /// Returns whether the holder has left a probe unanswered, or a pull has failed.
+    pub fn is_failing(&self) -> bool {
+        self.probe_count > 0 || self.has_failed_pull()
+    }
+
+    /// Returns whether a probe is due, and if so counts it as sent.
+    ///
+    /// The first two have fixed times after the last evidence, so a late start does not delay the
+    /// report. No result changes the schedule.
+    pub fn take_probe(&mut self, now: Duration) -> bool {
+        let slot = PROBE_INTERVAL * (self.probe_count + 1).min(FAILURE_COUNT) + self.probe_phase;
+        let spacing = match self.probe_count {
+            1 => PROBE_TIMEOUT,
+            _ => PROBE_INTERVAL,
+        };
+        let is_due = now >= self.evidence_at + slot
+            && self.probed_at.is_none_or(|time| now >= time + spacing);
+        if is_due {
+            if self.probe_count > 0 {
+                self.mark_unserved(self.evidence_at);
+            }
+            (self.probe_count, self.probed_at) = (self.probe_count + 1, Some(now));
+        }
+        is_due
+    }
+
+    pub fn count_failed_probes(&self, now: Duration) -> u32 {
+        let is_pending = self
+            .probed_at
+            .is_some_and(|time| now < time + PROBE_TIMEOUT);
+        self.probe_count.saturating_sub(is_pending.into())
+    }
+
+    pub fn is_unreachable(&self, now: Duration) -> bool {
+        now >= self.evidence_at + UNAVAILABLE_THRESHOLD
+            && self.count_failed_probes(now) >= FAILURE_COUNT
+    }
+
+    /// Returns whether a healthy replica, asked at `observed_at`, lacks its heartbeats too.
+    pub fn is_silent_at(&self, observed_at: Duration) -> bool {
+        observed_at >= self.heartbeat_at + CONFIRMATION_DELAY
+    }
+
+    /// Returns whether connections are failing repeatedly while neither link was congested. The
+    /// kernel also times out a flow that other flows starve.
+    pub fn has_repeated_errors(&self, now: Duration, congested_at: Option<Duration>) -> bool {
+        let congested_at = congested_at.max(self.saturated_at);
+        self.error_count >= FAILURE_COUNT
+            && now < self.error_at + CONFIRMATION_DELAY
+            && congested_at.is_none_or(|time| now >= time + UNAVAILABLE_THRESHOLD)
     }
 }

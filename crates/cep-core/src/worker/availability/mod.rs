@@ -1,69 +1,94 @@
-//! Decides, on the worker's own clock, which missing ranges have no reachable source.
+//! The failure detector: decides, on the worker's own clock, which missing ranges have no source.
 //!
-//! *Evidence* for a range is a verified block or a probe reply from one of its [`holder`]s, the
-//! leader's word that such a holder has a lease, or its word that [`relays`] have every byte of the
-//! range. A holder's [`denials`] cancel its evidence. Ranges without evidence first get
-//! [`probes`] and other [`recovery`], and then a [`verdict`]. See `journal/unavailability.md`.
+//! It asks three questions about each [`holder`], and each has one source of evidence.
+//!
+//! | Question | Evidence |
+//! |---|---|
+//! | Does it run? | Its heartbeats at any replica, or anything that it sends to this worker |
+//! | Can this worker reach it? | Errors of the kernel and failed proofs, never an application timeout |
+//! | Does it have the bytes? | Its [`negative_replies`] |
+//!
+//! [`recovery`] seeks the evidence that is lacking, and [`verdict`] reports what stays without.
 
-mod denials;
 mod holder;
-mod probes;
+mod negative_replies;
 mod recovery;
-mod relays;
-mod samples;
 mod verdict;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
-use cep_messages::dispatch::SourceStatus;
-use cep_messages::session::HEARTBEAT_INTERVAL;
+use cep_messages::liveness::LivenessReply;
 
 use super::coverage::Coverage;
-use super::positions::Positions;
 use holder::Holder;
-pub(super) use probes::PROBE_BATCH_INTERVAL;
-pub(super) use recovery::{DirectPull, PullPurpose};
-use relays::RelayEvidence;
-pub use verdict::{UNAVAILABLE_THRESHOLD, UnavailableReason};
+pub use holder::PathError;
+pub(super) use recovery::DirectPull;
+pub use verdict::{ReportState, UnavailableReason};
 
-/// The longest interval at which a live leader sends its status, including timer slack.
-const MAX_STATUS_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(300));
-/// A partition may have begun while a worker waited for an assignment. Up to this much of that wait
-/// counts as time without evidence.
-const MAX_IDLE_ALLOWANCE: Duration = Duration::from_secs(5);
+/// A holder is probed after this long without evidence, and then at this interval. It is also the
+/// time for which the worker waits for a leader, and for the next byte of a reported range.
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(8);
+/// An unanswered probe counts as failed at this age. Replicas, and holders that lack bytes, are
+/// queried at this interval.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A range is reported after this long without evidence.
+pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
+/// A replica's reply that takes this long shows that the worker's link is congested.
+const CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// The time that is left of [`UNAVAILABLE_THRESHOLD`] when a holder becomes suspect. A negative
+/// reply, or a replica's lack of heartbeats, is final once it has lasted this long.
+const CONFIRMATION_DELAY: Duration = UNAVAILABLE_THRESHOLD.saturating_sub(PROBE_INTERVAL);
 
 #[derive(Default)]
 pub(super) struct Availability {
     holders: BTreeMap<NodeId, Holder>,
-    relays: RelayEvidence,
-    /// The positions that the last status reports no live holder for.
-    lost: RangeSet,
-    /// Those of `lost` that the status before it reported too.
-    repeatedly_lost: RangeSet,
-    /// The positions that were without evidence from a holder at the last check.
-    unsupported: RangeSet,
-    /// The estimated time at which the leader sent its last status, or acknowledged the session.
-    status_at: Duration,
+    /// The keys of `holders` in the order of their addition.
+    watched_nodes: Vec<NodeId>,
+    /// Spreads the probes of different workers over time.
+    seed: u64,
     /// When the caller started to wait for the request.
-    started_at: Option<Duration>,
-    acknowledged_at: Option<Duration>,
-    /// The time of the first check since the acknowledgement or the last verified bytes.
-    idle_since: Option<Duration>,
-    /// Whether a pull from any source has failed since the last verified bytes.
-    has_failed_pull: bool,
-    has_queued_probes: bool,
+    started_at: Duration,
+    next_query_at: Duration,
+    /// The time of the latest query that any replica has answered, and that a healthy one has.
+    answered_query_at: Duration,
+    observed_at: Duration,
+    congested_at: Option<Duration>,
+    /// The end of the last period in which this process's timers were late.
+    resumed_at: Duration,
+    /// The time of the leader's last list of lost cells, or of the attachment.
+    planned_at: Duration,
+    /// The positions in the last of those lists, and those in the last two.
+    lost: RangeSet,
+    repeatedly_lost: RangeSet,
+    next_refresh_at: Duration,
+    /// The missing positions that had no holder with evidence at the last check.
+    unsupported: RangeSet,
+    /// When a byte of `unsupported` last arrived.
+    relayed_at: Duration,
 }
 
 impl Availability {
-    /// Adds that `node` holds `positions`. The time without evidence starts at the `now` of the
-    /// first call, so learning of a replica that is already dead does not postpone a report.
-    pub fn add_holdings(&mut self, now: Duration, node: NodeId, positions: &RangeSet) {
-        let started_at = *self.started_at.get_or_insert(now);
-        let holder = self.holders.entry(node);
-        let holder = holder.or_insert_with(|| Holder::new(started_at));
+    pub fn new(now: Duration, started_at: Duration, seed: u64) -> Self {
+        Self {
+            seed,
+            started_at,
+            next_query_at: started_at + PROBE_TIMEOUT,
+            planned_at: now,
+            ..Self::default()
+        }
+    }
+
+    /// Adds that `node` holds `positions`. Its time without evidence starts with the request, so
+    /// learning of a replica that is already dead does not postpone a report.
+    pub fn add_holdings(&mut self, node: NodeId, positions: &RangeSet) {
+        let holder = self.holders.entry(node).or_insert_with(|| {
+            self.watched_nodes.push(node);
+            Holder::new(self.started_at, self.seed ^ node.0)
+        });
         holder.positions = holder.positions.union(positions);
     }
 
@@ -73,162 +98,153 @@ impl Availability {
         }
     }
 
-    pub fn handle_attached(&mut self, now: Duration) {
-        self.acknowledged_at.get_or_insert(now);
-        self.status_at = now;
-        self.lost = RangeSet::new();
+    /// Iterates over the holders that store any of `positions`.
+    pub fn iter_holders(&self, positions: &RangeSet) -> impl Iterator<Item = NodeId> {
+        let holders = self.holders.iter();
+        holders
+            .filter(|(_, holder)| positions.iter().any(|run| holder.positions.overlaps(&run)))
+            .map(|(&node, _)| node)
     }
 
-    /// Applies a status as of the time at which it was due. One that a partition or a pause of
-    /// the leader has delayed says nothing about the time of its arrival.
-    pub fn handle_status(&mut self, now: Duration, status: &SourceStatus, positions: &Positions) {
-        self.status_at = now.min(self.status_at + MAX_STATUS_INTERVAL);
-        for (node, holder) in &mut self.holders {
-            if status.silent_holders.contains(node) {
-                holder.is_reported_silent = true;
-            } else {
-                let delay = status
-                    .handshake_delays
-                    .iter()
-                    .find(|(other, _)| other == node);
-                holder.handle_live_status(self.status_at, delay.map(|&(_, delay)| delay));
+    pub fn get_unsupported(&self) -> &RangeSet {
+        &self.unsupported
+    }
+
+    /// Returns whether a leader has recently been planning for this worker.
+    pub fn has_leader(&self, now: Duration) -> bool {
+        now < self.planned_at + PROBE_INTERVAL
+    }
+
+    /// Records a leader's acknowledgement, which `is_first` in this run or not.
+    pub fn handle_attached(&mut self, now: Duration, is_first: bool) {
+        self.handle_lost_cells(now, RangeSet::new());
+        if is_first && now >= self.started_at + PROBE_INTERVAL {
+            for holder in self.holders.values_mut() {
+                holder.mark_unserved(self.started_at);
             }
         }
-        let lost = positions.expand_cells(&status.lost_cells);
+    }
+
+    /// Counts the time since the start of the request as time without a leader.
+    pub fn handle_missing_leader(&mut self) {
+        self.planned_at = self.started_at;
+    }
+
+    /// Records the positions that no attached holder has announced to the leader.
+    pub fn handle_lost_cells(&mut self, now: Duration, lost: RangeSet) {
+        self.planned_at = now;
         self.repeatedly_lost = lost.intersect(&self.lost);
         self.lost = lost;
-        // The relays of a holder behind a partition are often behind it too.
-        let partitioned = self.holders.values().filter(|holder| holder.is_partitioned);
-        let claim = partitioned.fold(
-            positions.expand_cells(&status.relayed_cells),
-            |claim, holder| claim.subtract(&holder.positions),
-        );
-        self.relays.handle_claim(self.status_at, &claim);
     }
 
-    /// Records a response of the source at `address`.
-    pub fn handle_answer(&mut self, now: Duration, address: SocketAddr) {
+    pub fn handle_liveness(&mut self, now: Duration, reply: &LivenessReply) {
+        let sent_at = reply.sent_at.min(now);
+        // Only the first reply measures the link. A later one may come from a slow replica.
+        if sent_at > self.answered_query_at {
+            self.answered_query_at = sent_at;
+            if now >= sent_at + CONGESTED_ROUND_TRIP {
+                self.congested_at = Some(now);
+            }
+        }
+        if reply.healthy_duration >= CONFIRMATION_DELAY {
+            self.observed_at = self.observed_at.max(sent_at);
+        }
+        let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
+        for node in self.watched_nodes.iter().take(reply.watched_count) {
+            let age = late_nodes.get(node).copied();
+            if let (Some(age), Some(holder)) = (
+                age.unwrap_or(Some(reply.heartbeat_age)),
+                self.holders.get_mut(node),
+            ) {
+                let is_saturated = reply.saturated_nodes.contains(node);
+                holder.handle_heartbeat(now, sent_at.saturating_sub(age), is_saturated);
+            }
+        }
+    }
+
+    /// Records that the process at `address` has sent something other than a response.
+    pub fn handle_activity(&mut self, now: Duration, address: SocketAddr) {
         self.find_holders(address)
-            .for_each(|holder| holder.handle_answer(now));
+            .for_each(|holder| holder.handle_activity(now));
     }
 
-    /// Records the reply of `node`, the source at `address`, to a probe or a ping.
+    /// Records a reply on a connection to `address` whose pulls are waiting in the source.
+    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr) {
+        self.find_holders(address)
+            .for_each(|holder| holder.handle_probe_reply(now));
+    }
+
+    /// Records the failure of a ping of `address`.
+    pub fn handle_ping_error(&mut self, now: Duration, address: SocketAddr) {
+        self.find_holders(address)
+            .for_each(|holder| holder.handle_error(now));
+    }
+
+    /// Records that a connection with pulls has failed, after silence since `heard_at`.
     ///
-    /// A direct pull soon shows whether a node that has taken over an address has its data. That
-    /// of a crowded holder would come too late.
-    pub fn handle_probe_reply(&mut self, now: Duration, address: SocketAddr, node: Option<NodeId>) {
-        let holders = self.holders.iter_mut();
-        for (&id, holder) in holders.filter(|(_, holder)| holder.address == Some(address)) {
-            if holder.is_crowded() && node != Some(id) {
-                holder.handle_failure(now, false);
-            } else {
-                holder.handle_answer(now);
-            }
-        }
-    }
-
-    /// Returns whether a ping replaces the probe of the holder at `address`.
-    pub fn allows_ping(&mut self, address: SocketAddr) -> bool {
-        self.find_holders(address)
-            .any(|holder| holder.allows_ping())
-    }
-
-    /// Returns whether this worker's last attempt to reach the holder at `address` has failed.
-    pub fn is_failing(&mut self, address: SocketAddr) -> bool {
-        self.find_holders(address).any(|holder| holder.is_failing)
-    }
-
-    /// Records that the source at `address` has not answered since `attempt_at`.
-    pub fn handle_failure(&mut self, attempt_at: Duration, address: SocketAddr, is_pull: bool) {
-        self.has_failed_pull |= is_pull;
-        self.find_holders(address)
-            .for_each(|holder| holder.handle_failure(attempt_at, is_pull));
-    }
-
-    /// Records that a pull has had no response since `attempt_at`. A partition may separate this
-    /// worker from more holders, which the leader still hears and would assign only one by one.
-    pub fn handle_stall(&mut self, attempt_at: Duration) {
-        let earliest_at = attempt_at.saturating_sub(MAX_IDLE_ALLOWANCE);
-        let time = self
-            .idle_since
-            .unwrap_or(attempt_at)
-            .clamp(earliest_at, attempt_at);
+    /// A timeout may be a partition that hides further holders, which the leader would assign only
+    /// one by one. Heartbeats then count for each holder only once it has answered this worker.
+    pub fn handle_pull_error(
+        &mut self,
+        now: Duration,
+        heard_at: Duration,
+        address: SocketAddr,
+        error: PathError,
+    ) {
+        // An earlier silence has caused no error, so the source was only slow then.
+        let failed_at = heard_at.max(now.saturating_sub(CONFIRMATION_DELAY));
         for holder in self.holders.values_mut() {
-            holder.doubt_status(time);
-        }
-    }
-
-    /// Records the answer of the source at `address` that its reads are blocked.
-    pub fn handle_blockage(&mut self, now: Duration, address: SocketAddr) {
-        self.find_holders(address)
-            .for_each(|holder| holder.handle_blockage(now));
-    }
-
-    /// Records that the caller failed to reach the holder at `address` before this worker existed.
-    pub fn handle_earlier_failure(&mut self, address: SocketAddr) {
-        self.find_holders(address)
-            .for_each(|holder| holder.is_failing = true);
-    }
-
-    /// Records that verified bytes have arrived from any source.
-    pub fn handle_delivery(&mut self) {
-        self.idle_since = None;
-        if std::mem::take(&mut self.has_failed_pull) {
-            for holder in self.holders.values_mut() {
-                holder.has_failed_pull = false;
+            if holder.address == Some(address) {
+                holder.handle_pull_error(now, failed_at);
+            } else if error == PathError::Timeout {
+                holder.suspect_path(now, failed_at);
             }
         }
     }
 
-    /// Returns the time without verified bytes from any source.
-    pub fn get_idle_time(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.idle_since.unwrap_or(now))
-    }
-
-    /// Records that a relay has delivered verified bytes of `positions`.
-    pub fn handle_relay_delivery(&mut self, now: Duration, positions: &RangeSet) {
-        let has_no_holder =
-            |bounds| self.lost.overlaps(&bounds) || self.unsupported.overlaps(&bounds);
-        if positions.bounds().is_some_and(has_no_holder) {
-            self.relays.handle_delivery(now);
+    /// Records that a source has answered a pull, and has served the positions `served`. It is
+    /// the holder `node`, or else a relay.
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        node: Option<NodeId>,
+        served: impl Iterator<Item = Range<u64>> + Clone,
+    ) {
+        if !self.unsupported.is_empty() && served.clone().any(|run| self.unsupported.overlaps(&run))
+        {
+            self.relayed_at = now;
+        }
+        if let Some(holder) = node.and_then(|node| self.holders.get_mut(&node)) {
+            holder.handle_response(now, served);
         }
     }
 
-    /// Returns whether relays are still delivering bytes that no holder serves.
-    pub fn is_relay_delivering(&self, now: Duration) -> bool {
-        self.relays.is_delivering(now)
-    }
-
-    pub fn handle_denial(
+    pub fn handle_negative_reply(
         &mut self,
         now: Duration,
         node: NodeId,
         positions: &RangeSet,
         reason: UnavailableReason,
     ) {
-        let (started_at, acknowledged_at) = (self.started_at, self.acknowledged_at);
-        let delay = acknowledged_at
-            .unwrap_or(now)
-            .saturating_sub(started_at.unwrap_or(now));
         if let Some(holder) = self.holders.get_mut(&node) {
-            holder.handle_denial(now, positions, reason, delay);
+            holder.handle_negative_reply(now, positions, reason);
         }
     }
 
-    /// Withdraws the denials of `node` that its service of `positions` contradicts.
-    pub fn handle_service(&mut self, node: NodeId, positions: &RangeSet) {
-        if let Some(holder) = self.holders.get_mut(&node) {
-            holder.denials.withdraw(positions);
+    /// Records the positions that the holder at `address` lists as intact.
+    pub fn handle_holdings(&mut self, address: SocketAddr, intact: &RangeSet) {
+        for holder in self.find_holders(address) {
+            holder.unlisted = holder.positions.subtract(intact);
         }
     }
 
     /// Excludes a pause of this process from the time without evidence.
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
+        self.resumed_at = now;
+        self.planned_at = now.min(self.planned_at + pause);
         for holder in self.holders.values_mut() {
             holder.skip_pause(now, pause);
         }
-        self.relays.skip_pause(now, pause);
-        self.idle_since = self.idle_since.map(|time| now.min(time + pause));
     }
 
     fn find_holders(&mut self, address: SocketAddr) -> impl Iterator<Item = &mut Holder> {
@@ -236,27 +252,28 @@ impl Availability {
         holders.filter(move |holder| holder.address == Some(address))
     }
 
-    /// Returns the missing positions whose holders are all quiet or have denied them.
-    fn find_unsupported(
+    /// Returns the missing positions of which every holder `is_excluded` as a whole, or has them
+    /// among the positions that `select_lacking` returns.
+    fn find_without_holder(
         &self,
         coverage: &Coverage,
-        get_denied: impl Fn(&Holder) -> RangeSet,
-        is_quiet: impl Fn(&Holder) -> bool,
+        is_excluded: impl Fn(&Holder) -> bool,
+        select_lacking: impl Fn(&Holder) -> RangeSet,
     ) -> RangeSet {
-        let mut unsupported = RangeSet::new();
+        let mut positions = RangeSet::new();
         for holder in self.holders.values() {
-            if is_quiet(holder) {
-                unsupported = unsupported.union(&coverage.intersect_missing(&holder.positions));
-            } else if !holder.denials.is_empty() {
-                unsupported = unsupported.union(&coverage.intersect_missing(&get_denied(holder)));
+            if is_excluded(holder) {
+                positions = positions.union(&coverage.intersect_missing(&holder.positions));
+            } else if !holder.negative_replies.is_empty() {
+                positions = positions.union(&coverage.intersect_missing(&select_lacking(holder)));
             }
         }
-        for holder in self.holders.values().filter(|holder| !is_quiet(holder)) {
-            if unsupported.is_empty() {
+        for holder in self.holders.values().filter(|holder| !is_excluded(holder)) {
+            if positions.is_empty() {
                 break;
             }
-            unsupported = unsupported.subtract(&holder.positions.subtract(&get_denied(holder)));
+            positions = positions.subtract(&holder.positions.subtract(&select_lacking(holder)));
         }
-        unsupported
+        positions
     }
 }

@@ -1,39 +1,34 @@
-//! Finds the ranges to report as unavailable, and their reasons.
+//! Finds the ranges to report as unavailable, and whether the report may end the request.
 
 use std::time::Duration;
 
 use cep_layout::RangeSet;
-use cep_messages::dispatch::PROBE_SPREAD;
 
-use super::Availability;
 use super::holder::Holder;
-use super::recovery::PROBE_THRESHOLD;
+use super::{Availability, PROBE_INTERVAL};
 use crate::worker::coverage::Coverage;
-
-/// A range is reported after this long without evidence. The leader's last word about a holder can
-/// be 3.5 s late, and the sum must stay below 30 s.
-pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
-/// The same for a holder that says that its reads are blocked. That starts with the first read,
-/// which can come 11 s late without a leader.
-const BLOCKAGE_THRESHOLD: Duration = Duration::from_secs(13);
-/// The same for the evidence of relays, about which the last word can be a whole lease late.
-const RELAY_THRESHOLD: Duration = Duration::from_secs(16);
-/// A holder counts as unreachable only after failing for the 4 s that remain after the last first
-/// probe. Evidence can be old merely because the holder was not needed, and one reset or failed
-/// proof must then not end the request.
-const FAILURE_THRESHOLD: Duration = UNAVAILABLE_THRESHOLD
-    .saturating_sub(PROBE_THRESHOLD)
-    .saturating_sub(PROBE_SPREAD);
 
 /// Why a range is unavailable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UnavailableReason {
-    /// No holder of the range answers.
+    /// No holder of the range answers, or the range's file is blocked.
     Unreachable,
     /// A holder answers, but no longer has the range.
     Missing,
     /// A holder answers, but its copy is corrupt, changed or truncated.
     Corrupt,
+}
+
+/// What a report of unavailable ranges means for its request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReportState {
+    /// There is no report, or relays are delivering reported bytes.
+    #[default]
+    Pending,
+    /// Overload or congestion would explain the failed probes as well as a loss.
+    Unconfirmed,
+    /// Repeated errors, a replica or a negative reply confirm the loss of every holder.
+    Confirmed,
 }
 
 impl Availability {
@@ -43,14 +38,7 @@ impl Availability {
         now: Duration,
         coverage: &Coverage,
     ) -> Vec<(UnavailableReason, RangeSet)> {
-        let unsupported = self.find_unsupported(
-            coverage,
-            |holder| holder.select_final_denials(now),
-            |holder| holder.is_unreachable(now),
-        );
-        let mut unavailable = self
-            .relays
-            .subtract_recent(now, RELAY_THRESHOLD, unsupported);
+        let mut unavailable = self.find_unreachable(now, coverage, |_| true);
         let mut groups = Vec::new();
         for reason in [UnavailableReason::Corrupt, UnavailableReason::Missing] {
             if unavailable.is_empty() {
@@ -58,7 +46,7 @@ impl Availability {
             }
             let holders = self.holders.values();
             let denied: RangeSet = holders
-                .flat_map(|holder| holder.denials.select_by_reason(reason))
+                .flat_map(|holder| holder.negative_replies.select_by_reason(reason))
                 .collect();
             groups.push((reason, unavailable.intersect(&denied)));
             unavailable = unavailable.subtract(&denied);
@@ -67,29 +55,42 @@ impl Availability {
         groups.retain(|(_, positions)| !positions.is_empty());
         groups
     }
-}
 
-impl Holder {
-    fn has_failed(&self, now: Duration) -> bool {
-        self.failing_since
-            .is_some_and(|time| now >= time + FAILURE_THRESHOLD)
-    }
-
-    /// Returns the confirmed denials, or all of them if the holder can no longer confirm any.
-    fn select_final_denials(&self, now: Duration) -> RangeSet {
-        if self.has_failed(now) {
-            self.denials.select_all()
+    /// Returns the state of a report that is not empty.
+    pub fn get_report_state(&self, now: Duration, coverage: &Coverage) -> ReportState {
+        // A process whose own timers were late may have replies that it has yet to read.
+        let is_healthy = now >= self.resumed_at + PROBE_INTERVAL;
+        let is_confirmed = |holder: &Holder| {
+            is_healthy
+                && (holder.is_silent_at(self.observed_at)
+                    || holder.has_repeated_errors(now, self.congested_at))
+        };
+        if now < self.relayed_at + PROBE_INTERVAL {
+            ReportState::Pending
+        } else if self.find_unreachable(now, coverage, is_confirmed)
+            == self.find_unreachable(now, coverage, |_| true)
+        {
+            ReportState::Confirmed
         } else {
-            self.denials.select_confirmed()
+            ReportState::Unconfirmed
         }
     }
 
-    fn is_unreachable(&self, now: Duration) -> bool {
-        let threshold = if self.is_blocked {
-            BLOCKAGE_THRESHOLD
-        } else {
-            UNAVAILABLE_THRESHOLD
-        };
-        now >= self.evidence_at + threshold && (self.has_failed(now) || self.address.is_none())
+    /// Returns the missing positions of which every holder has sent a final negative reply, or is
+    /// unreachable and satisfies `filter`.
+    fn find_unreachable(
+        &self,
+        now: Duration,
+        coverage: &Coverage,
+        filter: impl Fn(&Holder) -> bool,
+    ) -> RangeSet {
+        self.find_without_holder(
+            coverage,
+            |holder| holder.is_unreachable(now) && filter(holder),
+            |holder| {
+                let failed_at = (holder.count_failed_probes(now) > 0).then_some(now);
+                holder.negative_replies.select_final(failed_at)
+            },
+        )
     }
 }

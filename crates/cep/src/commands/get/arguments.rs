@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cep_layout::{NamedPattern, Pattern, VersionName};
-use cep_peer::{Destination, GetRequest, PeerOptions, Query};
+use cep_peer::{Destination, GetRequest, PeerOptions, Query, WaitLimits};
 use clap::builder::{PathBufValueParser, TypedValueParser};
 
 use crate::arguments::{PeerArguments, parse_duration, read_selection_file};
@@ -76,6 +76,12 @@ pub struct BatchArguments {
     /// Save the state and exit with 4 if the output is not complete after this time
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub timeout: Option<Duration>,
+    /// Save the state and exit with 4 after this long without a byte
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
+    stall_timeout: Duration,
+    /// Report unavailable ranges, but wait this long for their holders before exiting with 3
+    #[arg(long, value_name = "DURATION", default_value = "0", value_parser = parse_duration)]
+    wait_for_holders: Duration,
     /// Only report the size of the request and the ranges without a live holder
     #[arg(long)]
     pub dry_run: bool,
@@ -118,6 +124,10 @@ impl Arguments {
     pub fn resolve_peer_options(&self) -> Result<PeerOptions> {
         let mut options = self.peer.resolve_options()?;
         options.no_relay |= self.no_relay;
+        options.wait_limits = WaitLimits {
+            stall_timeout: self.batch.stall_timeout,
+            wait_for_holders: self.batch.wait_for_holders,
+        };
         Ok(options)
     }
 

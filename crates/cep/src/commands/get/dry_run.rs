@@ -7,8 +7,8 @@ use cep_messages::admin::{
     ATTACHMENT_PERIOD, AdminCall, AdminReply, LostCells, MAX_LOST_RANGES_PER_PAGE,
 };
 use cep_peer::{
-    Error, ErrorKind, Query, SchedulerClient, Summary, UnavailableExtent, UnavailableRanges,
-    UnavailableReason,
+    Error, ErrorKind, Holders, Query, ResolvedQuery, SchedulerClient, Summary, UnavailableExtent,
+    UnavailableRanges, UnavailableReason,
 };
 use cep_transport::Config;
 use tokio::time::{Instant, sleep};
@@ -19,11 +19,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Returns the summary that a transfer of `query` is expected to end with.
 pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Error> {
     let client = SchedulerClient::new(config)?;
-    let layout = query.resolve(&client).await?.layout;
+    let ResolvedQuery {
+        layout, holders, ..
+    } = query.resolve(&client).await?;
     let deadline = Instant::now() + ATTACHMENT_PERIOD;
     let unavailable = loop {
         let lost = fetch_lost_cells(&client, &layout).await?;
-        let unavailable = select_lost_bytes(&layout, &lost);
+        let unavailable = select_lost_bytes(&layout, &holders, &lost);
         if unavailable.is_empty() || !lost.is_provisional || Instant::now() >= deadline {
             break unavailable;
         }
@@ -32,7 +34,8 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
     let (lost_bytes, requested_bytes) = (unavailable.count_bytes(), layout.requested_bytes());
     let error = (lost_bytes > 0).then(|| {
         let message = format!(
-            "{lost_bytes} of {requested_bytes} requested bytes have no intact copy on a live node"
+            "{lost_bytes} of {requested_bytes} requested bytes have no intact copy on a live node ({})",
+ unavailable.describe_holders()
         );
         Error::new(ErrorKind::Unavailable, message)
     });
@@ -71,7 +74,11 @@ async fn fetch_lost_cells(
 
 /// Returns the bytes of `layout` in the `lost` cells. The leader cannot tell a missing copy from a
 /// corrupt one.
-fn select_lost_bytes(layout: &RequestLayout, lost: &LostCells) -> UnavailableRanges {
+fn select_lost_bytes(
+    layout: &RequestLayout,
+    holders: &Holders,
+    lost: &LostCells,
+) -> UnavailableRanges {
     let extents = layout.segments().iter().flat_map(|segment| {
         let is_dead = |holder| lost.dead_holders.binary_search(holder).is_ok();
         let reason = if segment.holders.iter().any(is_dead) {
@@ -88,8 +95,9 @@ fn select_lost_bytes(layout: &RequestLayout, lost: &LostCells) -> UnavailableRan
                 file: segment.file,
                 bytes: layout.get_selected_extent(segment.id).clip(offsets),
                 reason,
+                holders: segment.holders.clone(),
             }
         })
     });
-    UnavailableRanges::new(layout, extents)
+    UnavailableRanges::new(layout, holders, extents)
 }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use cep_peer::{ErrorKind, Summary, UnavailableRange, UnavailableRanges};
+use cep_peer::{ErrorKind, Stall, Summary, UnavailableRange, UnavailableRanges};
 use cep_store::files::replace_file;
 use cep_store::worker::get_state_directory;
 use serde::Serialize;
@@ -32,6 +32,11 @@ struct Line<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     unavailable_path: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
+    /// The holders of `unavailable`, or those that a stall concerns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nodes: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<String>,
 }
 
@@ -49,6 +54,9 @@ impl Line<'_> {
             durable_bytes: summary.durable_bytes,
             unavailable: has_unavailable.then(|| listed.collect()),
             unavailable_path: None,
+            reason: None,
+            nodes: (has_unavailable && !summary.unavailable.is_empty())
+                .then(|| summary.unavailable.list_nodes()),
             error: summary.error.as_ref().map(ToString::to_string),
         }
     }
@@ -59,6 +67,15 @@ pub fn print_event(event: &str, summary: &Summary) {
     print_json(&Line {
         event: Some(event),
         ..Line::new(summary, event == "unavailable")
+    });
+}
+
+pub fn print_stall(summary: &Summary, stall: &Stall) {
+    print_json(&Line {
+        event: Some("stalled"),
+        reason: Some(stall.get_reason_name()),
+        nodes: Some(stall.nodes.clone()),
+        ..Line::new(summary, false)
     });
 }
 

@@ -116,6 +116,7 @@ async fn download(
             TransferEvent::Acknowledged(summary) => reporter.print_acknowledgement(summary),
             TransferEvent::Progress(summary) => reporter.print_progress(summary),
             TransferEvent::Unavailable(summary) => reporter.print_unavailable(&summary),
+            TransferEvent::Stalled(summary, stall) => reporter.print_stall(&summary, &stall),
             TransferEvent::Finished(summary) => return Ok(summary),
         }
     }

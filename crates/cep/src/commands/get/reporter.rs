@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cep_peer::{Error, Summary, UnavailableRange, UnavailableRanges};
+use cep_peer::{Error, Stall, Summary, UnavailableRange, UnavailableRanges};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -101,8 +101,21 @@ impl Reporter {
         } else if summary.unavailable.is_empty() {
             self.print_notice("all ranges are available again");
         } else {
-            let byte_count = summary.unavailable.count_bytes();
-            self.print_notice(format_args!("warning: {byte_count} bytes are unavailable"));
+            let (byte_count, holders) = (
+                summary.unavailable.count_bytes(),
+                summary.unavailable.describe_holders(),
+            );
+            self.print_notice(format_args!(
+                "warning: {byte_count} bytes are unavailable ({holders})"
+            ));
+        }
+    }
+
+    pub fn print_stall(&self, summary: &Summary, stall: &Stall) {
+        match self.bar {
+            Some(_) => self.print_notice(format_args!("warning: {stall}")),
+            None if is_stdout_writable() => json::print_stall(summary, stall),
+            None => {}
         }
     }
 

@@ -1,0 +1,59 @@
+//! Tells each receiver periodically which of its cells have no attached holder.
+
+use std::time::Duration;
+
+use cep_messages::dispatch::WorkerCommand;
+use cep_messages::session::{HEARTBEAT_INTERVAL, Notice};
+
+use super::{ConnectionId, Leader, Output, SessionKind};
+
+/// Timers are rounded up to a multiple of this, so that one wakeup serves many sessions.
+const TIMER_RESOLUTION_MS: u64 = 50;
+/// The most timers that one step handles.
+const MAX_TIMERS_PER_STEP: usize = 128;
+
+impl Leader {
+    /// Schedules the next list for the receiver on `connection`.
+    pub(super) fn schedule_lost_cells(&mut self, now: Duration, connection: ConnectionId) {
+        let time_ms = (now + HEARTBEAT_INTERVAL).as_millis() as u64;
+        let time = Duration::from_millis(time_ms.next_multiple_of(TIMER_RESOLUTION_MS));
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            session.timer = time;
+            self.timers.push_back((time, connection));
+        }
+    }
+
+    /// Sends the lists that are due. Returns whether more are.
+    pub(super) fn send_lost_cells(&mut self, now: Duration) -> bool {
+        for _ in 0..MAX_TIMERS_PER_STEP {
+            let Some((time, connection)) = self.timers.pop_front_if(|(time, _)| *time <= now)
+            else {
+                return false;
+            };
+            // The session may have ended, or have been replaced by one with another timer.
+            let session = self.sessions.get_mut(&connection);
+            let Some(session) = session.filter(|session| session.timer == time) else {
+                continue;
+            };
+            if matches!(
+                session.kind,
+                SessionKind::Receiver {
+                    has_snapshot: true,
+                    ..
+                }
+            ) {
+                let cells = self.planner.update_source_cells(session.peer).lost_cells;
+                let had_lost_cells =
+                    std::mem::replace(&mut session.has_lost_cells, !cells.is_empty());
+                // In one list, cells may be lost only because their holders have yet to attach.
+                if had_lost_cells && session.has_lost_cells {
+                    self.planner.assign_lost_cells(now, session.peer);
+                }
+                let notice = Notice::Worker(WorkerCommand::LostCells(cells));
+                self.outputs.push_back(Output::Notice(connection, notice));
+            }
+            self.schedule_lost_cells(now, connection);
+        }
+        true
+    }
+}

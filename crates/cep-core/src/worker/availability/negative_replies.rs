@@ -1,0 +1,79 @@
+//! The replies of one holder that it lacks some positions.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cep_layout::RangeSet;
+use rangemap::RangeMap;
+
+use super::UnavailableReason;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct NegativeReply {
+    reason: UnavailableReason,
+    /// The second from which a repetition is final, or `None` once there was one. Whole seconds let
+    /// adjacent entries merge.
+    final_at_s: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct NegativeReplies(RangeMap<u64, NegativeReply>);
+
+impl NegativeReplies {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Records a reply for `positions`. Those without an earlier one can be final from `final_at`.
+    pub fn add(
+        &mut self,
+        now: Duration,
+        positions: &RangeSet,
+        reason: UnavailableReason,
+        final_at: Duration,
+    ) {
+        for range in positions.ranges() {
+            let repeated = self.0.overlapping(range).map(|(known, reply)| {
+                let overlap = cep_layout::intersect_ranges(known, range);
+                (overlap, reply.final_at_s)
+            });
+            let first = self
+                .0
+                .gaps(range)
+                .map(|gap| (gap, Some(final_at.as_secs())));
+            let replies = repeated.chain(first).map(|(range, final_at_s)| {
+                let final_at_s = final_at_s.filter(|&time_s| now.as_secs() < time_s);
+                (range, NegativeReply { reason, final_at_s })
+            });
+            self.0.extend(replies.collect::<Vec<_>>());
+        }
+    }
+
+    /// Removes the replies that `served` contradicts, and all others of the same reason: what has
+    /// repaired these positions has probably repaired those, and they are asked for again if not.
+    pub fn withdraw(&mut self, served: &Range<u64>) {
+        while let Some((_, reply)) = self.0.overlapping(served).next() {
+            let withdrawn = self.select_by_reason(reply.reason);
+            withdrawn.iter().for_each(|range| self.0.remove(range));
+        }
+    }
+
+    pub fn select_all(&self) -> RangeSet {
+        self.select(|_| true)
+    }
+
+    /// Returns the positions with a final reply, and with one that was due by `failed_at`, the time
+    /// at which the holder is known not to answer any more.
+    pub fn select_final(&self, failed_at: Option<Duration>) -> RangeSet {
+        self.select(|reply| reply.final_at_s <= failed_at.map(|time| time.as_secs()))
+    }
+
+    pub fn select_by_reason(&self, reason: UnavailableReason) -> RangeSet {
+        self.select(|reply| reply.reason == reason)
+    }
+
+    fn select(&self, predicate: impl Fn(&NegativeReply) -> bool) -> RangeSet {
+        let replies = self.0.iter().filter(|(_, reply)| predicate(reply));
+        replies.map(|(range, _)| range.clone()).collect()
+    }
+}

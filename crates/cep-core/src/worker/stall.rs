@@ -1,0 +1,59 @@
+//! Explains why a request receives nothing. It needs no traffic.
+
+use std::time::Duration;
+
+use cep_layout::NodeId;
+
+use super::Worker;
+
+/// A request is stalled after this long without a byte.
+pub const STALL_THRESHOLD: Duration = Duration::from_secs(25);
+
+/// What a stalled request is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StallReason {
+    /// Some ranges have no holder that answers and has them.
+    NoSource,
+    /// Sources have pulls, and have not answered them.
+    SlowSource,
+    /// No leader is planning.
+    NoLeader,
+    /// The leader has given the sources to other requests.
+    Queued,
+}
+
+/// The state of a request that has received nothing for [`STALL_THRESHOLD`] or longer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stall {
+    pub reason: StallReason,
+    /// The slow holders, or else the holders of the ranges that the request is waiting for.
+    pub nodes: Vec<NodeId>,
+}
+
+impl Worker {
+    /// Returns the time since the last verified byte, without the pauses of this process.
+    pub fn get_idle_time(&self) -> Duration {
+        self.checked_at.saturating_sub(self.progress_at)
+    }
+
+    /// Returns the cause of the current [`Worker::get_idle_time`].
+    pub fn describe_stall(&self) -> Stall {
+        let (availability, missing) = (&self.availability, self.coverage.get_missing());
+        let pulls = || self.pulls.values().chain(self.late_pulls.values());
+        let (reason, positions) = if !availability.get_unsupported().is_empty() {
+            (StallReason::NoSource, availability.get_unsupported())
+        } else if pulls().next().is_some() {
+            (StallReason::SlowSource, &missing)
+        } else if availability.has_leader(self.checked_at) {
+            (StallReason::Queued, &missing)
+        } else {
+            (StallReason::NoLeader, &missing)
+        };
+        let mut nodes: Vec<_> = availability.iter_holders(positions).collect();
+        let is_slow = |node: &NodeId| pulls().any(|pull| pull.node == Some(*node));
+        if reason == StallReason::SlowSource && nodes.iter().any(is_slow) {
+            nodes.retain(is_slow);
+        }
+        Stall { reason, nodes }
+    }
+}

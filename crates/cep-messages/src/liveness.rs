@@ -1,0 +1,52 @@
+//! Whether holders run. Each sends heartbeats to every replica, and any replica answers queries.
+
+use std::time::Duration;
+
+use cep_layout::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// The interval of a holder's heartbeats.
+pub const NODE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The kernel ends a connection whose segments, the SYN included, are unacknowledged for this long.
+pub const PATH_TIMEOUT: Duration = Duration::from_secs(8);
+/// The limit of the nodes that one connection watches.
+pub const MAX_WATCHED_NODE_COUNT: usize = 1 << 16;
+
+/// From a holder to a replica, which answers with its clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeHeartbeat {
+    pub node: NodeId,
+    /// A lower bound of the time of sending on the replica's clock: its last answer on this
+    /// connection, plus the time since then. A heartbeat that was delayed is thus no fresh evidence.
+    pub sent_at: Option<Duration>,
+    /// Whether responses have waited for the holder's link since the previous heartbeat.
+    pub is_saturated: bool,
+}
+
+/// From a receiver to a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LivenessQuery {
+    /// The receiver's clock, which the reply echoes.
+    pub sent_at: Duration,
+    /// The receiver's holders. The list only grows, so a connection carries each entry once.
+    pub watched_nodes: Vec<NodeId>,
+    /// The holders to which the receiver's path has failed.
+    pub failed_nodes: Vec<NodeId>,
+}
+
+/// From a replica to a receiver. Ages are measured after `sent_at`, so a delay of the query or of
+/// the reply cannot make a heartbeat look more recent than it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LivenessReply {
+    pub sent_at: Duration,
+    /// The reply covers this many watched nodes.
+    pub watched_count: usize,
+    /// The highest age of the last heartbeat of a watched node that is not in `late_nodes`.
+    pub heartbeat_age: Duration,
+    /// The nodes whose heartbeats are overdue, with the age of the last one if there was any.
+    pub late_nodes: Vec<(NodeId, Option<Duration>)>,
+    /// Those of the query's `failed_nodes` whose links are saturated.
+    pub saturated_nodes: Vec<NodeId>,
+    /// The time for which the replica has been running with timely timers.
+    pub healthy_duration: Duration,
+}

@@ -1,0 +1,81 @@
+//! The exchanges with every replica, leader or not: heartbeats of holders, and queries for them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cep_messages::liveness::{
+    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+};
+use cep_messages::session::{FromScheduler, ToScheduler};
+use cep_transport::{Connection, Error};
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::SchedulerClient;
+use super::addresses::ReplicaAddresses;
+
+/// The lowest rate of a replica's clock relative to this one.
+const MIN_CLOCK_RATE: f64 = 0.999;
+
+impl SchedulerClient {
+    /// Sends `query` to each replica that has a connection. A client has at most one caller.
+    pub(crate) fn query_liveness(
+        &self,
+        query: &LivenessQuery,
+        replies: &mpsc::UnboundedSender<LivenessReply>,
+    ) {
+        for link in &self.view.borrow().links {
+            link.query_liveness(query, replies);
+        }
+    }
+
+    pub(crate) fn get_replicas(&self) -> Arc<ReplicaAddresses> {
+        self.addresses.clone()
+    }
+}
+
+impl ReplicaAddresses {
+    /// Keeps a connection to replica `index`, and sends it what `get_heartbeat` returns.
+    pub async fn send_heartbeats(
+        &self,
+        index: usize,
+        get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
+    ) -> Infallible {
+        loop {
+            let Err(error) = self.run_heartbeat_connection(index, get_heartbeat).await;
+            let scheduler = &self.configured()[index];
+            tracing::debug!("cannot send heartbeats to scheduler {scheduler}: {error}");
+            sleep(NODE_HEARTBEAT_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+    }
+
+    async fn run_heartbeat_connection(
+        &self,
+        index: usize,
+        get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
+    ) -> Result<Infallible, Error> {
+        let Connection { reader, writer, .. } = &mut self.connect(index).await?;
+        let mut ticks = interval(NODE_HEARTBEAT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut clock: Option<(Duration, Instant)> = None;
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    if let Some(mut heartbeat) = get_heartbeat() {
+                        heartbeat.sent_at = clock.map(|(time, received_at)| time + received_at.elapsed());
+                        writer.send(&ToScheduler::NodeHeartbeat(heartbeat)).await?;
+                    }
+                }
+                message = reader.read() => {
+                    if let FromScheduler::Clock(time) = message? {
+                        // An answer that was delayed, or read late, would understate the clock.
+                        let estimate = clock.map(|(time, received_at)| time + received_at.elapsed().mul_f64(MIN_CLOCK_RATE));
+                        clock = Some((time.max(estimate.unwrap_or_default()), Instant::now()));
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The names and addresses of a request's holders, and their copy in the state directory.
+//!
+//! The file is written when a leader has acknowledged the request. With it a rerun needs no
+//! scheduler. It is not synced: without it, a rerun only has to wait for a leader.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use cep_layout::{NodeId, RequestId};
+use cep_messages::catalog::NodeContact;
+use cep_store::checksummed_record::{append_record, parse_record};
+use cep_store::files::write_file;
+use cep_store::worker::get_state_directory;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+const FILE_NAME: &str = "holders";
+const FORMAT_VERSION: u8 = 1;
+
+/// The last registered name and address of each holder.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Holders(pub BTreeMap<NodeId, NodeContact>);
+
+impl Holders {
+    pub fn iter_addresses(&self) -> impl Iterator<Item = (NodeId, SocketAddr)> {
+        self.0
+            .iter()
+            .map(|(&node, contact)| (node, contact.address))
+    }
+
+    /// Returns the name of `node`, or its ID if the cluster has forgotten it.
+    pub fn get_name(&self, node: NodeId) -> String {
+        let contact = self.0.get(&node);
+        contact.map_or_else(|| node.to_string(), |contact| contact.name.clone())
+    }
+
+    /// Returns the holders that an earlier run has saved for `request`.
+    pub(super) fn load(output: &Path, request: RequestId) -> Option<Self> {
+        let bytes = std::fs::read(get_state_directory(output).ok()?.join(FILE_NAME)).ok()?;
+        let body = parse_record(&bytes)?.strip_prefix(&[FORMAT_VERSION])?;
+        let (id, holders): (RequestId, Self) = cep_messages::decode(body).ok()?;
+        (id == request).then_some(holders)
+    }
+
+    pub(super) fn save(&self, output: &Path, request: RequestId) -> Result<(), Error> {
+        let mut bytes = Vec::new();
+        append_record(
+            &mut bytes,
+            &[&[FORMAT_VERSION], &cep_messages::encode(&(request, self))],
+        );
+        let path = get_state_directory(output)?.join(FILE_NAME);
+        write_file(&path, &bytes)
+            .map_err(|error| Error::failed(format_args!("write {}", path.display()), error))
+    }
+}

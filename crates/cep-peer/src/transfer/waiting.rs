@@ -1,0 +1,165 @@
+//! How long a transfer waits for a stalled source, and for the holders of unavailable ranges.
+
+use std::fmt;
+use std::time::Duration;
+
+use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
+use itertools::Itertools;
+use tokio::time::Instant;
+
+/// The interval at which a stall is announced again.
+const STALL_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
+/// The most node names in one message.
+const MAX_NAMED_NODE_COUNT: usize = 8;
+
+/// The limits of a transfer's waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WaitLimits {
+    /// The transfer fails with [`ErrorKind::Retry`](crate::ErrorKind::Retry) after this long
+    /// without a byte.
+    pub stall_timeout: Duration,
+    /// How long the transfer goes on after it has reported unavailable ranges.
+    pub wait_for_holders: Duration,
+}
+
+impl Default for WaitLimits {
+    fn default() -> Self {
+        Self {
+            stall_timeout: Duration::from_secs(600),
+            wait_for_holders: Duration::ZERO,
+        }
+    }
+}
+
+/// Why a transfer is receiving nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stall {
+    pub reason: StallReason,
+    /// The names of the holders concerned.
+    pub nodes: Vec<String>,
+    /// The time since the last byte.
+    pub duration: Duration,
+}
+
+impl Stall {
+    /// Returns `no_source`, `slow_source`, `no_leader` or `queued`.
+    pub fn get_reason_name(&self) -> &'static str {
+        self.describe_reason().0
+    }
+
+    fn describe_reason(&self) -> (&'static str, &'static str) {
+        match self.reason {
+            StallReason::NoSource => ("no_source", "some ranges have no holder that serves them"),
+            StallReason::SlowSource => ("slow_source", "its sources have not answered"),
+            StallReason::NoLeader => ("no_leader", "no scheduler is planning"),
+            StallReason::Queued => ("queued", "its sources are assigned to other requests"),
+        }
+    }
+}
+
+impl fmt::Display for Stall {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (seconds, cause) = (self.duration.as_secs(), self.describe_reason().1);
+        let nodes = format_nodes(&self.nodes);
+        write!(
+            formatter,
+            "the request has been stalled for {seconds} s: {cause} ({nodes})"
+        )
+    }
+}
+
+/// Lists the first of the node `names` for a message.
+pub(super) fn format_nodes(names: &[String]) -> String {
+    let quoted = names
+        .iter()
+        .take(MAX_NAMED_NODE_COUNT)
+        .map(|name| format!("{name:?}"))
+        .join(", ");
+    match names.len().saturating_sub(MAX_NAMED_NODE_COUNT) {
+        0 => format!("holders: {quoted}"),
+        count => format!("holders: {quoted} and {count} more"),
+    }
+}
+
+/// What a transfer must do about its time without a byte.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum StallAction {
+    Announce,
+    Fail,
+}
+
+/// Applies [`WaitLimits`].
+pub(super) struct Waits {
+    limits: WaitLimits,
+    /// When the current report began.
+    reported_at: Option<Instant>,
+    announced_at: Option<Instant>,
+}
+
+impl Waits {
+    pub fn new(limits: WaitLimits) -> Self {
+        Self {
+            limits,
+            reported_at: None,
+            announced_at: None,
+        }
+    }
+
+    pub fn set_reported(&mut self, now: Instant, has_report: bool) {
+        self.reported_at = has_report.then(|| self.reported_at.unwrap_or(now));
+    }
+
+    /// Returns what a report in `state` means once the wait for its holders is taken into account.
+    pub fn limit_report_state(&self, now: Instant, state: ReportState) -> ReportState {
+        let waited = self.reported_at.map(|time| now - time);
+        if waited.unwrap_or_default() < self.limits.wait_for_holders {
+            return ReportState::Pending;
+        }
+        state
+    }
+
+    /// The stall timeout does not cut short a wait for holders.
+    pub fn check_stall(&mut self, now: Instant, idle_time: Duration) -> Option<StallAction> {
+        let is_awaiting_holders = self
+            .reported_at
+            .is_some_and(|time| now - time < self.limits.wait_for_holders);
+        if idle_time >= self.limits.stall_timeout && !is_awaiting_holders {
+            return Some(StallAction::Fail);
+        }
+        let is_due = self
+            .announced_at
+            .is_none_or(|time| now >= time + STALL_REPEAT_INTERVAL);
+        (idle_time >= STALL_THRESHOLD && is_due).then(|| {
+            self.announced_at = Some(now);
+            StallAction::Announce
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_for_holders_outlasts_the_stall_timeout_and_then_ends() {
+        let (start, minute) = (Instant::now(), Duration::from_secs(60));
+        let mut waits = Waits::new(WaitLimits {
+            stall_timeout: minute,
+            wait_for_holders: 5 * minute,
+        });
+        assert_eq!(waits.check_stall(start, STALL_THRESHOLD / 2), None);
+        assert_eq!(waits.check_stall(start, minute), Some(StallAction::Fail));
+
+        waits.set_reported(start, true);
+        let now = start + 2 * minute;
+        waits.set_reported(now, true);
+        assert_eq!(
+            waits.check_stall(now, 2 * minute),
+            Some(StallAction::Announce)
+        );
+        assert_eq!(waits.check_stall(now, 2 * minute), None);
+        let get_state = |now| waits.limit_report_state(now, ReportState::Confirmed);
+        assert_eq!(get_state(now), ReportState::Pending);
+        assert_eq!(get_state(start + 5 * minute), ReportState::Confirmed);
+    }
+}

@@ -1,0 +1,155 @@
+//! The model of heartbeats, liveness queries, leases and pings.
+//!
+//! The process of every term is a replica for as long as it lives, whether it leads or not.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cep_core::heartbeats::{HeartbeatTable, LEASE_TIMEOUT};
+use cep_core::worker::PathError;
+use cep_layout::NodeId;
+use cep_messages::liveness::{LivenessQuery, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat};
+use cep_messages::pull::ProbeReply;
+use cep_messages::session::{FromScheduler, ToScheduler};
+
+use super::host::find_host;
+use super::network::{ConnectionId, Message, ProcessId, Timer};
+use super::world::World;
+
+struct Replica {
+    heartbeats: HeartbeatTable,
+    /// The time of the last message on each session connection, and its holder.
+    leases: BTreeMap<ConnectionId, (Duration, Option<NodeId>)>,
+}
+
+#[derive(Default)]
+pub struct Liveness {
+    replicas: BTreeMap<ProcessId, Replica>,
+    /// The connection of each peer to each replica.
+    links: BTreeMap<(ProcessId, ProcessId), ConnectionId>,
+    pings: BTreeMap<ConnectionId, SocketAddr>,
+}
+
+impl World {
+    pub fn start_replica(&mut self, process: ProcessId) {
+        let replica = Replica {
+            heartbeats: HeartbeatTable::new(self.network.now),
+            leases: BTreeMap::new(),
+        };
+        self.liveness.replicas.insert(process, replica);
+        self.network
+            .set_timer(process, Timer::Session, self.network.now);
+    }
+
+    /// Ticks the table of a replica, and returns the sessions whose leases have expired.
+    pub fn tick_replica(&mut self, process: ProcessId) -> Vec<ConnectionId> {
+        let now = self.network.now;
+        self.network
+            .set_timer(process, Timer::Session, now + NODE_HEARTBEAT_INTERVAL);
+        let Replica { heartbeats, leases } = self.get_replica(process);
+        heartbeats.handle_tick(now);
+        let expired = leases.extract_if(.., |_, &mut (heard_at, node)| {
+            now >= heard_at + LEASE_TIMEOUT && heartbeats.is_lease_expired(now, node)
+        });
+        expired.map(|(connection, _)| connection).collect()
+    }
+
+    /// Handles a message of `sender` that needs no leader, or else renews the lease and returns it.
+    pub fn handle_replica_input(
+        &mut self,
+        process: ProcessId,
+        connection: ConnectionId,
+        message: ToScheduler,
+    ) -> Option<ToScheduler> {
+        let (now, sender) = (self.network.now, self.network.get_client(connection));
+        let host = self.network.get_host(sender);
+        let is_holder = host < self.holder_count && self.hosts[host].process == sender;
+        let replica = self.get_replica(process);
+        match message {
+            ToScheduler::NodeHeartbeat(heartbeat) => {
+                replica.heartbeats.handle_heartbeat(now, heartbeat)
+            }
+            ToScheduler::QueryLiveness(query) => {
+                let reply = FromScheduler::Liveness(replica.heartbeats.answer_query(now, &query));
+                self.network
+                    .send(connection, process, Message::FromScheduler(reply));
+            }
+            message => {
+                let node = is_holder.then_some(NodeId(host as u64));
+                replica.leases.insert(connection, (now, node));
+                return Some(message);
+            }
+        }
+        None
+    }
+
+    pub fn send_heartbeats(&mut self, process: ProcessId) {
+        let (now, host) = (self.network.now, self.network.get_host(process));
+        let heartbeat = NodeHeartbeat {
+            node: NodeId(host as u64),
+            // All clocks are equal here, so the replicas need not answer with theirs.
+            sent_at: Some(now),
+            is_saturated: !self.hosts[host].send_queue.is_empty(),
+        };
+        self.send_to_replicas(process, &ToScheduler::NodeHeartbeat(heartbeat));
+        self.network
+            .set_timer(process, Timer::Heartbeat, now + NODE_HEARTBEAT_INTERVAL);
+    }
+
+    pub fn query_liveness(&mut self, process: ProcessId, query: LivenessQuery) {
+        self.send_to_replicas(process, &ToScheduler::QueryLiveness(query));
+    }
+
+    fn send_to_replicas(&mut self, process: ProcessId, message: &ToScheduler) {
+        let Liveness {
+            replicas, links, ..
+        } = &mut self.liveness;
+        for &replica in replicas.keys() {
+            if self.network.is_alive(replica) {
+                let link = links.entry((process, replica));
+                let connection =
+                    *link.or_insert_with(|| self.network.connect_plain(process, replica));
+                self.network
+                    .send(connection, process, Message::ToScheduler(message.clone()));
+            }
+        }
+    }
+
+    pub fn start_ping(&mut self, process: ProcessId, address: SocketAddr) {
+        let server = self.hosts[find_host(address)].process;
+        let connection = self.network.connect_plain(process, server);
+        self.liveness.pings.insert(connection, address);
+        self.network.send(connection, process, Message::Ping);
+    }
+
+    pub fn answer_ping(&mut self, process: ProcessId, connection: ConnectionId) {
+        let host = self.network.get_host(process);
+        let node = (host < self.holder_count).then_some(NodeId(host as u64));
+        self.network
+            .send(connection, process, Message::PingReply(ProbeReply { node }));
+    }
+
+    /// Forgets `connection` if it is a link to a replica, or ends it with `result` if it is a ping.
+    pub fn end_liveness_connection(
+        &mut self,
+        process: ProcessId,
+        connection: ConnectionId,
+        result: Result<ProbeReply, PathError>,
+    ) {
+        self.liveness.links.retain(|_, link| *link != connection);
+        if self.network.get_client(connection) == process
+            && let Some(address) = self.liveness.pings.remove(&connection)
+        {
+            let now = self.network.now;
+            self.get_receiver(process)
+                .worker
+                .handle_ping_result(now, address, result);
+        }
+    }
+
+    fn get_replica(&mut self, process: ProcessId) -> &mut Replica {
+        let replica = self.liveness.replicas.get_mut(&process);
+        replica.expect("the process of every term is a replica")
+    }
+}
