@@ -39,5 +39,6 @@ with open(os.environ["CEP_OUTPUT"], "rb") as band:
 # analysis runs, cep relays this band to other tasks.
 exec cep get "$version" "$file" \
     --range "$((first_row * row_bytes)):$(((end_row - first_row) * row_bytes)):$level_bytes:$depth_count" \
-    --output "band-$task.bin" --wait-for-version --timeout 2h --upload-limit 100MB \
+    --output "band-$task.bin" --wait-for-version --wait-for-holders 10m --timeout 2h \
+    --upload-limit 100MB \
     -- python3 -c "$analysis"

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cep_layout::NodeId;
 use cep_messages::liveness::{
-    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+    HeartbeatAges, LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
 };
 use cep_messages::session::IDLE_TIMEOUT;
 use rustc_hash::FxHashMap;
@@ -21,7 +21,8 @@ const OVERDUE_AGE: Duration = NODE_HEARTBEAT_INTERVAL.saturating_mul(2);
 
 #[derive(Default)]
 struct Entry {
-    heard_at: Duration,
+    sent_at: Duration,
+    received_at: Duration,
     is_saturated: bool,
 }
 
@@ -46,8 +47,8 @@ impl HeartbeatTable {
             return;
         };
         let entry = self.entries.entry(heartbeat.node).or_default();
-        entry.heard_at = entry.heard_at.max(sent_at.min(now));
-        entry.is_saturated = heartbeat.is_saturated;
+        (entry.sent_at, entry.received_at) = (entry.sent_at.max(sent_at.min(now)), now);
+        entry.is_saturated = heartbeat.is_saturated || now >= sent_at + OVERDUE_AGE;
     }
 
     /// Must be called every [`NODE_HEARTBEAT_INTERVAL`]. A later call shows that this replica was
@@ -56,14 +57,15 @@ impl HeartbeatTable {
         self.healthy_since = now - self.get_healthy_duration(now);
         self.ticked_at = now;
         self.entries
-            .retain(|_, entry| now < entry.heard_at + IDLE_TIMEOUT);
+            .retain(|_, entry| now < entry.received_at + IDLE_TIMEOUT);
     }
 
     /// Returns whether a session that has been silent for [`LEASE_TIMEOUT`] loses its lease. That of
     /// the holder `node` lasts while its heartbeats arrive.
     pub fn is_lease_expired(&self, now: Duration, node: Option<NodeId>) -> bool {
         let age = node.and_then(|node| self.get_age(now, node));
-        self.get_healthy_duration(now) >= OVERDUE_AGE && age.is_none_or(|age| age >= LEASE_TIMEOUT)
+        self.get_healthy_duration(now) >= OVERDUE_AGE
+            && age.is_none_or(|age| age.received >= LEASE_TIMEOUT)
     }
 
     /// Answers `query`, whose `watched_nodes` must be the whole list.
@@ -71,7 +73,7 @@ impl HeartbeatTable {
         let (mut heartbeat_age, mut late_nodes) = (Duration::ZERO, Vec::new());
         for &node in &query.watched_nodes {
             match self.get_age(now, node) {
-                Some(age) if age < OVERDUE_AGE => heartbeat_age = heartbeat_age.max(age),
+                Some(age) if age.sent < OVERDUE_AGE => heartbeat_age = heartbeat_age.max(age.sent),
                 age => late_nodes.push((node, age)),
             }
         }
@@ -87,8 +89,11 @@ impl HeartbeatTable {
         }
     }
 
-    fn get_age(&self, now: Duration, node: NodeId) -> Option<Duration> {
-        Some(now.saturating_sub(self.entries.get(&node)?.heard_at))
+    fn get_age(&self, now: Duration, node: NodeId) -> Option<HeartbeatAges> {
+        self.entries.get(&node).map(|entry| HeartbeatAges {
+            sent: now.saturating_sub(entry.sent_at),
+            received: now.saturating_sub(entry.received_at),
+        })
     }
 
     fn get_healthy_duration(&self, now: Duration) -> Duration {
@@ -127,7 +132,11 @@ mod tests {
             table.handle_heartbeat(Duration::from_secs(10), create_heartbeat(node, time_s));
         }
         let reply = get_reply(&table, 10);
-        let expected = [(NodeId(1), Some(Duration::from_secs(6))), (NodeId(3), None)];
+        let (sent, received) = (Duration::from_secs(6), Duration::ZERO);
+        let expected = [
+            (NodeId(1), Some(HeartbeatAges { sent, received })),
+            (NodeId(3), None),
+        ];
         assert_eq!(reply.late_nodes, expected);
         assert_eq!(reply.heartbeat_age, Duration::from_secs(1));
         assert_eq!(reply.saturated_nodes, [NodeId(2)]);

@@ -43,10 +43,17 @@ pub struct LivenessReply {
     pub watched_count: usize,
     /// The highest age of the last heartbeat of a watched node that is not in `late_nodes`.
     pub heartbeat_age: Duration,
-    /// The nodes whose heartbeats are overdue, with the age of the last one if there was any.
-    pub late_nodes: Vec<(NodeId, Option<Duration>)>,
+    /// The nodes whose heartbeats are overdue, with the ages of the last one if there was any.
+    pub late_nodes: Vec<(NodeId, Option<HeartbeatAges>)>,
     /// Those of the query's `failed_nodes` whose links are saturated.
     pub saturated_nodes: Vec<NodeId>,
     /// The time for which the replica has been running with timely timers.
     pub healthy_duration: Duration,
+}
+
+/// The time since a heartbeat was sent, and since it arrived. Congestion separates them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatAges {
+    pub sent: Duration,
+    pub received: Duration,
 }

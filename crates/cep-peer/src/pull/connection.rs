@@ -213,7 +213,7 @@ fn handle_message(
         FromSource::Holdings(holdings) => {
             receiver.update(|worker, now| worker.handle_holdings(now, address, &holdings));
         }
-        FromSource::Deferred { .. } | FromSource::Busy { .. } | FromSource::Holdings(_) => {
+        FromSource::Deferred { .. } | FromSource::Busy { .. } => {
             return Err(MalformedResponse.into());
         }
     }

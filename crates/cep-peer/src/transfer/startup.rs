@@ -40,7 +40,7 @@ enum Opened {
     Store(ResolvedQuery, Arc<WorkerStore>),
     /// An acknowledged request, with the records that an earlier run has stored.
     ResumedOffline(ResolvedQuery, Arc<WorkerStore>),
-    VerifiedOffline(Started),
+    VerifiedOffline(Box<Started>),
 }
 
 pub(super) async fn start(
@@ -54,7 +54,7 @@ pub(super) async fn start(
         match open_store(&startup_client, &endpoint.identity().name, request).await? {
             Opened::Store(query, store) => (query, store, true),
             Opened::ResumedOffline(query, store) => (query, store, false),
-            Opened::VerifiedOffline(started) => return Ok(started),
+            Opened::VerifiedOffline(started) => return Ok(*started),
         };
     let layout = query.layout.clone();
     let request_id = store.get_request_id();
@@ -147,7 +147,7 @@ async fn open_store(
                 let store = started.store.clone();
                 run_blocking(move || store.write_index()).await?;
             }
-            return Ok(Opened::VerifiedOffline(started));
+            return Ok(Opened::VerifiedOffline(Box::new(started)));
         }
         (Err(error), None) if error.kind() == ErrorKind::Retry => acknowledged.ok_or(error)?,
         (result, _) => result?,

@@ -27,7 +27,8 @@ impl World {
         };
         self.open_session(process, Registration::Holder(registration));
         self.step_holder(process);
-        self.send_heartbeats(process);
+        self.network
+            .set_timer(process, Timer::Heartbeat, self.network.now);
     }
 
     pub fn announce_holdings(&mut self, process: ProcessId) {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
+use cep_messages::liveness::HeartbeatAges;
 use rustc_hash::FxBuildHasher;
 
 use super::negative_replies::NegativeReplies;
@@ -53,6 +54,7 @@ pub(super) struct Holder {
     pub next_query_at: Duration,
     path: PathState,
     evidence_at: Duration,
+    /// When a heartbeat last arrived at any replica.
     heartbeat_at: Duration,
     saturated_at: Option<Duration>,
     /// The probes and the connection errors since the last evidence.
@@ -84,13 +86,21 @@ impl Holder {
         }
     }
 
-    pub fn handle_heartbeat(&mut self, now: Duration, heard_at: Duration, is_saturated: bool) {
-        self.heartbeat_at = self.heartbeat_at.max(heard_at);
+    /// Records a heartbeat that had the `ages` at `query_at` or later.
+    pub fn handle_heartbeat(
+        &mut self,
+        now: Duration,
+        query_at: Duration,
+        ages: HeartbeatAges,
+        is_saturated: bool,
+    ) {
+        let received_at = query_at.saturating_sub(ages.received);
+        self.heartbeat_at = self.heartbeat_at.max(received_at);
         if is_saturated {
-            self.saturated_at = self.saturated_at.max(Some(heard_at));
+            self.saturated_at = self.saturated_at.max(Some(received_at));
         }
         if self.path == PathState::Open {
-            self.add_evidence(now, heard_at);
+            self.add_evidence(now, query_at.saturating_sub(ages.sent));
         }
     }
 

@@ -21,7 +21,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
-use cep_messages::liveness::LivenessReply;
+use cep_messages::liveness::{HeartbeatAges, LivenessReply};
 
 use super::coverage::Coverage;
 use holder::Holder;
@@ -150,14 +150,17 @@ impl Availability {
             self.observed_at = self.observed_at.max(sent_at);
         }
         let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
+        let timely = HeartbeatAges {
+            sent: reply.heartbeat_age,
+            received: reply.heartbeat_age,
+        };
         for node in self.watched_nodes.iter().take(reply.watched_count) {
             let age = late_nodes.get(node).copied();
-            if let (Some(age), Some(holder)) = (
-                age.unwrap_or(Some(reply.heartbeat_age)),
-                self.holders.get_mut(node),
-            ) {
+            if let (Some(age), Some(holder)) =
+                (age.unwrap_or(Some(timely)), self.holders.get_mut(node))
+            {
                 let is_saturated = reply.saturated_nodes.contains(node);
-                holder.handle_heartbeat(now, sent_at.saturating_sub(age), is_saturated);
+                holder.handle_heartbeat(now, sent_at, age, is_saturated);
             }
         }
     }
