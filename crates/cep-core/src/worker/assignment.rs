@@ -147,10 +147,12 @@ impl ActiveAssignment {
             .any(|assigned| !assigned.pending.is_empty())
     }
 
-    /// Also waits for the pulls of other assignments within its cells, so that the leader does
+    /// One of the leader also waits for the pulls of other assignments within its cells, so that the leader does
     /// not reassign cells that are about to complete.
     pub fn has_ended(&self, coverage: &Coverage) -> bool {
-        self.pull_count == 0 && !self.has_pending() && !coverage.has_in_flight(&self.positions)
+        self.pull_count == 0
+            && !self.has_pending()
+            && (self.message.is_none() || !coverage.has_in_flight(&self.positions))
     }
 
     pub fn revoke(&mut self, positions: &RangeSet) {

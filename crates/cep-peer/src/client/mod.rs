@@ -190,11 +190,11 @@ impl Client {
             peer: self.0.peer.clone(),
         };
         let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
+        let mut previous = Summary::default();
         loop {
-            let event = transfer.next_event().await;
-            event.log_stall();
-            if matches!(event, TransferEvent::Finished(_)) {
-                break;
+            match transfer.next_event().await {
+                TransferEvent::Finished(_) => break,
+                event => previous = event.log_warning(&previous),
             }
         }
         let summary = transfer.shutdown().await;

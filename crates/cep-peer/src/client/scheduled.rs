@@ -234,8 +234,7 @@ impl Submitter {
         loop {
             let event = transfer.next_event().await;
             let is_finished = matches!(event, TransferEvent::Finished(_));
-            event.log_stall();
-            let summary = event.into_summary();
+            let summary = event.log_warning(&previous);
             self.record_traffic(&previous, &summary);
             unavailable_at = (!summary.unavailable.is_empty())
                 .then(|| unavailable_at.unwrap_or_else(Instant::now));

@@ -22,14 +22,30 @@ pub enum TransferEvent {
 }
 
 impl TransferEvent {
-    /// Logs the event if it is a stall, for a caller that has no other means to show one.
-    pub(crate) fn log_stall(&self) {
-        if let Self::Stalled(_, stall) = self {
-            tracing::warn!("{stall}");
+    /// Returns the warning for a user who sees no events, given the summary of the previous one. A
+    /// report that only shrinks causes none.
+    pub fn describe_warning(&self, previous: &Summary) -> Option<String> {
+        match self {
+            Self::Stalled(_, stall) => Some(stall.to_string()),
+            Self::Unavailable(Summary { unavailable, .. }) => {
+                let (byte_count, holders) =
+                    (unavailable.count_bytes(), unavailable.describe_holders());
+                (byte_count > previous.unavailable.count_bytes())
+                    .then(|| format!("{byte_count} bytes are unavailable ({holders})"))
+            }
+            _ => None,
         }
     }
 
-    pub(crate) fn into_summary(self) -> Summary {
+    /// Returns the summary of the event, after logging its warning.
+    pub(crate) fn log_warning(self, previous: &Summary) -> Summary {
+        if let Some(warning) = self.describe_warning(previous) {
+            tracing::warn!("{warning}");
+        }
+        self.into_summary()
+    }
+
+    fn into_summary(self) -> Summary {
         match self {
             Self::Acknowledged(summary)
             | Self::Progress(summary)

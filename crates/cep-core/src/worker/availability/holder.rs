@@ -227,7 +227,7 @@ impl Holder {
     pub fn count_failed_probes(&self, now: Duration) -> u32 {
         let is_pending = self
             .probed_at
-            .is_some_and(|time| now < time + PROBE_TIMEOUT);
+            .is_some_and(|time| now < time + PROBE_TIMEOUT && self.error_at < time);
         self.probe_count.saturating_sub(is_pending.into())
     }
 

@@ -112,10 +112,12 @@ async fn download(
         Transfer::start(&config, arguments.build_request(query, output, peer))
     });
     loop {
-        match transfer.next_event().await {
+        let event = transfer.next_event().await;
+        reporter.print_warning(&event);
+        match event {
             TransferEvent::Acknowledged(summary) => reporter.print_acknowledgement(summary),
             TransferEvent::Progress(summary) => reporter.print_progress(summary),
-            TransferEvent::Unavailable(summary) => reporter.print_unavailable(&summary),
+            TransferEvent::Unavailable(summary) => reporter.print_unavailable(summary),
             TransferEvent::Stalled(summary, stall) => reporter.print_stall(&summary, &stall),
             TransferEvent::Finished(summary) => return Ok(summary),
         }

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use cep_peer::{Error, Stall, Summary, UnavailableRange, UnavailableRanges};
+use cep_peer::{Error, Stall, Summary, TransferEvent, UnavailableRange, UnavailableRanges};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -75,7 +75,11 @@ impl Reporter {
         if self.bar.is_none() {
             json::print_event("acknowledged", &summary);
         }
-        // This is no progress line, so it does not postpone the next one.
+        self.set_latest(summary);
+    }
+
+    /// Stores the `summary` of a line that is no progress line, and so does not postpone the next one.
+    fn set_latest(&self, summary: Summary) {
         self.latest.send_if_modified(|latest| {
             *latest = summary;
             false
@@ -95,27 +99,26 @@ impl Reporter {
         self.latest.send_replace(summary);
     }
 
-    pub fn print_unavailable(&self, summary: &Summary) {
-        if self.bar.is_none() {
-            json::print_event("unavailable", summary);
-        } else if summary.unavailable.is_empty() {
-            self.print_notice("all ranges are available again");
-        } else {
-            let (byte_count, holders) = (
-                summary.unavailable.count_bytes(),
-                summary.unavailable.describe_holders(),
-            );
-            self.print_notice(format_args!(
-                "warning: {byte_count} bytes are unavailable ({holders})"
-            ));
+    /// Prints the text form of a stall or a report.
+    pub fn print_warning(&self, event: &TransferEvent) {
+        let warning = event.describe_warning(&self.latest.borrow());
+        if let Some(warning) = warning.filter(|_| self.bar.is_some()) {
+            self.print_notice(format_args!("warning: {warning}"));
         }
     }
 
+    pub fn print_unavailable(&self, summary: Summary) {
+        if self.bar.is_none() {
+            json::print_event("unavailable", &summary);
+        } else if summary.unavailable.is_empty() {
+            self.print_notice("all ranges are available again");
+        }
+        self.set_latest(summary);
+    }
+
     pub fn print_stall(&self, summary: &Summary, stall: &Stall) {
-        match self.bar {
-            Some(_) => self.print_notice(format_args!("warning: {stall}")),
-            None if is_stdout_writable() => json::print_stall(summary, stall),
-            None => {}
+        if self.bar.is_none() && is_stdout_writable() {
+            json::print_stall(summary, stall);
         }
     }
 
