@@ -1,5 +1,7 @@
 # When a worker reports a range as unavailable
 
+This is the detector up to commit 76973b8. `failure-detector.md` describes its replacement.
+
 ## Problem
 
 A range must be reported within 30 s, and never while it has a reachable source. The leader cannot

@@ -1,0 +1,58 @@
+# Replacing the failure detector
+
+## Problem
+
+The detector of `unavailability.md` had grown by one rule per late report. It still took slow holders for dead ones: a
+hard disk, a holder short of CPU time or a congested link ended requests with status 3. Its recovery also cost more than
+normal operation, so an overloaded cluster stayed overloaded. With CPU costs and limited links in the fault simulator,
+509 of 1,400 overload seeds failed (`fault-simulation.md`).
+
+## Choice
+
+Three questions, each with one source of evidence; `docs/architecture.md` has the invariants. Claims, crowded holders,
+turns, samples, both keep-alives, starvation pulls and the node-wide "blocked" flag are gone.
+
+| Lines without tests; constants of type `Duration` | 76973b8 | Now |
+|---|---|---|
+| The decision: `worker/availability/` | 1,117; 26 | 870; 5 |
+| With the supervision of sources, the leader's part and the stall report | 2,181; 40 | 1,616; 14 |
+
+The first row missed the estimate of 550 lines. The second counts the old claims, handshake delays and disk timeouts,
+and the new heartbeat table and late pulls, but no driver code.
+
+## Where the design changed
+
+| Design | Built | Why |
+|---|---|---|
+| A probe's phase is random within 8 s | Within 4 s, and a refused probe has failed at once | 27 s, plus the check interval and the announcement, left no slack below 28 s |
+| A negative reply is reported after 20 s | When it is repeated after 12 s, or at once after an outage of 20 s | Without a leader the first read comes after 8 s, and a blocked file needs 5 s more |
+| A stalled relay says nothing about holders | A *kernel timeout* at any source makes each holder answer one ping | Behind a partition, the leader offers holders one by one. A slow or killed relay causes no ping |
+| TCP keep-alive on data connections | Only during the handshake; at most 5 unanswered probes afterwards | 6,000 workers with 64 connections each would send 190,000 packets per second (computed) |
+| A replica that hears other peers confirms | A replica whose own timers were timely for 12 s | A cluster with one holder has no other heartbeats |
+| The holder list is fetched every 5 s | Every 8 s, and only if the leader has a holder that the worker lacks | The leader's list of lost cells already tells when a fetch is useless |
+| Direct pulls from every holder | From 8 at a time, at the lowest priority, with a request for their holdings | The holdings replace the samples, and also find damage inside a segment |
+
+## Moving work without closing the connection
+
+| Option | Result |
+|---|---|
+| Close the connection when another source takes the work | Not built. Two slow replicas would abort each other's handshakes forever |
+| Keep the pull, and drop its response if another source has been asked | Not built. With both sources 2.5 to 5 s late, every response is dropped |
+| Let the store ignore duplicates | Not built. Every byte counter would need it too |
+| The first response wins, and a source with a late pull gets no other | Chosen. A unit test alternates between two sources that are 2 to 40 s late |
+
+## What was wrong at first
+
+The first version failed 29 of 30,000 simulator seeds, and 8 of 200 in `holder-link`.
+
+| Fault | Fix |
+|---|---|
+| A paused replica read old heartbeats from its socket, and took them for fresh ones. Reports were over 30 s late | A replica answers with its clock, and each heartbeat carries its time of sending on that clock |
+| With that alone, 126 of 200 `holder-link` seeds ended as unavailable: heartbeats were 20 s late, so the replica confirmed the report | Only the time of sending is evidence, but any arrival prevents a confirmation |
+| After a restart, a holder with a queue of over 10 s stayed reported, because only a block cleared the failed pull | A probe's reply behind a pull counts too: a dropped response would hold it up. Another failure discards that evidence |
+| Probes and requests for holdings were repeated without a reply, and filled a link of 10 kB/s | At most 5 are unanswered per source |
+| A failed holder missed its next probe while relays had pulls within the same cells | A direct pull ends without waiting for other sources |
+
+After these, 60,000 seeds had no violation. In `holder-link`, 5 of 200 seeds still made no progress for 120 s: the
+model's unbounded queue of 10 to 50 kB/s held responses whose leaves relays had delivered meanwhile. None ended as
+unavailable.
