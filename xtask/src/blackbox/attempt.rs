@@ -209,6 +209,11 @@ impl Attempt<'_> {
         self.progress.lock().state.as_deref() == Some("complete")
     }
 
+    /// Returns the process ID, which is valid until a method waits for the exit or sends a signal.
+    pub fn get_process_id(&self) -> u32 {
+        self.process.0.id()
+    }
+
     /// Sends `signal` to the process.
     pub fn send_signal(&mut self, signal: Signal) {
         self.process.send_signal(signal);

@@ -17,6 +17,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::environment::{Environment, SmallDisk};
+use super::overload::{LONG_STOP_DURATION, starve_process};
 use super::placement::build_versions;
 use crate::blackbox::cli::{Cli, retry_operation};
 use crate::blackbox::dataset::Version;
@@ -305,6 +306,23 @@ impl<'a> Cluster<'a> {
                 action()
             }
         }
+    }
+
+    /// Limits `service` to `core_fraction` of a core while `action` runs.
+    pub fn starve_service(
+        &self,
+        service: &Service,
+        role: &str,
+        core_fraction: f64,
+        action: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let process_id = service.get_process_id().context("the service is stopped")?;
+        let _fault = self.begin_fault(
+            &format!("{role}_starved"),
+            &service.host,
+            Effect::Overloaded,
+        );
+        starve_process(process_id, core_fraction, LONG_STOP_DURATION, action)
     }
 
     /// Returns one of `services` whose disk can be filled. Without namespaces there is none.

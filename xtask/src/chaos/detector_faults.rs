@@ -18,7 +18,7 @@ use super::cluster::{Cluster, Disruption};
 use super::environment::block_reads;
 use super::holder_faults::get_file_path;
 use super::load::{ANSWER_TIMEOUT, create_request, repeat_attempt, run_request};
-use super::overload::{delay_reads, run_competing_flows, starve_process};
+use super::overload::{delay_reads, run_competing_flows};
 use super::python::{IN_MEMORY_METHODS, Reader};
 use super::scheduler_faults::{disrupt_all, list_replicas, run_exclusively};
 use super::version_faults::{create_version, publish_and_seal, run_removal};
@@ -290,7 +290,6 @@ fn block_one_file(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
 fn starve_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const VERSION_BYTES: u64 = 2_000_000;
     const REQUEST_BYTES: u64 = 500_000;
-    const MAX_STOP_DURATION: Duration = Duration::from_secs(3);
     let holder = &cluster.lone_holder;
     let core_fraction = rng.random_range(0.0005..0.003);
     run_with_version(cluster, VERSION_BYTES, rng, |version, rng| {
@@ -299,11 +298,8 @@ fn starve_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
             Job::new(cluster, version, &[offset, REQUEST_BYTES])
         };
         let overlapping_jobs: Vec<_> = (0..64).map(create_job).collect();
-        let process_id = holder.get_process_id().context("the holder is stopped")?;
         run_jobs(cluster, rng, |jobs| {
-            let kind = "holder_starved_with_64_workers";
-            let _fault = cluster.begin_fault(kind, &holder.host, Effect::Overloaded);
-            starve_process(process_id, core_fraction, MAX_STOP_DURATION, || {
+            cluster.starve_service(holder, "holder_of_64_workers", core_fraction, || {
                 jobs.run_during_fault(overlapping_jobs)
             })
         })

@@ -13,9 +13,11 @@ use rand::seq::IndexedRandom;
 use super::cluster::{Cluster, Disruption};
 use super::damage::Damage;
 use super::environment::block_reads;
+use super::overload::{choose_core_fraction, run_competing_flows};
 use super::placement::HOT_REGION;
 use super::{Episode, choose_weighted, replica_loss, scheduler_faults, version_faults};
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version, flip_byte};
+use crate::blackbox::network::Direction;
 use crate::blackbox::record::{ActiveFault, Effect};
 use crate::blackbox::service::{Service, wait_until};
 
@@ -23,6 +25,7 @@ use crate::blackbox::service::{Service, wait_until};
 const GROUP_BYTES: u64 = 16_384;
 const LONG_PROBABILITY: f64 = 0.2;
 const SLOW_UPLOAD_LIMIT: &str = "60kB";
+const UPLINK_BYTES_PER_S: u64 = 4_000_000;
 /// Control traffic alone stays far below this within seconds.
 const MIN_STAGED_BYTES: f64 = 300_000.0;
 const DISRUPTIONS: [(u32, Disruption); 4] = [
@@ -31,7 +34,7 @@ const DISRUPTIONS: [(u32, Disruption); 4] = [
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 16] = [
+const EPISODES: [(u32, Episode); 18] = [
     (12, disrupt_holder),
     (3, disrupt_hot_holders),
     (2, kill_during_election),
@@ -48,6 +51,8 @@ const EPISODES: [(u32, Episode); 16] = [
     (2, version_faults::publish_on_full_disk),
     (3, replica_loss::truncate_all_replicas),
     (1, jump_clock),
+    (2, starve_holder),
+    (2, compete_for_uplink),
 ];
 
 /// Runs one random episode.
@@ -260,6 +265,29 @@ fn slow_down_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     cluster.restart_holder(holder, Some(SLOW_UPLOAD_LIMIT))?;
     cluster.wait_during_fault(rng, 1.0)?;
     cluster.restart_holder(holder, None)
+}
+
+fn starve_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let (holder, core_fraction) = (choose_holder(cluster, rng), choose_core_fraction(rng));
+    cluster.starve_service(holder, "holder", core_fraction, || {
+        cluster.wait_during_fault(rng, 0.6)
+    })
+}
+
+/// Other TCP flows fill a link that is as fast as the holder's upload limit.
+fn compete_for_uplink(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    if !cluster.environment.can_shape_links {
+        return Ok(());
+    }
+    let (host, flow_count) = (&choose_holder(cluster, rng).host, rng.random_range(1..=32));
+    let _fault = cluster.begin_fault("holder_uplink_competing_traffic", host, Effect::Overloaded);
+    let _limit =
+        cluster
+            .get_network()?
+            .limit_rate(host, Direction::Outbound, UPLINK_BYTES_PER_S)?;
+    run_competing_flows(host, &cluster.relay_worker, flow_count, || {
+        cluster.wait_during_fault(rng, 0.6)
+    })
 }
 
 /// Starts a burst of requests, and disrupts the first holder that stages their range: one that

@@ -78,6 +78,7 @@ fn run_faulty_request(
 ) -> anyhow::Result<()> {
     let request = Request {
         allows_partial: rng.random_bool(0.25),
+        waits_for_holders: rng.random_bool(0.1),
         ..create_request(cluster, host, &version, selection)
     };
     run_request(cluster, host, version, request, |download| {

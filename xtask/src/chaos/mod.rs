@@ -22,6 +22,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use clap::ValueEnum;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -54,7 +55,7 @@ pub struct Arguments {
     /// An interpreter that has the `cep` package. If given, its clients are checked too.
     #[arg(long)]
     python: Option<PathBuf>,
-    /// The detector episodes that run beside the other faults. By default, none.
+    /// The detector episodes that run beside the other faults. By default, all in turn.
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<DetectorEpisode>,
     /// The parent of the temporary directory for datasets and outputs.
@@ -76,6 +77,10 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
     let binary = arguments
         .binary
         .map_or_else(build_binary, |path| Ok(fs::canonicalize(path)?))?;
+    let episodes = match arguments.episodes.as_slice() {
+        [] => DetectorEpisode::value_variants(),
+        episodes => episodes,
+    };
     let environment = Environment::prepare(binary, arguments.python)?;
     let data_directory =
         tempfile::TempDir::with_prefix_in("cep-chaos-", &arguments.data_directory)?;
@@ -96,7 +101,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
             &log_directory,
             arguments.duration,
         )
-        .map(|cluster| run_cluster(&cluster, seed, &arguments.episodes))
+        .map(|cluster| run_cluster(&cluster, seed, episodes))
         .with_context(|| format!("running {name}; logs are in {}", log_directory.display()))?;
         History::new(read_cluster_records(&[log_directory])?)
     };
@@ -160,14 +165,12 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [DetectorEpiso
                 load::run_bulk_request(cluster, index, rng)
             }));
         }
-        if !episodes.is_empty() {
-            // The clusters of a run start with different episodes.
-            let episode_count = Cell::new(seed as usize);
-            spawn_loop(Box::new(move |rng| {
-                let index = episode_count.replace(episode_count.get() + 1) % episodes.len();
-                detector_faults::run_episode(cluster, episodes[index], rng)
-            }));
-        }
+        // The clusters of a run start with different episodes.
+        let episode_count = Cell::new(seed as usize);
+        spawn_loop(Box::new(move |rng| {
+            let index = episode_count.replace(episode_count.get() + 1) % episodes.len();
+            detector_faults::run_episode(cluster, episodes[index], rng)
+        }));
         // An audit may fail while there is no quorum. Only the last one has to succeed.
         repeat_step(cluster, || {
             cluster.sleep(AUDIT_INTERVAL);

@@ -12,11 +12,17 @@ use nix::sys::fanotify::{Fanotify, FanotifyResponse, Response};
 use nix::sys::signal::{Signal, kill};
 use nix::time::{clock_getcpuclockid, clock_gettime};
 use nix::unistd::Pid;
+use rand::Rng;
+use rand::rngs::StdRng;
 
 use crate::blackbox::network::Host;
 
 /// A starved process runs until it has used this much CPU time, and is then stopped.
 const CPU_SLICE: Duration = Duration::from_millis(1);
+/// The longest stop of a starved worker, which must still print a line every 5 s.
+pub const SHORT_STOP_DURATION: Duration = Duration::from_millis(1500);
+/// The longest stop of a starved holder or scheduler. It is far below the limit of 30 s.
+pub const LONG_STOP_DURATION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL_MS: u8 = 50;
 
 /// Calls `step` repeatedly on another thread while `action` runs.
@@ -63,6 +69,11 @@ pub fn starve_process<T>(
         Ok(())
     };
     repeat_during(run_slice, action)
+}
+
+/// Returns a fraction of a core between 0.1% and 5%, whose logarithm is uniform.
+pub fn choose_core_fraction(rng: &mut StdRng) -> f64 {
+    0.001 * 50_f64.powf(rng.random())
 }
 
 /// Lets the reads that `group` blocks proceed one at a time, each after `get_delay()`.

@@ -6,6 +6,7 @@ Each line of standard input is a request. Its answer has the form of the last li
 
 import json
 import logging
+import re
 import sys
 import traceback
 from pathlib import Path
@@ -45,11 +46,12 @@ def answer_request(
     client: cep.Client, filesystem: CepFileSystem, request: dict[str, Any]
 ) -> dict[str, Any]:
     requested_bytes = sum(end - start for start, end in request["ranges"])
-    state, unavailable = "complete", []
+    state, unavailable, nodes = "complete", [], []
     try:
         write_output(client, filesystem, request)
     except cep.UnavailableError as error:
         state, unavailable = "unavailable", error.ranges
+        nodes = re.findall(r'"([^"]+)"', str(error).partition("holders:")[2])
     except cep.RetryError:
         state = "retry"
     except OSError:  # Notably FileNotFoundError, which Zarr would turn into fill values.
@@ -60,6 +62,7 @@ def answer_request(
         "requested_bytes": requested_bytes,
         # The client has no such count. The checker compares the length of the output instead.
         "received_bytes": requested_bytes - sum(entry.length for entry in unavailable),
+        "nodes": nodes,
         "unavailable": [entry._asdict() for entry in unavailable],
     }
 

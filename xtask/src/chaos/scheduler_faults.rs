@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 
 use super::cluster::{Cluster, Disruption, find_free_address};
 use super::damage::Damage;
+use super::overload::choose_core_fraction;
 use super::{Episode, choose_weighted};
 use crate::blackbox::cli::{retry_operation, run_command};
 use crate::blackbox::record::Effect;
@@ -23,7 +24,7 @@ const DISRUPTIONS: [(u32, Disruption); 4] = [
     (2, Disruption::Partition),
     (1, Disruption::OneWayPartition),
 ];
-const EPISODES: [(u32, Episode); 11] = [
+const EPISODES: [(u32, Episode); 12] = [
     (12, disrupt_leader),
     (4, disrupt_minority),
     (4, replace_disk),
@@ -35,6 +36,7 @@ const EPISODES: [(u32, Episode); 11] = [
     (2, fill_disk),
     (1, move_replica),
     (1, override_recovery),
+    (2, starve_replicas),
 ];
 
 /// Runs one random episode, then requires a leader and lets restarted replicas recover.
@@ -119,6 +121,25 @@ fn disrupt_minority(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
             cluster.wait_during_fault(rng, 0.1)
         },
     )
+}
+
+/// The leader, or every replica, has a fraction of a core.
+fn starve_replicas(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    fn starve_all(
+        cluster: &Cluster,
+        replicas: &[&Service],
+        rng: &mut StdRng,
+    ) -> anyhow::Result<()> {
+        let Some((first, others)) = replicas.split_first() else {
+            return cluster.wait_during_fault(rng, 0.3);
+        };
+        cluster.starve_service(first, "scheduler", choose_core_fraction(rng), || {
+            starve_all(cluster, others, rng)
+        })
+    }
+    let replicas = list_replicas(cluster, rng)?;
+    let starved_count = if rng.random() { 1 } else { replicas.len() };
+    starve_all(cluster, &replicas[..starved_count], rng)
 }
 
 /// Workers and holders still reach the leader, but the other replicas do not.

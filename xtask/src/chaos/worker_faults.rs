@@ -17,6 +17,7 @@ use super::cluster::Cluster;
 use super::damage::{Damage, list_files};
 use super::environment::SmallDisk;
 use super::load::ANSWER_TIMEOUT;
+use super::overload::{SHORT_STOP_DURATION, choose_core_fraction, starve_process};
 use crate::blackbox::attempt::{Attempt, Download};
 use crate::blackbox::cli::run_command;
 use crate::blackbox::dataset::flip_byte;
@@ -57,7 +58,7 @@ pub struct FaultyWorker<'a> {
 }
 
 impl<'a> FaultyWorker<'a> {
-    const SCENARIOS: [(u32, Scenario<'a>); 14] = [
+    const SCENARIOS: [(u32, Scenario<'a>); 15] = [
         (45, Self::run_without_fault),
         (18, Self::kill_at_random_time),
         (5, Self::kill_before_rename),
@@ -72,6 +73,7 @@ impl<'a> FaultyWorker<'a> {
         (6, Self::fill_disk),
         (3, Self::start_second_process),
         (2, Self::jump_clock),
+        (3, Self::starve_worker),
     ];
 
     /// Returns a runner for `download`.
@@ -249,6 +251,21 @@ impl<'a> FaultyWorker<'a> {
         self.finish_attempt(attempt)
     }
 
+    fn starve_worker(&mut self) -> anyhow::Result<bool> {
+        let attempt = self.start_and_wait()?;
+        let (process_id, core_fraction) =
+            (attempt.get_process_id(), choose_core_fraction(self.rng));
+        let fault =
+            self.cluster
+                .begin_fault("worker_starved", &self.download.host, Effect::Overloaded);
+        starve_process(process_id, core_fraction, SHORT_STOP_DURATION, || {
+            self.wait_during_fault(&attempt, 0.5);
+            Ok(())
+        })?;
+        drop(fault);
+        self.finish_attempt(attempt)
+    }
+
     /// Cuts the worker off from every host, or from one holder only.
     fn partition_worker(&mut self) -> anyhow::Result<bool> {
         let attempt = self.start_and_wait()?;
@@ -268,7 +285,7 @@ impl<'a> FaultyWorker<'a> {
             let _fault = self.cluster.begin_fault(kind, &self.download.host, effect);
             let _rules =
                 network.partition_host(&self.download.host, holder.map(|holder| &holder.host))?;
-            self.wait_during_partition(&attempt, 0.25);
+            self.wait_during_fault(&attempt, 0.25);
         }
         self.finish_attempt(attempt)
     }
@@ -293,13 +310,13 @@ impl<'a> FaultyWorker<'a> {
                 .iter()
                 .map(|peer| network.partition_host(host, Some(peer)))
                 .collect::<anyhow::Result<_>>()?;
-            self.wait_during_partition(&attempt, 0.75);
+            self.wait_during_fault(&attempt, 0.75);
         }
         self.finish_attempt(attempt)
     }
 
     /// Waits for seconds, or with `long_probability` until a report is overdue.
-    fn wait_during_partition(&mut self, attempt: &Attempt, long_probability: f64) {
+    fn wait_during_fault(&mut self, attempt: &Attempt, long_probability: f64) {
         let duration_s = if self.rng.random_bool(long_probability) {
             40.0
         } else {

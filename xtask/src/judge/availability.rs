@@ -26,6 +26,7 @@ pub fn check_reports(history: &History, request: &RequestHistory, verdict: &mut 
             };
             verdict.add_count("unavailability_reports", 1);
             report.check_justification(line, &reported, verdict);
+            report.check_nodes(line, &reported, verdict);
             report.check_delay(&subtract_ranges(&reported, &earlier), verdict);
             earlier.extend(reported);
         }
@@ -58,6 +59,32 @@ impl Report<'_> {
             let kind = line.state.as_ref().map_or("report", |_| "final report");
             let description = format!("{kind} at {:.1}: {error}", self.time_s);
             verdict.add_violation(Promise::NoFalseReport, subject, description);
+        }
+    }
+
+    /// The report must name a holder of each `reported` byte, and no node that holds none of them.
+    fn check_nodes(&self, line: &Line, reported: &Ranges, verdict: &mut Verdict) {
+        let names = line.nodes.as_deref().unwrap_or_default();
+        let (mut unnamed, mut has_other_node) =
+            (intersect_ranges(reported, &self.request.requested), false);
+        for name in names {
+            let source = self.sources.by_holder.get(name.as_str());
+            let stored = source.map_or_else(Ranges::new, |source| {
+                intersect_ranges(&source.stored, reported)
+            });
+            has_other_node |= stored.is_empty();
+            unnamed = subtract_ranges(&unnamed, &stored);
+        }
+        if has_other_node || !unnamed.is_empty() {
+            let description = format!(
+                "the report at {:.1} has nodes {names:?}, which are not its holders",
+                self.time_s
+            );
+            verdict.add_violation(
+                Promise::Interface,
+                self.request.describe_attempt(self.attempt),
+                description,
+            );
         }
     }
 

@@ -62,6 +62,10 @@ pub fn check_answers(history: &History, request: &RequestHistory, verdict: &mut 
         }
         if attempt.get_state() == Some("retry") && attempt.exit != Some(Exit::Killed) {
             verdict.add_count("retry_answers", 1);
+            if is_resumable(history, request, attempt) {
+                let description = "state retry, although an earlier attempt was acknowledged";
+                verdict.add_violation(Promise::DurableRequests, &subject, description);
+            }
             let quorum_s = measure_quorum_duration(history, request, attempt);
             if quorum_s > ACKNOWLEDGEMENT_LIMIT_S && !may_give_up(history, request, attempt) {
                 let description =
@@ -78,6 +82,24 @@ pub fn check_answers(history: &History, request: &RequestHistory, verdict: &mut 
         let description = format!("never completed; the last state is {last_state:?}");
         verdict.add_violation(Promise::DurableRequests, request, description);
     }
+}
+
+/// Returns whether `attempt` has the stored state of an acknowledged request, and so needs no leader.
+fn is_resumable(history: &History, request: &RequestHistory, attempt: &AttemptHistory) -> bool {
+    let acknowledgements = request
+        .attempts
+        .iter()
+        .filter_map(AttemptHistory::get_acknowledgement);
+    let mut times_s = acknowledgements.map(|(time_s, _)| *time_s);
+    times_s
+        .rfind(|time_s| *time_s < attempt.lifetime.start)
+        .is_some_and(|time_s| {
+            let (request, interval) = (&request.request, time_s..attempt.lifetime.end);
+            let has_fault = |target, effect| history.faults.has_fault(target, &effect, &interval);
+            !has_fault(&request.name, Effect::StateDamaged)
+                && !has_fault(&request.name, Effect::OutputDamaged)
+                && !has_fault(&request.version, Effect::Removed)
+        })
 }
 
 /// An in-memory read answers `retry` if it cannot confirm a report.

@@ -5,7 +5,7 @@ use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::{Loss, REPORT_LIMIT_S, Severity, Sources};
 use super::{Promise, Verdict};
 use crate::blackbox::ranges::{Ranges, count_bytes, subtract_ranges};
-use crate::blackbox::record::{Client, Effect, Line};
+use crate::blackbox::record::{Client, Line};
 
 /// A running worker must gain durable bytes, have an open report or print `stalled` every 30 s.
 pub fn check_stalls(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
@@ -55,8 +55,7 @@ impl StallCheck<'_> {
         let lifetime = self.attempt.lifetime.start..self.attempt.get_answer_time();
         let sources = std::cell::LazyCell::new(|| Sources::new(self.history, self.request));
         let mut excluded = faults.list_pauses(&request.host);
-        excluded.extend(faults.select_intervals(|fault| fault.effect == Effect::Slow));
-        if self.attempt.client != Client::CommandLine && lifetime.end - lifetime.start > 10.0 {
+        if self.attempt.client != Client::CommandLine {
             // A call of the Python package does not show its progress, or that it waits.
             let losses = sources.by_holder.values().flat_map(|source| &source.losses);
             let is_excused =

@@ -222,3 +222,46 @@ fn in_memory_read_is_silent_only_while_a_holder_is_slow() {
             .assert_violations(expected);
     }
 }
+
+#[test]
+fn slow_holder_excuses_no_silence() {
+    create_stall(&[])
+        .add_fault(0.0, 59.0, "h1", json!("slow"))
+        .assert_violations(&[BoundedSilence]);
+}
+
+#[test]
+fn report_must_name_the_holders_of_its_ranges() {
+    for (nodes, expected) in [
+        (json!(["h1"]), &[][..]),
+        (json!([]), &[Interface]),
+        (json!(["h0"]), &[Interface]),
+        (json!(["h0", "h1"]), &[Interface]),
+    ] {
+        let mut scenario = Scenario::new();
+        scenario
+            .add_fault(0.0, 9.0, "h1", json!("down"))
+            .start(1.0)
+            .add_report(2.0, "unreachable");
+        scenario.records.last_mut().unwrap()["line"]["line"]["nodes"] = nodes;
+        scenario.complete(3.0).assert_violations(expected);
+    }
+}
+
+#[test]
+fn rerun_of_an_acknowledged_request_needs_no_quorum() {
+    let mut scenario = Scenario::new();
+    scenario
+        .add_fault(2.0, 25.0, "s0", json!("down"))
+        .add_fault(2.0, 25.0, "s1", json!("down"))
+        .start(1.0)
+        .exit(2.0, json!("killed"), json!("absent"))
+        .start_unacknowledged(3.0)
+        .answer_retry(24.0)
+        .start(26.0)
+        .complete(27.0)
+        .assert_violations(&[DurableRequests]);
+    scenario
+        .add_fault(2.5, 2.5, "r", json!("state_damaged"))
+        .assert_violations(&[]);
+}
