@@ -6,6 +6,9 @@ use super::{Promise, Verdict};
 use crate::blackbox::ranges::{Ranges, expand_selection, intersect_ranges, subtract_ranges};
 use crate::blackbox::record::{Effect, Line, UnavailableRange};
 
+/// A report that takes longer is printed, since such reports precede late ones.
+const WARNING_DELAY_S: f64 = 28.0;
+
 /// Checks every report of unavailable ranges.
 pub fn check_reports(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
     let sources = std::cell::LazyCell::new(|| Sources::new(history, request));
@@ -165,15 +168,16 @@ impl Report<'_> {
             };
             let delay_s = self.time_s - loss_s;
             verdict.update_maximum("report_delay_s", delay_s);
-            if delay_s > REPORT_LIMIT_S {
+            if delay_s > WARNING_DELAY_S {
+                let subject = self.request.describe_attempt(self.attempt);
                 let description = format!(
                     "{range:?} is reported {delay_s:.1} s after the loss of its last source"
                 );
-                verdict.add_violation(
-                    Promise::BoundedSilence,
-                    self.request.describe_attempt(self.attempt),
-                    description,
-                );
+                if delay_s > REPORT_LIMIT_S {
+                    verdict.add_violation(Promise::BoundedSilence, subject, description);
+                } else {
+                    verdict.warnings.push(format!("{subject}: {description}"));
+                }
                 return;
             }
             remaining = subtract_ranges(&remaining, &ranges);

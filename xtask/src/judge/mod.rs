@@ -50,6 +50,9 @@ pub enum Promise {
 pub struct Verdict {
     #[serde(skip)]
     pub violations: Vec<(Promise, String)>,
+    /// The reports that were in time, but with little slack.
+    #[serde(skip)]
+    pub warnings: Vec<String>,
     pub violation_counts: BTreeMap<Promise, usize>,
     pub fault_counts: BTreeMap<String, u64>,
     /// Sums over the run.
@@ -108,6 +111,7 @@ impl Verdict {
             *self.violation_counts.entry(promise).or_default() += count;
         }
         self.violations.extend(other.violations);
+        self.warnings.extend(other.warnings);
         for (name, count) in other.counts {
             self.add_count(name, count);
         }
@@ -125,6 +129,9 @@ impl Verdict {
             if *printed_count <= MAX_PRINTED_VIOLATIONS {
                 println!("VIOLATION {promise:?}: {description}");
             }
+        }
+        for warning in self.warnings.iter().take(MAX_PRINTED_VIOLATIONS) {
+            println!("WARNING {warning}");
         }
         println!("{}", serde_json::to_string(self)?);
         Ok(self.violations.is_empty())
