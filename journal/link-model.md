@@ -13,7 +13,7 @@ of seeds.
 | The real worker state machine without payload | Rejected at first, because scale `full` would need over a billion pulls |
 | Discrete events per block of whole cells, with a copy of the worker's rules | Chosen at first |
 
-That was a mistake. The copy had 750 lines, drifted from the worker twice, estimated proofs, and had neither racks
+That was a mistake. The copy had 750 lines, drifted from the worker, estimated proofs, and had neither racks
 nor exits by default. The planner was tuned against it. One benchmark's size had decided the design of the
 instrument for every other.
 
@@ -41,7 +41,7 @@ error is the difference of the two ratios to the floor, which range from 1.08 to
 | The same, always after 200 ms more | 16 | 0.20 | Chosen, as the simplest. Small requests' waits match too |
 
 - Drops alone made the model worse. Without a congestion window, a source repeats the overflow at once.
-- Changing the latency from 0.5 to 1 ms moves single seeds by up to 0.12 in either direction. The schedule is
+- Changing the latency from 0.5 to 1 ms moves single seeds by up to about 0.1 in either direction. The schedule is
   chaotic, so no model can predict one run much better than 0.05.
 - Of the four misses, one real run peaked at 80% of the machine's CPU, with steal time. Two have racks and are slower
   than predicted; TCP's unfairness under loss is the likely cause, but that was not shown.

@@ -3,8 +3,8 @@
 ## Problem
 
 The planner took 1.03 to 1.29 times the bound on the seven public workloads, and up to 2.93 on others. The
-eight "further" workloads did not show that: each was `mixed` with one property changed, and the slowest
-download remained the only tight term of the bound. They took 1.03 to 1.15.
+eight "further" workloads did not show that: each was `mixed` with one property changed, and the rates
+were not adjusted to make another term of the bound tight. They took 1.03 to 1.15.
 
 The bound also counts only requested bytes. On `basins` (seed 1) the slowest worker needs 14.6 s for its whole
 leaves and their proofs, where the bound says 12.4 s. A ratio of 1.2 there is no fault of the schedule, and
