@@ -92,14 +92,14 @@ impl Dataset {
         nodes.enumerate().map(register_node).collect()
     }
 
-    /// Returns the reports with which `holder` starts a session.
-    pub fn list_holder_reports(&self, holder: HostIndex) -> [Report; 1] {
+    /// Returns the report with which `holder` starts a session.
+    pub fn create_holdings_report(&self, holder: HostIndex) -> Report {
         let holdings = Holdings {
             version: VERSION,
             segments: self.holdings[holder].clone(),
             damaged_cells: RangeSet::new(),
         };
-        [HolderReport::Holdings(holdings)].map(Report::Holder)
+        Report::Holder(HolderReport::Holdings(holdings))
     }
 
     pub(super) fn build_layout(&self, selection: Arc<Selection>) -> RequestLayout {

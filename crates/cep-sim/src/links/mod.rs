@@ -100,6 +100,7 @@ enum Event {
     HostStop(HostIndex),
     /// The workload's fault with this index begins.
     Fault(usize),
+    LeaseCheck(HostIndex),
     Election,
     /// A message reaches its next link, or its destination.
     Transit(Box<(Route, Message)>),
@@ -225,6 +226,7 @@ impl Simulation<'_> {
             Event::HostStart(host) => self.start_host(host),
             Event::HostStop(host) => self.stop_host(host),
             Event::Fault(index) => self.start_fault(index),
+            Event::LeaseCheck(host) => self.expire_leases(host),
             Event::Election => self.elect_leader(),
             Event::Transit(transit) if transit.0.is_complete() => self.deliver_message(transit.1),
             Event::Transit(transit) => self.forward_message(transit),

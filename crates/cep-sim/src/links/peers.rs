@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::{PeerId, Selection};
 use cep_messages::dispatch::StageCommand;
 use cep_messages::session::{HolderReport, Notice, Registration, Report, StageRegistration};
@@ -14,7 +15,7 @@ use super::source::SendQueue;
 use super::worker::Receiver;
 use super::{Event, FaultAction, HostIndex, Node, PeerIndex, Simulation, VERSION, get_address};
 
-/// The interval at which holders report their load, and all sessions renew their leases.
+/// The intervals at which holders report their load, and at which a registration is repeated.
 const HOLDER_TICK_INTERVAL: Duration = Duration::from_millis(250);
 const RECEIVER_TICK_INTERVAL: Duration = Duration::from_secs(2);
 /// The time for which a worker relays after its last byte, while it syncs and reports the outcome.
@@ -144,23 +145,33 @@ impl Simulation<'_> {
         index
     }
 
-    /// Renews the session's lease, or registers if there is no session.
+    /// Registers if there is no session, and otherwise reports a holder's load.
     pub(super) fn handle_session_tick(&mut self, index: PeerIndex) {
         let peer = &self.peers[index];
-        let (interval, report) = if peer.is_holder() {
-            let load = self.hosts[peer.host].send_queue.get_load(self.queue.now());
-            let report = Report::Holder(HolderReport::UploadLoad(load));
-            (HOLDER_TICK_INTERVAL, report)
+        let interval = if peer.is_holder() {
+            HOLDER_TICK_INTERVAL
         } else {
-            (RECEIVER_TICK_INTERVAL, Report::Heartbeat)
+            RECEIVER_TICK_INTERVAL
         };
-        if peer.is_attached {
-            self.send_report(index, report);
-        } else {
+        if !peer.is_attached {
             self.register_peer(index);
+        } else if peer.is_holder() {
+            let load = self.hosts[peer.host].send_queue.get_load(self.queue.now());
+            self.send_report(index, Report::Holder(HolderReport::UploadLoad(load)));
         }
         self.queue
             .schedule_after(interval, Event::SessionTick(index));
+    }
+
+    /// Ends the sessions of `host` if it is still silent.
+    pub(super) fn expire_leases(&mut self, host: HostIndex) {
+        let host = &self.hosts[host];
+        if host.silent_until > self.queue.now() && self.scheduler.get_term().is_some() {
+            for &peer in host.stages.values().chain(&host.process) {
+                self.scheduler.push_input(peer, SessionInput::LeaseExpiry);
+            }
+            self.set_scheduler_timer();
+        }
     }
 
     fn register_peer(&mut self, index: PeerIndex) {
@@ -188,8 +199,8 @@ impl Simulation<'_> {
             SessionOutput::Attached(id) => {
                 (peer.id, peer.is_attached) = (Some(id), true);
                 let Some(receiver) = &mut peer.receiver else {
-                    let reports = self.dataset.list_holder_reports(peer.host);
-                    return reports.into_iter().for_each(|r| self.send_report(index, r));
+                    let report = self.dataset.create_holdings_report(peer.host);
+                    return self.send_report(index, report);
                 };
                 receiver.worker.handle_attached();
                 self.run_worker(index);
@@ -278,6 +289,8 @@ impl Simulation<'_> {
             host.is_excluded = true;
             self.incomplete_count -= 1;
         }
+        self.queue
+            .schedule_after(LEASE_TIMEOUT, Event::LeaseCheck(index));
         match fault.action {
             FaultAction::Partition => host.silent_until = end,
             FaultAction::Pause => (host.silent_until, host.paused_until) = (end, end),

@@ -27,6 +27,8 @@ pub enum SessionInput {
     Register(Box<(Registration, Location)>),
     Report(Report),
     Close,
+    /// The driver has found the session to be silent.
+    LeaseExpiry,
 }
 
 /// A message of the leader to a session.
@@ -189,6 +191,9 @@ impl Scheduler {
                 SessionInput::Register(arguments) => self.attach(leader, session, *arguments),
                 SessionInput::Close => self.measure_call("handle_disconnect", |_, now| {
                     leader.handle_disconnect(now, connection);
+                }),
+                SessionInput::LeaseExpiry => self.measure_call("handle_lease_expiry", |_, now| {
+                    leader.handle_lease_expiry(now, connection);
                 }),
                 SessionInput::Report(report) => {
                     self.usage.report_count += u64::from(matches!(report, Report::Worker(_)));

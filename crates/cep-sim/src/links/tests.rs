@@ -80,6 +80,15 @@ fn a_worker_that_has_exited_does_not_relay() {
 }
 
 #[test]
+fn a_replica_takes_over_from_a_holder_that_stays_partitioned() {
+    let whole = json!([[0, 8 * MB]]);
+    let faults = json!([{"at_s": 1.0, "action": "partition", "target": "h0"}]);
+    let workload = build_workload(&[whole.clone(), whole.clone()], &[whole], faults);
+    let summary = run(&workload, vec![0]);
+    assert!(summary.holder_upload_s[1] > 6.0, "{summary:?}");
+}
+
+#[test]
 fn strided_requests_complete_across_files_strided_holders_and_faults() {
     let holders = [
         json!([[0, 1000, 2000, 4000]]),

@@ -9,17 +9,17 @@ use std::time::Duration;
 use cep_layout::{CellId, RangeSet};
 use cep_messages::dispatch::{
     Assignment, AssignmentId, AssignmentResult, Progress, Shortfall, ShortfallCause, Snapshot,
-    WorkerCommand, WorkerReport,
+    UploadLoad, WorkerCommand, WorkerReport,
 };
-use cep_messages::session::{Notice, Registration, Report};
+use cep_messages::session::{HolderReport, Notice, Registration, Report};
 use cep_sim::links::{
     Dataset, ELECTION_TIME, EventQueue, HostIndex, Node, Scheduler, SchedulerOptions,
     SchedulerUsage, SessionInput, SessionOutput, Workload, find_host,
 };
 use serde::Serialize;
 
-/// The interval of a session's heartbeats.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval of the holders' reports.
+const LOAD_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default, Serialize)]
 pub struct Measurements {
@@ -37,7 +37,7 @@ enum Event {
     Fault(usize),
     Election,
     SchedulerTimer,
-    Heartbeat,
+    LoadTimer,
     /// The session with this index receives a message of this term.
     Output(u64, usize, SessionOutput),
     AssignmentEnd(HostIndex, AssignmentId),
@@ -50,6 +50,8 @@ struct Host<'a> {
     /// Absent while the process is dead.
     session: Option<usize>,
     upload_idle_at: Duration,
+    /// The transmission time of all assignments that it has served or will serve.
+    upload_time: Duration,
     download_idle_at: Duration,
     bytes_per_cell: u64,
     state: Snapshot,
@@ -107,8 +109,7 @@ pub fn measure_leader(
     for (index, fault) in workload.faults.iter().enumerate() {
         load.queue.schedule_at(fault.at, Event::Fault(index));
     }
-    load.queue
-        .schedule_after(HEARTBEAT_INTERVAL, Event::Heartbeat);
+    load.queue.schedule_after(LOAD_INTERVAL, Event::LoadTimer);
     while let Some(event) = load.queue.pop().filter(|_| load.queue.now() < time_limit) {
         load.handle_event(event);
         if let Some(time) = load.scheduler.poll_timeout() {
@@ -134,6 +135,7 @@ impl<'a> Host<'a> {
             registration,
             session: None,
             upload_idle_at: Duration::ZERO,
+            upload_time: Duration::ZERO,
             download_idle_at: Duration::ZERO,
             bytes_per_cell: node.extent.byte_count() / state.missing_cells.count().max(1),
             state,
@@ -141,6 +143,15 @@ impl<'a> Host<'a> {
             report_interval: Duration::ZERO,
             report_timer: None,
             orphans: Vec::new(),
+        }
+    }
+
+    fn get_upload_load(&self, now: Duration) -> UploadLoad {
+        let busy_time = self.upload_time - self.upload_idle_at.saturating_sub(now);
+        let rate = self.node.upload_bytes_per_s.get() as f64;
+        UploadLoad {
+            sent_bytes: (busy_time.as_secs_f64() * rate) as u64,
+            busy_ms: busy_time.as_millis() as u64,
         }
     }
 }
@@ -162,10 +173,12 @@ impl Load<'_> {
                 (0..self.hosts.len()).for_each(|host| self.register_host(host));
             }
             Event::SchedulerTimer => self.run_scheduler(),
-            Event::Heartbeat => {
-                (0..self.hosts.len()).for_each(|host| self.send_report(host, Report::Heartbeat));
-                self.queue
-                    .schedule_after(HEARTBEAT_INTERVAL, Event::Heartbeat);
+            Event::LoadTimer => {
+                for index in 0..self.workload.holders.len() {
+                    let load = HolderReport::UploadLoad(self.hosts[index].get_upload_load(now));
+                    self.send_report(index, Report::Holder(load));
+                }
+                self.queue.schedule_after(LOAD_INTERVAL, Event::LoadTimer);
             }
             Event::Output(term, session, output) => {
                 let host = self.sessions.get(&session);
@@ -179,6 +192,7 @@ impl Load<'_> {
                 if self.queue.expire_timer(&mut host.report_timer) {
                     let progress = Progress {
                         held_bytes: host.state.held_bytes,
+                        upload: host.get_upload_load(now),
                         download_bytes_per_s: host.node.download_bytes_per_s.get(),
                         ..std::mem::take(&mut host.progress)
                     };
@@ -229,20 +243,29 @@ impl Load<'_> {
                 if let Some((_, count)) = &mut self.rebuild {
                     *count = count.saturating_sub(1);
                 }
-                let reports = if index < self.workload.holders.len() {
-                    self.dataset.list_holder_reports(index).into()
+                let report = if index < self.workload.holders.len() {
+                    self.dataset.create_holdings_report(index)
                 } else {
                     host.progress = Progress::default();
-                    vec![Report::Worker(WorkerReport::Snapshot(host.state.clone()))]
+                    Report::Worker(WorkerReport::Snapshot(host.state.clone()))
                 };
-                reports.into_iter().for_each(|r| self.send_report(index, r));
+                self.send_report(index, report);
             }
             SessionOutput::Notice(Notice::Worker(WorkerCommand::Assign {
                 assignments,
                 report_interval_ms,
-                ..
+                revocations,
             })) => {
                 host.report_interval = Duration::from_millis(report_interval_ms.into());
+                let time = self.queue.now() + host.report_interval;
+                self.queue
+                    .set_timer(&mut host.report_timer, time, Event::ReportTimer(index));
+                for revocation in revocations {
+                    let mut active = host.state.assignments.iter_mut();
+                    if let Some(assignment) = active.find(|a| a.id == revocation.id) {
+                        assignment.cells = assignment.cells.subtract(&revocation.cells);
+                    }
+                }
                 assignments
                     .into_iter()
                     .for_each(|a| self.start_assignment(index, a));
@@ -279,10 +302,12 @@ impl Load<'_> {
         if source.session.is_none() {
             return self.end_assignment(index, id, false);
         }
+        let start = source.upload_idle_at.max(now);
         let sent_at = occupy_link(
             &mut source.upload_idle_at,
             source.node.upload_bytes_per_s.get(),
         );
+        source.upload_time += sent_at - start;
         self.queue
             .schedule_at(sent_at.max(received_at), Event::AssignmentEnd(index, id));
     }
