@@ -1,7 +1,8 @@
 """Client of cep, a service for the verified transfer of byte ranges.
 
-`Client` publishes, lists and reads bytes. `read_array` and `read_dataset` read a slice as one
-request, and the fsspec protocol `cep://NAME@VERSION/path` serves unmodified readers.
+`Client` publishes, lists and reads bytes. `read_array` and `read_dataset` read a slice into
+memory, `download_dataset` writes one to a file for `open_output`, and the fsspec protocol
+`cep://NAME@VERSION/path` serves unmodified readers.
 """
 
 from importlib import import_module
@@ -24,6 +25,7 @@ if TYPE_CHECKING:
     from cep.client import Client
     from cep.dataset import DatasetReader, read_dataset
     from cep.filesystem import CepFileSystem
+    from cep.output import download_dataset, open_output
 
 __all__ = [
     "CepError",
@@ -38,6 +40,8 @@ __all__ = [
     "UnavailableRange",
     "VersionNotFoundError",
     "__version__",
+    "download_dataset",
+    "open_output",
     "read_array",
     "read_dataset",
 ]
@@ -47,6 +51,8 @@ _MODULE_NAMES = {
     "CepFileSystem": "cep.filesystem",
     "Client": "cep.client",
     "DatasetReader": "cep.dataset",
+    "download_dataset": "cep.output",
+    "open_output": "cep.output",
     "read_array": "cep.array",
     "read_dataset": "cep.dataset",
 }

@@ -13,7 +13,7 @@ from cep._coordinates import DimensionIndexes
 from cep._formats import EncodedArray, open_encoded_dataset
 from cep._indexes import Indexes, convert_to_indexer
 from cep._storage import Storage
-from cep._tiles import Tile, TiledArray, find_common_dtype
+from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype
 from cep.errors import InvalidRequestError
 
 # The attributes that give a stored value its meaning.
@@ -37,10 +37,11 @@ class CombinedDataset(NamedTuple):
 
     def select_subset(
         self, names: list[str] | None, indexes: DimensionIndexes
-    ) -> tuple[xr.Dataset, dict[Hashable, tuple[TiledArray, list[Indexes]]]]:
+    ) -> tuple[xr.Dataset, dict[Hashable, ArrayRequest]]:
         """Returns the variables `names` at `indexes`, and what each of them has yet to load."""
         dataset = self.dataset if names is None else self.dataset[names]
-        variables, requests = {}, {}
+        variables = {}
+        requests: dict[Hashable, ArrayRequest] = {}
         for name, variable in dataset.variables.items():
             key = [
                 indexes.get(dimension, range(length))
@@ -48,8 +49,7 @@ class CombinedDataset(NamedTuple):
             ]
             variables[name] = _index_variable(variable, key)
             if name not in dataset.xindexes:
-                axes = [range(item, item + 1) if isinstance(item, int) else item for item in key]
-                requests[name] = self.arrays[name], axes
+                requests[name] = self.arrays[name], key
         subset = xr.Dataset(variables, attrs=dataset.attrs).set_coords(list(dataset.coords))
         subset.encoding = dataset.encoding
         return subset, requests

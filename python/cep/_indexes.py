@@ -35,6 +35,20 @@ def convert_to_indexer(indexes: Indexes) -> slice | NDArray[np.intp]:
     return slice(indexes.start, indexes.stop if indexes.stop >= 0 else None, indexes.step)
 
 
+def expand_key(key: Sequence[Any], shape: Sequence[int]) -> list[Indexes | int]:
+    """Converts the slices and negative indexes in an outer `key` of xarray."""
+    return [
+        item % max(length, 1) if isinstance(item, np.ndarray) else range(length)[item]
+        for item, length in zip(key, shape, strict=True)
+    ]
+
+
+def split_key(key: Sequence[Indexes | int]) -> tuple[list[Indexes], list[int]]:
+    """Returns the indexes on each axis, and the shape without the axes that an integer drops."""
+    axes = [range(item, item + 1) if isinstance(item, int) else item for item in key]
+    return axes, [len(item) for item in key if not isinstance(item, int)]
+
+
 def build_outer_indexer(axes: Sequence[Indexes]) -> tuple[Any, ...]:
     """Returns the numpy index of the outer product of `axes`, which may be in any order."""
     if sum(not isinstance(indexes, range) for indexes in axes) > 1:

@@ -69,4 +69,11 @@ class Client:
         output: _Path,
         overwrite: bool,
     ) -> Operation[tuple[int, int, int]]: ...
+    def download_patterns(
+        self,
+        version: str,
+        patterns: list[tuple[str, list[_Pattern]]],
+        output: _Path,
+        overwrite: bool,
+    ) -> Operation[tuple[int, int, int]]: ...
     def get_statistics(self) -> list[int]: ...

@@ -89,6 +89,9 @@ class Storage(Protocol):
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
         """Returns the result of each read. It is None for a slice of an absent file."""
 
+    def count_busy_replies(self) -> int:
+        """Returns how many reads a holder has refused so far, because others were waiting."""
+
 
 class ClusterStorage:
     """Reads from a cluster, with one request for each version."""
@@ -101,6 +104,9 @@ class ClusterStorage:
 
     def list_directory(self, url: str) -> list[str]:
         return [entry.url.rpartition("/")[2] for entry in self.client.list_directory(url)]
+
+    def count_busy_replies(self) -> int:
+        return self.client.get_statistics().busy_pull_count
 
     def read_range(self, url: str, start: int, end: int) -> bytes:
         return self.client.read(url, start, end)

@@ -8,8 +8,9 @@ import bisect
 import itertools
 import math
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import ExitStack
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import xarray as xr
@@ -17,22 +18,27 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from cep._formats import EncodedArray, ReadPlan, Selection, expand_key
+from cep._formats import EncodedArray, ReadPlan, Selection
 from cep._indexes import (
     Indexes,
     build_outer_indexer,
     compress_indexes,
     convert_to_indexer,
+    expand_key,
     find_chunk_starts,
     shift_indexes,
+    split_key,
 )
-from cep._storage import Storage, start_reads
+from cep._storage import Read, Storage, start_reads
 from cep.errors import InvalidRequestError
 
 # A read of up to this size is one batch, and one block for each file of each variable.
 _MAX_UNDIVIDED_BYTES = 32 << 20
-# A larger one has about this many of each. A batch takes up to three times its size in memory.
-_BATCH_COUNT, _BLOCK_COUNT = 20, 80
+# A larger one has about this many of each. With the copies in the client and what the allocator
+# retains of them, a batch takes up to 8 times its size in memory.
+_BATCH_COUNT, _BLOCK_COUNT = 48, 192
+# The readers of a busy holder share its link only through large requests, which they relay.
+_MIN_BUSY_BATCH_BYTES = 256 << 20
 
 
 class Tile(NamedTuple):
@@ -50,7 +56,26 @@ class Tile(NamedTuple):
     extent: tuple[range, ...]
 
 
-class TiledArray(BackendArray):
+class OuterIndexedArray(BackendArray):
+    """Reduces each of xarray's kinds of indexing to `load_values`."""
+
+    shape: tuple[int, ...]
+
+    def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
+        """Returns the outer product of `key`, whose indexes may be in any order."""
+        raise NotImplementedError
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+        def load_values(outer_key: tuple[Any, ...]) -> NDArray[Any]:
+            return self.load_values(expand_key(outer_key, self.shape))
+
+        if not isinstance(key, indexing.VectorizedIndexer):
+            return load_values(key.tuple)
+        support = indexing.IndexingSupport.OUTER
+        return np.asarray(indexing.explicit_indexing_adapter(key, self.shape, support, load_values))
+
+
+class TiledArray(OuterIndexedArray):
     """The decoded values of a variable. They load on demand."""
 
     def __init__(
@@ -64,17 +89,12 @@ class TiledArray(BackendArray):
         self.storage, self.name, self.tiles = storage, name, tiles
         self.shape, self.dtype = shape, dtype
 
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
-        if isinstance(key, indexing.VectorizedIndexer):
-            support = indexing.IndexingSupport.OUTER
-            return np.asarray(
-                indexing.explicit_indexing_adapter(key, self.shape, support, self._read_values)
-            )
-        return self._read_values(key.tuple)
+    def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
+        return load_arrays(self.storage, [(self, key)])[0]
 
-    def _read_values(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        axes, shape = expand_key(key, self.shape)
-        return load_arrays(self.storage, [(self, axes)])[0].reshape(shape)
+
+ArrayRequest: TypeAlias = tuple[TiledArray, Sequence[Indexes | int]]
+"""An array, and the indexes on each of its axes in any order. An integer drops its axis."""
 
 
 class _Axis:
@@ -109,7 +129,8 @@ class _Axis:
 class _Result:
     """The values of one selection, while its blocks arrive."""
 
-    def __init__(self, array: TiledArray, axes: Sequence[Indexes]) -> None:
+    def __init__(self, array: TiledArray, key: Sequence[Indexes | int]) -> None:
+        axes, self._final_shape = split_key(key)
         self.array, self.axes = array, list(map(_Axis, axes))
         self.shape = tuple(axis.length for axis in self.axes)
         self.values: NDArray[Any] | None = None
@@ -121,6 +142,11 @@ class _Result:
         ]
         has_overlap = 0 not in self.shape and self._check_coverage()
         self._is_written = np.zeros(self.shape, bool) if has_overlap else None
+
+    def get_values(self) -> NDArray[Any]:
+        """Returns the values after the last block."""
+        values = np.empty(self.shape, self.array.dtype) if self.values is None else self.values
+        return values.reshape(self._final_shape)
 
     def _check_coverage(self) -> bool:
         """Fails if no tile has some selected element. Returns whether several tiles have one."""
@@ -193,34 +219,30 @@ class Block(NamedTuple):
         self.result.write_block(self.tile.url, self.spans, values)
 
 
-def load_arrays(
-    storage: Storage, requests: Sequence[tuple[TiledArray, Sequence[Indexes]]]
-) -> list[NDArray[Any]]:
-    """Returns the outer product of the indexes, which may be in any order, in each array."""
+def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDArray[Any]]:
+    """Returns the outer product of the indexes in each array."""
     results, blocks = _plan_results(requests)
-    batches = list(_group_blocks(blocks))
-    # The next batch arrives while the current one is decoded.
+    batches = _group_blocks(storage, blocks)
     with ExitStack() as stack:
-        futures = (
-            stack.enter_context(start_reads(storage, [r for b in batch for r in _get_reads(b)]))
-            for batch in batches
-        )
-        future = next(futures, None)
-        for batch in batches:
-            assert future is not None
-            contents = future.result()
-            future = next(futures, None)
+
+        def start_batch() -> tuple[list[Block], Future[list[bytes | None]]] | None:
+            batch = next(batches, [])
+            reads = [read for block in batch for read in _get_reads(block)]
+            return (batch, stack.enter_context(start_reads(storage, reads))) if batch else None
+
+        pending = start_batch()
+        while pending is not None:
+            batch, contents = pending[0], pending[1].result()
+            # The next batch arrives while this one is decoded.
+            pending = start_batch()
             for block in batch:
                 read_count = len(_get_reads(block))
                 block.decode_values(contents[:read_count])
                 del contents[:read_count]
-    return [
-        np.empty(result.shape, result.array.dtype) if result.values is None else result.values
-        for result in results
-    ]
+    return [result.get_values() for result in results]
 
 
-def plan_blocks(requests: Sequence[tuple[TiledArray, Sequence[Indexes]]]) -> list[Block]:
+def plan_blocks(requests: Sequence[ArrayRequest]) -> list[Block]:
     """Returns the blocks that `load_arrays` would read."""
     return _plan_results(requests)[1]
 
@@ -236,12 +258,12 @@ def find_common_dtype(name: str, dtypes: Sequence[np.dtype[Any]]) -> np.dtype[An
     return dtypes[0] if len(set(dtypes)) == 1 else np.result_type(*set(dtypes))
 
 
-def _get_reads(block: Block) -> list[Any]:
+def _get_reads(block: Block) -> list[Read]:
     return [] if block.plan is None else block.plan.reads
 
 
 def _plan_results(
-    requests: Sequence[tuple[TiledArray, Sequence[Indexes]]],
+    requests: Sequence[ArrayRequest],
 ) -> tuple[list[_Result], list[Block]]:
     results = [_Result(*request) for request in requests]
     parts = [(result, tile, spans) for result in results for tile, spans in result.tiles]
@@ -304,18 +326,22 @@ def _split_spans(
     return itertools.product(*parts)
 
 
-def _group_blocks(blocks: list[Block]) -> Iterator[list[Block]]:
+def _group_blocks(storage: Storage, blocks: list[Block]) -> Iterator[list[Block]]:
+    """Yields batches. Each spans the whole selection, so that all of its holders send at once."""
     total_bytes = sum(block.byte_count for block in blocks)
-    batch_bytes = (
-        total_bytes if total_bytes <= _MAX_UNDIVIDED_BYTES else total_bytes // _BATCH_COUNT
-    )
+    if total_bytes <= _MAX_UNDIVIDED_BYTES:
+        yield blocks
+        return
+    batch_bytes, busy_count = total_bytes // _BATCH_COUNT, storage.count_busy_replies()
     batch: list[Block] = []
     byte_count = 0
-    for block in blocks:
-        if batch and byte_count + block.byte_count > batch_bytes:
-            yield batch
-            batch, byte_count = [], 0
-        batch.append(block)
-        byte_count += block.byte_count
-    if batch:
-        yield batch
+    for first in range(_BATCH_COUNT):
+        for block in blocks[first::_BATCH_COUNT]:
+            if batch and byte_count + block.byte_count > batch_bytes:
+                yield batch
+                batch, byte_count = [], 0
+                if storage.count_busy_replies() > busy_count:
+                    batch_bytes = max(batch_bytes, _MIN_BUSY_BATCH_BYTES)
+            batch.append(block)
+            byte_count += block.byte_count
+    yield batch

@@ -98,7 +98,7 @@ class DatasetReader(ExitStack):
         subset, requests = self._combined.select_subset(list_names(variables), indexes)
         arrays = load_arrays(self._storage, list(requests.values()))
         for name, values in zip(requests, arrays, strict=True):
-            subset.variables[name].data = values.reshape(subset.variables[name].shape)
+            subset.variables[name].data = values
         return subset
 
 

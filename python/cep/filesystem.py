@@ -36,6 +36,10 @@ from cep.errors import CepError, InvalidRequestError, PathIsDirectoryError, Path
 # `get` passes files up to this size through memory, and streams larger ones to the disk.
 _MAX_BUFFERED_FILE_BYTES = 4 * 1024 * 1024
 
+# xarray opens each NetCDF-4 URL with this cache. Every dask worker whose chunks touch such a block
+# would transfer all of it, so the filesystem uses its own cache instead.
+_XARRAY_DEFAULT_CACHE = ("blockcache", 4 * 1024 * 1024)
+
 _Bounds = int | None | Iterable[int | None]
 
 
@@ -234,6 +238,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> CepFile:
         if mode != "rb":
             _refuse_write(path)
+        if (cache_type, options.get("block_size")) == _XARRAY_DEFAULT_CACHE:
+            cache_type, options["block_size"] = SmallReadCache.name, None
         info = self.info(path)
         if info["type"] == "directory":
             raise PathIsDirectoryError(f"{path!r} is a directory")

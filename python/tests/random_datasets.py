@@ -170,7 +170,12 @@ def write_with_scipy(
 ) -> None:
     # xarray would add a dimension to an array of characters.
     dataset = dataset.drop_vars("code", errors="ignore")
-    dataset.to_netcdf(path, engine="scipy", group=group)
+    encoding = {
+        name: {"_FillValue": None}
+        for name, variable in dataset.variables.items()
+        if "_FillValue" not in variable.attrs
+    }
+    dataset.to_netcdf(path, engine="scipy", group=group, encoding=encoding)
 
 
 def write_with_zarr(
@@ -238,9 +243,11 @@ def choose_decode_options(generator: random.Random) -> dict[str, Any]:
     }
 
 
-def choose_position(generator: random.Random, length: int) -> object:
+def choose_position(generator: random.Random, length: int, margin: int = 1) -> object:
+    """Returns an indexer. The bounds of a slice may lie up to `margin` outside the axis."""
+
     def choose_bound() -> int | None:
-        return generator.choice([None, generator.randint(-length - 1, length + 1)])
+        return generator.choice([None, generator.randint(-length - margin, length + margin)])
 
     match generator.randrange(6):
         case 0:

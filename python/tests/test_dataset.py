@@ -1,5 +1,6 @@
 """`cep.read_dataset` and xarray on `cep://`, compared with xarray on the original files."""
 
+import tracemalloc
 from pathlib import Path
 
 import netCDF4
@@ -155,6 +156,24 @@ def test_sharded_read_transfers_only_the_selected_chunks(
     result = cep.read_dataset(url, isel=isel)
     assert_same(result, dataset.isel(isel))
     assert cep.CepFileSystem().client.get_statistics().direct_wire_bytes < 1.3 * result.so.nbytes
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF3_64BIT", "NETCDF4"])
+def test_large_read_needs_little_more_memory_than_its_result(
+    cluster: LocalCluster, tmp_path: Path, file_format: str
+) -> None:
+    """Neither decoding nor reordering copies the whole result. `bench/python` measures the RSS."""
+    values = np.arange(10_000_000, dtype="f4").reshape(10, 1000, 1000)
+    original = xr.Dataset({"v": (("z", "y", "lon"), values)}, {"lon": np.arange(1000) * 0.36})
+    original.to_netcdf(tmp_path / "a.nc", format=file_format, encoding={"v": {"_FillValue": -1}})
+    with cep.DatasetReader(f"{cluster.publish_path(tmp_path)}/a.nc") as reader:
+        tracemalloc.start()
+        result = reader.read(sel={"lon": slice(-180, 179.9)})
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+    assert_same(result, original.roll(lon=500, roll_coords=True))
+    assert peak_bytes < 1.15 * values.nbytes
+    (tmp_path / "a.nc").unlink()
 
 
 def test_curvilinear_grid_of_a_real_file(cluster: LocalCluster) -> None:

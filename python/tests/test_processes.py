@@ -11,6 +11,7 @@ import textwrap
 from collections.abc import Callable
 from pathlib import Path
 
+import distributed
 import numpy as np
 import pytest
 import xarray as xr
@@ -134,3 +135,28 @@ def test_cancelling_a_task_leaves_other_reads_intact(own_cluster: LocalCluster) 
         return await filesystem._cat_file(f"{other}/a")
 
     assert asyncio.run(cancel_and_read()) == b"1"
+
+
+def count_transferred_bytes() -> int:
+    clients = {filesystem.client for filesystem in cep.CepFileSystem._cache.values()}
+    statistics = [client.get_statistics() for client in clients]
+    return sum(item.direct_wire_bytes + item.scheduled_bytes for item in statistics)
+
+
+def test_distributed_workers_transfer_only_their_chunks(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    """The workers cannot see the client's configuration file, and use their own."""
+    original = xr.Dataset({"t": (("y", "x"), np.arange(1e6).reshape(1000, 1000))})
+    original.to_netcdf(tmp_path / "a.nc", encoding={"t": {"chunksizes": (250, 250)}})
+    url = f"cep://{cluster.publish_path(tmp_path)}/a.nc"
+    config = Path(shutil.copy(cluster.config, tmp_path / "client.toml"))
+    options = {"engine": "h5netcdf", "chunks": {}, "storage_options": {"config": str(config)}}
+    with (
+        distributed.Client(n_workers=3, host="127.0.0.1", dashboard_address=None) as client,
+        xr.open_dataset(url, **options) as dataset,
+    ):
+        config.unlink()
+        xr.testing.assert_equal(dataset.compute(), original)
+        byte_count = sum(client.run(count_transferred_bytes).values())
+    assert original.t.nbytes <= byte_count <= 1.3 * original.t.nbytes

@@ -198,26 +198,37 @@ impl Client {
         output: PathBuf,
         overwrite: bool,
     ) -> PyResult<Operation> {
-        let client = self.get_client(py)?;
         let query = Query {
             version: parse_version(version)?,
             paths,
             patterns: build_unnamed_patterns(patterns)?,
         };
-        let destination = Destination::Path {
-            path: output,
-            overwrite,
-            allow_partial: false,
-            has_index: false,
+        let client = self.get_client(py)?;
+        Ok(prepare_download(client, query, output, overwrite, false))
+    }
+
+    /// Downloads the patterns of each named file as one packed output with an index.
+    fn download_patterns(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        patterns: Vec<(String, Vec<PatternFields>)>,
+        output: PathBuf,
+        overwrite: bool,
+    ) -> PyResult<Operation> {
+        let mut query = Query {
+            version: parse_version(version)?,
+            paths: Vec::new(),
+            patterns: Vec::new(),
         };
-        Ok(Operation::new(async move {
-            let summary = client.download(query, destination).await?;
-            Ok((
-                summary.requested_bytes,
-                summary.received_bytes,
-                summary.resumed_bytes,
-            ))
-        }))
+        for (path, fields) in patterns {
+            for mut pattern in build_unnamed_patterns(fields)? {
+                pattern.file = Some(path.clone());
+                query.patterns.push(pattern);
+            }
+        }
+        let client = self.get_client(py)?;
+        Ok(prepare_download(client, query, output, overwrite, true))
     }
 
     /// Returns the fields of [`cep_peer::ReadStatistics`] in their order.
@@ -232,4 +243,27 @@ impl Client {
             statistics.relayed_bytes,
         ])
     }
+}
+
+fn prepare_download(
+    client: cep_peer::Client,
+    query: Query,
+    path: PathBuf,
+    overwrite: bool,
+    has_index: bool,
+) -> Operation {
+    let destination = Destination::Path {
+        path,
+        overwrite,
+        allow_partial: false,
+        has_index,
+    };
+    Operation::new(async move {
+        let summary = client.download(query, destination).await?;
+        Ok((
+            summary.requested_bytes,
+            summary.received_bytes,
+            summary.resumed_bytes,
+        ))
+    })
 }

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from xarray.backends import AbstractDataStore, BackendArray
 from xarray.core import indexing
 
-from cep._indexes import Indexes, convert_to_array
+from cep._indexes import Indexes, convert_to_array, expand_key, split_key
 from cep._storage import Read, Storage, execute_reads
 from cep.errors import InvalidRequestError
 
@@ -57,7 +57,7 @@ class EncodedArray(BackendArray):
         return np.asarray(values, self.dtype)
 
     def _read_values(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        selection, shape = expand_key(key, self.shape)
+        selection, shape = split_key(expand_key(key, self.shape))
         if 0 in shape:
             return np.empty(shape, self.dtype)
         if self._provided and all(map(_are_equal, selection, self._provided[0])):
@@ -113,20 +113,6 @@ def open_encoded_dataset(
     from cep._formats.netcdf3 import open_netcdf3
 
     return open_netcdf3(storage, url, file)
-
-
-def expand_key(key: Sequence[Any], shape: Sequence[int]) -> tuple[list[Indexes], list[int]]:
-    """Returns the indexes of an outer `key` of xarray on each axis, and the shape of its result."""
-    axes: list[Indexes] = []
-    result_shape = []
-    for item, length in zip(key, shape, strict=True):
-        indexes = item % max(length, 1) if isinstance(item, np.ndarray) else range(length)[item]
-        if isinstance(indexes, int):
-            axes.append(range(indexes, indexes + 1))
-        else:
-            axes.append(indexes)
-            result_shape.append(len(indexes))
-    return axes, result_shape
 
 
 def _are_equal(left: Indexes, right: Indexes) -> bool:

@@ -5,9 +5,11 @@ are transferred.
 """
 
 import bisect
+import itertools
 import math
+import weakref
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
 from typing import Any, NamedTuple, TypeAlias
 
@@ -25,6 +27,7 @@ from cep._indexes import (
     convert_to_indexer,
     shift_indexes,
     split_by_chunk,
+    split_into_runs,
 )
 from cep._storage import Read, Storage, StorageFile
 from cep._strided import StoredArray
@@ -169,22 +172,41 @@ class _NetCdf4Array(EncodedArray):
 
         return ReadPlan(plan.reads, extract_values)
 
-    def _read_with_h5py(self, selection: Selection, _results: object = None) -> NDArray[Any]:
-        """Reads the smallest strided box around `selection`, and returns the selected elements."""
-        shape = list(map(len, selection))
-        if 0 in shape:
-            return np.empty(shape, self.dtype)
-        axes = list(map(compress_indexes, selection))
+    def _read_with_h5py(self, selection: Selection, _results: object) -> NDArray[Any]:
+        """Lets h5py find and read the elements of `selection`, and no others."""
+        output = np.empty(list(map(len, selection)), self.dtype)
+        parts_by_axis = []
+        for indexes in selection:
+            runs = split_into_runs(indexes)
+            bounds = itertools.pairwise(itertools.accumulate(map(len, runs), initial=0))
+            parts_by_axis.append(list(zip(runs, itertools.starmap(slice, bounds), strict=True)))
+        # Without the chunk cache of this second handle, each run of elements would be one read.
+        with h5py.File(self._file, "r") as root:
+            dataset = root[self._dataset.name]
+            for parts in itertools.product(*parts_by_axis):
+                box, destination = [run for run, _ in parts], [target for _, target in parts]
+                output[tuple(destination) or ...] = self._read_box(dataset, box)
+        return output
+
+    def _read_box(self, dataset: h5py.Dataset, box: Sequence[range]) -> NDArray[Any]:
+        key = tuple(map(convert_to_indexer, box))
+        if self.dtype.kind not in "iuf":
+            source = dataset.asstr() if self._is_text else dataset
+            return np.asarray(source[(*key, ...)], self.dtype)
+        # With filling off, HDF5 leaves the destination of a chunk that is not stored unchanged.
+        values = self._create_output(box)
+        dataset.read_direct(values, key)
+        return values
+
+    def _decode_chunk(self, chunk: ChunkSelection, offset: int, content: bytes) -> NDArray[Any]:
+        """Returns the selected elements of a filtered chunk, which has `content` at `offset`."""
+        origin = map(int.__mul__, chunk.grid_index, self.chunk_shape)
+        axes = list(map(compress_indexes, map(shift_indexes, chunk.local_indexes, origin)))
         box = [i if isinstance(i, range) else range(i[0], i[-1] + 1) for i in axes]
-        if self.dtype.kind in "iuf":
-            values = self._create_output(box)
-            # With filling off, HDF5 leaves the destination of a chunk that is not stored unchanged.
-            self._dataset.read_direct(values, tuple(map(convert_to_indexer, box)))
-        else:
-            dataset = self._dataset.asstr() if self._is_text else self._dataset
-            values = np.asarray(dataset[(*map(convert_to_indexer, box), ...)], self.dtype)
-        offsets = [range(len(i)) if isinstance(i, range) else i - i[0] for i in axes]
-        return np.asarray(values[build_outer_indexer(offsets)])
+        with self._file.provide_range(offset, content):
+            values = self._read_box(self._dataset, box)
+        positions = [range(len(i)) if isinstance(i, range) else i - i[0] for i in axes]
+        return np.asarray(values[build_outer_indexer(positions)])
 
     def _plan_chunk_reads(self, selection: Selection, chunks: list[ChunkSelection]) -> ReadPlan:
         located = [(c, location) for c in chunks if (location := self._locations[c.grid_index])]
@@ -201,11 +223,9 @@ class _NetCdf4Array(EncodedArray):
 
         def extract_chunk(index: int, content: bytes) -> NDArray[Any]:
             chunk, location = located[index]
-            if not self._is_filtered:
-                return np.frombuffer(content, dtype).reshape(list(map(len, chunk.local_indexes)))
-            origin = [i * length for i, length in zip(chunk.grid_index, chunk_shape, strict=True)]
-            with self._file.provide_range(location.offset, content):
-                return self._read_with_h5py(list(map(shift_indexes, chunk.local_indexes, origin)))
+            if self._is_filtered:
+                return self._decode_chunk(chunk, location.offset, content)
+            return np.frombuffer(content, dtype).reshape(list(map(len, chunk.local_indexes)))
 
         def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
             if len(chunks) == len(located) == 1:
@@ -262,7 +282,9 @@ def open_netcdf4(
         if type(error) is not OSError:
             raise
         raise InvalidRequestError(f"{url} is not a NetCDF file: {error}") from None
-    with root:
+    with ExitStack() as stack:
+        # HDF5 crashes if it closes a Python file after the interpreter has ended.
+        stack.callback(weakref.finalize(root, root.close))
         group = _open_group(root, url, group_path)
         with h5netcdf.File(file, "r", decode_vlen_strings=True, phony_dims="access") as netcdf_file:
             store = xr.backends.H5NetCDFStore(netcdf_file, group=group_path or None, mode="r")

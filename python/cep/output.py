@@ -1,0 +1,192 @@
+"""Downloads a selection of a dataset as one resumable request, and opens such a download."""
+
+# The options of `xarray.decode_cf` are passed through.
+# ruff: noqa: ANN401
+
+import hashlib
+import os
+import threading
+from collections.abc import Hashable, Iterable, Mapping
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray.backends import CachingFileManager
+from xarray.core import indexing
+
+from cep._arguments import PathArgument, convert_patterns, split_url
+from cep._combination import open_combined_dataset
+from cep._coordinates import find_indexes
+from cep._description import SUFFIX, DatasetSelection, Description
+from cep._indexes import Indexes, convert_to_array, convert_to_indexer
+from cep._packed import PackedOutput, read_index
+from cep._recording import OutputStorage, RecordingStorage
+from cep._tiles import OuterIndexedArray, load_arrays, plan_blocks
+from cep.client import Download
+from cep.dataset import expand_urls, list_names
+from cep.errors import InvalidRequestError
+from cep.filesystem import CepFileSystem
+
+
+def download_dataset(
+    url: str | Iterable[str],
+    variables: str | Iterable[str] | None = None,
+    *,
+    output: PathArgument,
+    sel: Mapping[str, Any] | None = None,
+    isel: Mapping[str, Any] | None = None,
+    method: str | None = None,
+    tolerance: object = None,
+    group: str | None = None,
+    concat_dim: str | None = None,
+    overwrite: bool = False,
+    config: PathArgument | None = None,
+    **decode_options: Any,
+) -> Download:
+    """Writes what `read_dataset` would transfer to `output`, for `open_output`.
+
+    It is one scheduled request, like that of `cep get`. After a failure, the same call resumes.
+    The other arguments are those of `read_dataset`, and all files must be in one version.
+
+    Args:
+        output: The file for the stored bytes. `output.index.json`, `output.dataset.json` and the
+            state directory `output.cep/` appear beside it.
+        overwrite: Whether to replace the output of another selection, or any other file.
+    """
+    filesystem, path = CepFileSystem(config), _resolve_path(output)
+    urls = expand_urls(filesystem, url)
+    version, *other_versions = sorted({split_url(item)[0] for item in urls})
+    if other_versions:
+        raise InvalidRequestError(
+            f"a download reads one version, but url names {version} and {other_versions[0]}"
+        )
+    storage = RecordingStorage(filesystem.client)
+    with open_combined_dataset(storage, urls, group, concat_dim, decode_options) as combined:
+        indexes = find_indexes(combined.dataset, sel or {}, isel or {}, method, tolerance)
+        selection = DatasetSelection(
+            urls, group, concat_dim, decode_options, list_names(variables), indexes
+        )
+        _check_description(path, selection, overwrite)
+        _, requests = combined.select_subset(selection.variables, indexes)
+        for block in plan_blocks(list(requests.values())):
+            if block.plan is not None:
+                storage.reads += block.plan.reads
+                if not block.plan.reads:
+                    # Only reading such values shows where they lie.
+                    block.plan.extract_values([])
+    patterns = [
+        (name, convert_patterns(patterns)) for name, patterns in storage.build_selection().items()
+    ]
+    binding = filesystem.client.binding
+    summary = Download(*binding.download_patterns(version, patterns, path, overwrite).wait())
+    description = Description(read_index(path)["digest"], selection, storage.listing)
+    description.write_file(Path(path + SUFFIX))
+    return summary
+
+
+def open_output(path: PathArgument) -> xr.Dataset:
+    """Returns the selection that `download_dataset` has written to `path`. It needs no cluster.
+
+    The variables load on demand. They can be pickled and shared by threads, so `Dataset.chunk`
+    turns them into dask arrays.
+    """
+    path = _resolve_path(path)
+    manager = CachingFileManager(_Output, path, _hash_description(path), mode="r")
+    with manager.acquire_context() as output:
+        dataset: xr.Dataset = output.subset.copy(deep=False)
+        for name in output.requests:
+            variable = dataset.variables[name]
+            array = _OutputArray(manager, name, variable.shape, variable.dtype)
+            variable.data = indexing.LazilyIndexedArray(array)
+    dataset.set_close(manager.close)
+    return dataset
+
+
+class _Output(ExitStack):
+    """An open download. `description_hash` tells whether another one has replaced it.
+
+    An unpickled `CachingFileManager` always passes a `mode`.
+    """
+
+    def __init__(self, path: str, description_hash: bytes, mode: str) -> None:
+        super().__init__()
+        if _hash_description(path) != description_hash:
+            raise InvalidRequestError(f"{path} has been replaced since it was opened")
+        description, packed = Description.parse_file(Path(path + SUFFIX)), PackedOutput(path)
+        if description.digest != packed.digest:
+            raise InvalidRequestError(
+                f"{path} and {path}{SUFFIX} belong to different versions; download it again"
+            )
+        self._storage, selection = OutputStorage(packed, description.listing), description.selection
+        combined = self.enter_context(
+            open_combined_dataset(
+                self._storage,
+                selection.urls,
+                selection.group,
+                selection.concat_dim,
+                selection.decode_options,
+            )
+        )
+        self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)
+        self._lock = threading.Lock()
+
+    def load_values(self, name: Hashable, key: list[Indexes | int]) -> NDArray[Any]:
+        """Returns the outer selection `key` of the variable `name` of `subset`."""
+        array, subset_key = self.requests[name]
+        items = iter(key)
+        key = [i if isinstance(i, int) else _select_indexes(i, next(items)) for i in subset_key]
+        with self._lock:
+            return load_arrays(self._storage, [(array, key)])[0]
+
+
+class _OutputArray(OuterIndexedArray):
+    """A variable of an output, which `manager` opens again in another process."""
+
+    def __init__(
+        self,
+        manager: "CachingFileManager[_Output]",
+        name: Hashable,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+    ) -> None:
+        self._manager, self._name = manager, name
+        self.shape, self.dtype = shape, dtype
+
+    def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
+        with self._manager.acquire_context() as output:
+            return output.load_values(self._name, key)
+
+
+def _resolve_path(path: PathArgument) -> str:
+    return os.path.abspath(os.path.expanduser(path))
+
+
+def _hash_description(path: str) -> bytes:
+    try:
+        return hashlib.sha256(Path(path + SUFFIX).read_bytes()).digest()
+    except FileNotFoundError:
+        raise FileNotFoundError(
+            f"{path}{SUFFIX} does not exist, so no call of download_dataset has completed {path}"
+        ) from None
+
+
+def _check_description(path: str, selection: DatasetSelection, overwrite: bool) -> None:
+    """Protects an earlier download, which may have the same bytes but another selection."""
+    text, description_path = selection.format_json(), Path(path + SUFFIX)
+    if overwrite or not description_path.exists():
+        return
+    earlier = Description.parse_file(description_path).selection
+    if os.path.lexists(path) and earlier.format_json() != text:
+        raise InvalidRequestError(
+            f"{path} has another selection; pass overwrite=True to replace it"
+        )
+
+
+def _select_indexes(indexes: Indexes, positions: Indexes | int) -> Indexes | int:
+    if isinstance(positions, int):
+        return int(indexes[positions])
+    indexer = convert_to_indexer(positions)
+    return indexes[indexer] if isinstance(indexer, slice) else convert_to_array(indexes)[indexer]
