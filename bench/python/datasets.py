@@ -118,7 +118,7 @@ def measure_dask(url: str, expected_sum: float, byte_count: int) -> Iterator[str
             values = dataset.v.compute()
         yield f"{time.perf_counter() - start:.2f}"
         check_sum(values, expected_sum)
-        counts = client.run(count_transferred_bytes)  # type: ignore[no-untyped-call]
+        counts = client.run(count_transferred_bytes)
         yield f"{sum(counts.values()) / byte_count:.2f}"
 
 
@@ -149,7 +149,9 @@ def main() -> None:
                 results["read"] = run_in_new_process(measure_read, url, expected_sum)
             if "download" in arguments.readers:
                 output = Path(directory, "output")
-                results["download"] = run_in_new_process(measure_download, url, expected_sum, output)
+                results["download"] = run_in_new_process(
+                    measure_download, url, expected_sum, output
+                )
             if "dask" in arguments.readers and name in ("chunked.nc", "zlib.nc"):
                 results["dask"] = " | ".join(measure_dask(url, expected_sum, path.stat().st_size))
             for reader, cells in results.items():

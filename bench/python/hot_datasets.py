@@ -9,10 +9,10 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from threading import Barrier
 
-from datasets import build_dataset, check_sum, compute_sum
 from local_cluster import run_command, start_cluster
 
 import cep
+from datasets import build_dataset, check_sum, compute_sum
 
 # A node reports its traffic with its heartbeats.
 REPORT_DELAY_SECONDS = 3

@@ -15,14 +15,6 @@ NativePattern: TypeAlias = tuple[int, int, list[tuple[int, int]]]
 NativeRead: TypeAlias = tuple[str, int, int, list[NativePattern] | None]
 
 CONFIG_VARIABLE = "CEP_CONFIG"
-PEER_OPTION_NAMES = (
-    "listen",
-    "advertise",
-    "no_relay",
-    "upload_limit",
-    "download_limit",
-    "location",
-)
 _MAX_OFFSET = 2**63 - 1
 
 

@@ -7,6 +7,7 @@ batches, each as one request, so the memory beyond the result is a small fractio
 import bisect
 import itertools
 import math
+import os
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack
@@ -140,8 +141,8 @@ class _Result:
             for tile, tile_spans in zip(array.tiles, spans, strict=True)
             if all(tile_spans)
         ]
-        has_overlap = 0 not in self.shape and self._check_coverage()
-        self._is_written = np.zeros(self.shape, bool) if has_overlap else None
+        self._has_overlap = 0 not in self.shape and self._check_coverage()
+        self._is_written: NDArray[np.bool_] | None = None
 
     def get_values(self) -> NDArray[Any]:
         """Returns the values after the last block."""
@@ -175,6 +176,7 @@ class _Result:
             # xarray predicts the type of decoded times from the first and the last one only.
             dtype = values.dtype if len(self.array.tiles) == 1 else self.array.dtype
             self.values = np.empty(self.shape, dtype)
+            self._is_written = np.zeros(self.shape, bool) if self._has_overlap else None
         find_common_dtype(self.array.name, [self.values.dtype, values.dtype])
         mappings = list(map(_Axis.map_span, self.axes, spans))
         values = values.reshape(list(map(len, spans)))
@@ -221,6 +223,7 @@ class Block(NamedTuple):
 
 def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDArray[Any]]:
     """Returns the outer product of the indexes in each array."""
+    _check_result_size(requests)
     results, blocks = _plan_results(requests)
     batches = _group_blocks(storage, blocks)
     with ExitStack() as stack:
@@ -256,6 +259,15 @@ def find_common_dtype(name: str, dtypes: Sequence[np.dtype[Any]]) -> np.dtype[An
             "for times, pass use_cftime=True"
         )
     return dtypes[0] if len(set(dtypes)) == 1 else np.result_type(*set(dtypes))
+
+
+def _check_result_size(requests: Sequence[ArrayRequest]) -> None:
+    byte_count = sum(math.prod(split_key(key)[1]) * array.dtype.itemsize for array, key in requests)
+    if byte_count > (limit := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
+        raise InvalidRequestError(
+            f"a result of {byte_count} bytes exceeds this machine's memory of {limit} bytes; "
+            "use download_dataset, and load its output in parts"
+        )
 
 
 def _get_reads(block: Block) -> list[Read]:

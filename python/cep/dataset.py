@@ -32,6 +32,7 @@ def read_dataset(
     group: str | None = None,
     concat_dim: str | None = None,
     config: PathArgument | None = None,
+    storage_options: Mapping[str, Any] | None = None,
     **decode_options: Any,
 ) -> xr.Dataset:
     """Returns `dataset[variables].sel(sel).isel(isel)` in memory.
@@ -52,10 +53,16 @@ def read_dataset(
         group: The path of a group within each file. The default is the root group.
         concat_dim: An existing or new dimension along which the files follow in their order.
         config: The cluster's configuration file. The default is `$CEP_CONFIG`.
+        storage_options: The keyword arguments of `cep.Client`, such as `wait_for_holders`.
         decode_options: The options of `xarray.decode_cf`, such as `decode_times=False`.
     """
     with DatasetReader(
-        url, group=group, concat_dim=concat_dim, config=config, **decode_options
+        url,
+        group=group,
+        concat_dim=concat_dim,
+        config=config,
+        storage_options=storage_options,
+        **decode_options,
     ) as reader:
         return reader.read(variables, sel=sel, isel=isel, method=method, tolerance=tolerance)
 
@@ -74,10 +81,11 @@ class DatasetReader(ExitStack):
         group: str | None = None,
         concat_dim: str | None = None,
         config: PathArgument | None = None,
+        storage_options: Mapping[str, Any] | None = None,
         **decode_options: Any,
     ) -> None:
         super().__init__()
-        filesystem = CepFileSystem(config)
+        filesystem = CepFileSystem(**{"config": config, **(storage_options or {})})
         self._storage = ClusterStorage(filesystem.client)
         urls = expand_urls(filesystem, url)
         self._combined = self.enter_context(

@@ -5,6 +5,7 @@
 
 import asyncio
 import errno
+import inspect
 import os
 import sys
 import tempfile
@@ -20,7 +21,6 @@ from fsspec.config import conf as fsspec_settings
 from fsspec.spec import make_instance
 
 from cep._arguments import (
-    PEER_OPTION_NAMES,
     NativeRead,
     PathArgument,
     build_slice_read,
@@ -70,8 +70,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> None:
         super().__init__(**options)
         if _client_state is None:
-            peer_options = {name: options.get(name) for name in PEER_OPTION_NAMES}
-            self.client = Client(config, **peer_options)
+            names = options.keys() & inspect.signature(Client).parameters
+            self.client = Client(config, **{name: options[name] for name in names})
         else:
             self.client = Client.__new__(Client)
             vars(self.client).update(_client_state)

@@ -44,6 +44,7 @@ def download_dataset(
     concat_dim: str | None = None,
     overwrite: bool = False,
     config: PathArgument | None = None,
+    storage_options: Mapping[str, Any] | None = None,
     **decode_options: Any,
 ) -> Download:
     """Writes what `read_dataset` would transfer to `output`, for `open_output`.
@@ -56,7 +57,10 @@ def download_dataset(
             state directory `output.cep/` appear beside it.
         overwrite: Whether to replace the output of another selection, or any other file.
     """
-    filesystem, path = CepFileSystem(config), _resolve_path(output)
+    filesystem, path = (
+        CepFileSystem(**{"config": config, **(storage_options or {})}),
+        _resolve_path(output),
+    )
     urls = expand_urls(filesystem, url)
     version, *other_versions = sorted({split_url(item)[0] for item in urls})
     if other_versions:

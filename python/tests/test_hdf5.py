@@ -145,3 +145,14 @@ def test_unlimited_dimension_in_the_latest_hdf5_format(
         file.create_variable("values", ("y", "x"), "f8", chunks=(2, 3))[...] = expected
     result = cep.read_dataset(f"{cluster.publish_path(path)}/{path.name}")
     np.testing.assert_array_equal(result["values"], expected)
+
+
+def test_result_larger_than_memory_is_rejected(cluster: LocalCluster, tmp_path: Path) -> None:
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
+        file.createDimension("y", 10**8)
+        file.createDimension("x", 10**8)
+        file.createVariable("v", "f8", ["y", "x"], chunksizes=[100, 100], fill_value=-1)[5, 7] = 3
+    with cep.DatasetReader(publish_file(cluster, tmp_path / "a.nc")) as reader:
+        np.testing.assert_array_equal(reader.read(isel={"y": 5, "x": [7, -1]}).v, [3, np.nan])
+        with pytest.raises(cep.InvalidRequestError, match="exceeds this machine's memory"):
+            reader.read()

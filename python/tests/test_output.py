@@ -113,3 +113,10 @@ def test_bytes_that_an_output_lacks_are_not_invented(
     os.truncate(output, 100)
     with pytest.raises(cep.InvalidRequestError, match="has 100 bytes"):
         cep.open_output(output)
+
+
+def test_storage_options_reach_the_client(cluster: LocalCluster, tmp_path: Path) -> None:
+    with pytest.raises(cep.InvalidRequestError, match="stall_timeout"):
+        cep.download_dataset(
+            "a@v1/a.nc", output=tmp_path / "a", storage_options={"stall_timeout": "soon"}
+        )
