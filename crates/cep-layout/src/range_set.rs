@@ -51,6 +51,14 @@ impl RangeSet {
         }
     }
 
+    /// Replaces each element by its half, rounded down.
+    pub fn halve(&mut self) {
+        for range in &mut self.0 {
+            *range = range.start / 2..range.end.div_ceil(2);
+        }
+        self.0.dedup_by(merge_into_previous);
+    }
+
     /// Iterates over the ranges in ascending order.
     pub fn iter(&self) -> std::iter::Cloned<std::slice::Iter<'_, Range<u64>>> {
         self.0.iter().cloned()
@@ -192,6 +200,15 @@ pub fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
     start..left.end.min(right.end).max(start)
 }
 
+/// Extends `previous` by `next`, which starts no earlier, if they touch. Returns whether they do.
+fn merge_into_previous(next: &mut Range<u64>, previous: &mut Range<u64>) -> bool {
+    let is_merged = next.start <= previous.end;
+    if is_merged {
+        previous.end = previous.end.max(next.end);
+    }
+    is_merged
+}
+
 impl From<Range<u64>> for RangeSet {
     fn from(range: Range<u64>) -> Self {
         let mut set = Self::new();
@@ -207,13 +224,7 @@ impl FromIterator<Range<u64>> for RangeSet {
             .filter(|range| !range.is_empty())
             .collect();
         ranges.sort_unstable_by_key(|range| range.start);
-        ranges.dedup_by(|next, previous| {
-            let is_merged = next.start <= previous.end;
-            if is_merged {
-                previous.end = previous.end.max(next.end);
-            }
-            is_merged
-        });
+        ranges.dedup_by(merge_into_previous);
         Self(ranges)
     }
 }

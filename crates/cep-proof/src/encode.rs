@@ -77,10 +77,12 @@ fn hash_children<S: TreeSource>(tree: &Tree, node: Node, source: &mut S) -> Resu
     let mut children = node.get_children().to_vec();
     children.retain(|&child| tree.contains(child));
     let hashes = compute_hashes(tree, &children, source)?;
-    Ok(match hashes[..] {
-        [only_child] => only_child,
-        _ => hash_pairs(&hashes).pop().unwrap_or_default(),
-    })
+    let mut parents = Vec::new();
+    hash_pairs(&hashes, &mut parents);
+    Ok(parents
+        .pop()
+        .or(hashes.first().copied())
+        .unwrap_or_default())
 }
 
 /// Computes the hashes of the sorted `nodes` from their bytes, with one batch per level.
@@ -96,11 +98,11 @@ fn hash_low_nodes<S: TreeSource>(
     let offsets = tree.get_offsets(&source.retain_held_leaves(leaves));
     let mut data = Vec::new();
     source.read_bytes(&offsets, &mut data)?;
-    let mut row = Row::from_bytes(&offsets, &data);
+    let (mut row, mut buffer) = (Row::from_bytes(&offsets, &data), Vec::new());
     for level_nodes in nodes.chunk_by_mut(|left, right| left.0.level == right.0.level) {
         // A sibling that exists but is not stored lies outside `nodes`, so its parent is not used.
         while row.level() < level_nodes[0].0.level {
-            row = row.hash_parents(|sibling| {
+            row.fold_level(&mut buffer, |sibling| {
                 if tree.contains(sibling) {
                     source.get_stored_hash(sibling)
                 } else {

@@ -22,32 +22,72 @@ const CHUNK_END: u8 = 1 << 1;
 const ROOT: u8 = 1 << 3;
 const KEYED_HASH: u8 = 1 << 4;
 
-/// Hashes each of `leaves`. Full leaves form one batch, whatever their positions.
-pub(crate) fn hash_leaves<'a>(leaves: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
-    const PLACEHOLDER: &[u8; FULL_LEAF_BYTES] = &[0; FULL_LEAF_BYTES];
-    let mut inputs = Vec::with_capacity(leaves.size_hint().0);
-    let mut partial_leaves = Vec::new();
-    for leaf in leaves {
-        inputs.push(leaf.try_into().unwrap_or_else(|_| {
-            partial_leaves.push((inputs.len(), leaf));
-            PLACEHOLDER
-        }));
-    }
-    let mut hashes = hash_batch(&inputs, &LEAF_KEY);
-    for (index, leaf) in partial_leaves {
-        hashes[index] = blake3::keyed_hash(&LEAF_KEY, leaf).into();
-    }
-    hashes
+/// The inputs of one call of the SIMD kernel.
+const BATCH_LENGTH: usize = 64;
+
+/// Hashes leaves in batches, whatever their positions.
+pub(crate) struct LeafHasher<'a> {
+    batch: [&'a [u8; FULL_LEAF_BYTES]; BATCH_LENGTH],
+    batch_length: usize,
+    hashes: Vec<Hash>,
+    /// The index and the hash of each leaf that is not full. Its entry in a batch is ignored.
+    partial_leaves: Vec<(usize, Hash)>,
 }
 
-/// Hashes each consecutive pair of `children`.
-pub(crate) fn hash_pairs(children: &[Hash]) -> Vec<Hash> {
+impl<'a> LeafHasher<'a> {
+    pub fn with_capacity(leaf_count: usize) -> Self {
+        Self {
+            batch: [&[0; FULL_LEAF_BYTES]; BATCH_LENGTH],
+            batch_length: 0,
+            hashes: Vec::with_capacity(leaf_count),
+            partial_leaves: Vec::new(),
+        }
+    }
+
+    pub fn add_leaf(&mut self, leaf: &'a [u8]) {
+        if let Ok(leaf) = leaf.try_into() {
+            self.batch[self.batch_length] = leaf;
+        } else {
+            let hash = blake3::keyed_hash(&LEAF_KEY, leaf).into();
+            self.partial_leaves
+                .push((self.hashes.len() + self.batch_length, hash));
+        }
+        self.batch_length += 1;
+        if self.batch_length == BATCH_LENGTH {
+            append_hashes(&self.batch, &LEAF_KEY, &mut self.hashes);
+            self.batch_length = 0;
+        }
+    }
+
+    pub fn into_hashes(mut self) -> Vec<Hash> {
+        append_hashes(
+            &self.batch[..self.batch_length],
+            &LEAF_KEY,
+            &mut self.hashes,
+        );
+        for (index, hash) in self.partial_leaves {
+            self.hashes[index] = hash;
+        }
+        self.hashes
+    }
+}
+
+/// Appends the hash of each consecutive pair of `children` to `parents`.
+pub(crate) fn hash_pairs(children: &[Hash], parents: &mut Vec<Hash>) {
     let (pairs, _) = children.as_flattened().as_chunks::<64>();
-    hash_batch(&pairs.iter().collect::<Vec<_>>(), &PARENT_KEY)
+    for pairs in pairs.chunks(BATCH_LENGTH) {
+        let mut batch = [&pairs[0]; BATCH_LENGTH];
+        batch
+            .iter_mut()
+            .zip(pairs)
+            .for_each(|(input, pair)| *input = pair);
+        append_hashes(&batch[..pairs.len()], &PARENT_KEY, parents);
+    }
 }
 
-fn hash_batch<const N: usize>(inputs: &[&[u8; N]], key: &[u8; 32]) -> Vec<Hash> {
-    let mut hashes = vec![Hash::default(); inputs.len()];
+fn append_hashes<const N: usize>(inputs: &[&[u8; N]], key: &[u8; 32], hashes: &mut Vec<Hash>) {
+    let start = hashes.len();
+    hashes.resize(start + inputs.len(), Hash::default());
     Platform::detect().hash_many(
         inputs,
         &words_from_le_bytes_32(key),
@@ -56,7 +96,6 @@ fn hash_batch<const N: usize>(inputs: &[&[u8; N]], key: &[u8; 32]) -> Vec<Hash> 
         KEYED_HASH,
         CHUNK_START,
         CHUNK_END | ROOT,
-        hashes.as_flattened_mut(),
+        hashes[start..].as_flattened_mut(),
     );
-    hashes
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use cep_layout::{Hash, RangeSet};
 
-use crate::hashing::{hash_leaves, hash_pairs};
+use crate::hashing::{LeafHasher, hash_pairs};
 use crate::node::{LEAF_SHIFT, Node, get_covering_leaves};
 
 /// The hashes of a set of nodes of one level.
@@ -37,14 +37,14 @@ impl Row {
     pub fn from_bytes(offsets: &RangeSet, data: &[u8]) -> Self {
         assert_eq!(offsets.count(), data.len() as u64, "one byte per offset");
         let mut indexes = RangeSet::new();
-        let mut leaves: Vec<&[u8]> = Vec::with_capacity(data.len() >> LEAF_SHIFT);
+        let mut hasher = LeafHasher::with_capacity((data.len() >> LEAF_SHIFT) + 2);
         let (mut leaf_start, mut position) = (0, 0);
         let mut runs = offsets.ranges().iter().peekable();
         while let Some(run) = runs.next() {
             let run_leaves = get_covering_leaves(run.clone());
             for leaf in run_leaves.start + 1..run_leaves.end {
                 let leaf_end = position + ((leaf << LEAF_SHIFT) - run.start) as usize;
-                leaves.push(&data[leaf_start..leaf_end]);
+                hasher.add_leaf(&data[leaf_start..leaf_end]);
                 leaf_start = leaf_end;
             }
             position += (run.end - run.start) as usize;
@@ -53,12 +53,12 @@ impl Row {
                 .peek()
                 .is_none_or(|next| next.start >> LEAF_SHIFT >= run_leaves.end)
             {
-                leaves.push(&data[leaf_start..position]);
+                hasher.add_leaf(&data[leaf_start..position]);
                 leaf_start = position;
             }
             indexes.push(run_leaves);
         }
-        Self::new(0, indexes, hash_leaves(leaves.into_iter()))
+        Self::new(0, indexes, hasher.into_hashes())
     }
 
     pub fn level(&self) -> u8 {
@@ -90,23 +90,25 @@ impl Row {
 
     /// Returns the row at `level`, given that `self` has every existing node under those nodes.
     pub fn fold_to(mut self, level: u8) -> Self {
+        let mut buffer = Vec::new();
         while self.level < level {
-            let Ok(parents) = self.hash_parents(|_| Ok::<_, Infallible>(None));
-            self = parents;
+            let Ok(()) = self.fold_level(&mut buffer, |_| Ok::<_, Infallible>(None));
         }
         self
     }
 
-    /// Returns the row of the parents.
+    /// Replaces the nodes by their parents. `children` is a buffer for reuse.
     ///
     /// `get_sibling` is called in ascending order for each of their children that `self` lacks. It
     /// returns `None` if that child does not exist, and the parent then equals its other child.
-    pub(crate) fn hash_parents<E>(
-        &self,
+    pub(crate) fn fold_level<E>(
+        &mut self,
+        children: &mut Vec<Hash>,
         mut get_sibling: impl FnMut(Node) -> Result<Option<Hash>, E>,
-    ) -> Result<Self, E> {
+    ) -> Result<(), E> {
         let level = self.level;
-        let mut children = Vec::with_capacity(self.hashes.len() + 2 * self.indexes.ranges().len());
+        children.clear();
+        children.reserve(self.hashes.len() + 2 * self.indexes.ranges().len());
         let mut only_children = Vec::new();
         let mut push_sibling = |children: &mut Vec<Hash>, index, own_hash: Hash| {
             let hash = get_sibling(Node { level, index })?;
@@ -119,18 +121,21 @@ impl Row {
         for (run, hashes) in self.iter_runs() {
             let (left, right) = get_run_siblings(&run);
             if let Some(index) = left {
-                push_sibling(&mut children, index, hashes[0])?;
+                push_sibling(children, index, hashes[0])?;
             }
             children.extend_from_slice(hashes);
             if let Some(index) = right {
-                push_sibling(&mut children, index, hashes[hashes.len() - 1])?;
+                push_sibling(children, index, hashes[hashes.len() - 1])?;
             }
         }
-        let mut hashes = hash_pairs(&children);
+        self.hashes.clear();
+        hash_pairs(children, &mut self.hashes);
         for (position, hash) in only_children {
-            hashes[position] = hash;
+            self.hashes[position] = hash;
         }
-        Ok(Self::new(level + 1, get_parents(&self.indexes), hashes))
+        self.level += 1;
+        self.indexes.halve();
+        Ok(())
     }
 }
 
@@ -144,11 +149,12 @@ pub(crate) fn get_run_siblings(run: &Range<u64>) -> (Option<u64>, Option<u64>) {
 
 /// Returns the indexes of the parents of the nodes `indexes`.
 pub fn get_parents(indexes: &RangeSet) -> RangeSet {
-    let runs = indexes.ranges().iter();
-    runs.map(|run| run.start / 2..run.end.div_ceil(2)).collect()
+    let mut parents = indexes.clone();
+    parents.halve();
+    parents
 }
 
-pub(crate) fn list_nodes(level: u8, indexes: &RangeSet) -> impl Iterator<Item = Node> {
+fn list_nodes(level: u8, indexes: &RangeSet) -> impl Iterator<Item = Node> {
     let indexes = indexes.ranges().iter().flat_map(Range::clone);
     indexes.map(move |index| Node { level, index })
 }

@@ -3,7 +3,7 @@
 use cep_layout::{Extent, RangeSet};
 
 use crate::node::{Node, get_covering_leaves, get_leaf_bytes};
-use crate::row::{get_parents, get_run_siblings};
+use crate::row::get_run_siblings;
 
 /// The shape of the tree over the bytes of a segment or a part.
 ///
@@ -45,18 +45,30 @@ impl<'a> Tree<'a> {
 
     /// Returns the existing nodes, in order, that are not above `leaves` but whose parents are.
     pub fn list_siblings(&self, leaves: &RangeSet) -> Vec<Node> {
-        let mut siblings = Vec::new();
+        self.list_proof_nodes(leaves, u8::MAX)
+    }
+
+    /// Returns, in order, the siblings of `leaves` and the nodes above them from `min_own_level` to
+    /// below the root.
+    pub(crate) fn list_proof_nodes(&self, leaves: &RangeSet, min_own_level: u8) -> Vec<Node> {
+        let root_level = self.get_root().level;
+        let mut nodes = Vec::with_capacity(6 * leaves.ranges().len() + 2 * usize::from(root_level));
         let mut indexes = leaves.clone();
-        for level in 0..self.get_root().level {
+        for level in 0..root_level {
+            let create_node = |index| Node { level, index };
+            let find_node =
+                |index: Option<u64>| index.map(create_node).filter(|&node| self.contains(node));
             for run in indexes.ranges() {
                 let (left, right) = get_run_siblings(run);
-                let nodes = left.into_iter().chain(right);
-                let nodes = nodes.map(|index| Node { level, index });
-                siblings.extend(nodes.filter(|&node| self.contains(node)));
+                nodes.extend(find_node(left));
+                if level >= min_own_level {
+                    nodes.extend(run.clone().map(create_node));
+                }
+                nodes.extend(find_node(right));
             }
-            indexes = get_parents(&indexes);
+            indexes.halve();
         }
-        siblings
+        nodes
     }
 }
 

@@ -6,7 +6,7 @@ use cep_layout::{Hash, RangeSet};
 
 use crate::block::{Block, ProofError};
 use crate::node::{GROUP_LEVEL, Node};
-use crate::row::{Row, get_parents, list_nodes};
+use crate::row::Row;
 use crate::tree::{Tree, get_leaves};
 
 /// A payload that matches the root.
@@ -39,13 +39,13 @@ impl Block<'_> {
         let (data, proof) = payload.split_at(self.offsets.count() as usize);
         let mut sent_hashes = proof.as_chunks().0.iter().copied();
         let mut siblings = self.siblings.iter().peekable();
-        let mut entries = Vec::with_capacity(self.siblings.len() + data.len() / 8192);
-        let mut row = Row::from_bytes(&self.offsets, data);
+        let mut entries = Vec::with_capacity(2 * self.siblings.len() + data.len() / 8192);
+        let (mut row, mut buffer) = (Row::from_bytes(&self.offsets, data), Vec::new());
         while row.level() < self.tree.get_root().level {
             if row.level() >= GROUP_LEVEL {
                 entries.extend(row.iter());
             }
-            row = row.hash_parents(|node| {
+            row.fold_level(&mut buffer, |node| {
                 let hash = match siblings.next_if(|(sibling, _)| *sibling == node) {
                     None => return Ok(None),
                     Some((_, true)) => sent_hashes.next(),
@@ -80,15 +80,7 @@ impl BlockHashes {
     /// Decodes the hashes of the block `leaves` from the start of `bytes`, and returns the rest of
     /// `bytes` too. Returns `None` if `bytes` is too short. `leaves` must form a valid [`Block`].
     pub fn decode<'b>(tree: &Tree, leaves: &RangeSet, bytes: &'b [u8]) -> Option<(Self, &'b [u8])> {
-        let mut nodes = tree.list_siblings(leaves);
-        let mut indexes = leaves.clone();
-        for level in 0..tree.get_root().level {
-            if level >= GROUP_LEVEL {
-                nodes.extend(list_nodes(level, &indexes));
-            }
-            indexes = get_parents(&indexes);
-        }
-        nodes.sort();
+        let nodes = tree.list_proof_nodes(leaves, GROUP_LEVEL);
         let (hashes, rest) = bytes.split_at_checked(nodes.len() * blake3::OUT_LEN)?;
         let hashes = hashes.as_chunks().0.to_vec();
         Some((Self { nodes, hashes }, rest))
@@ -123,9 +115,9 @@ impl BlockHashes {
                 self.get_hash(node).unwrap_or_default()
             }
         };
-        let mut row = Row::from_bytes(offsets, data);
+        let (mut row, mut buffer) = (Row::from_bytes(offsets, data), Vec::new());
         while row.level() < GROUP_LEVEL.min(root_node.level) {
-            row = self.hash_parents(&row);
+            self.fold_level(&mut row, &mut buffer);
         }
         let intact_groups: RangeSet = row
             .iter()
@@ -139,7 +131,7 @@ impl BlockHashes {
             expected_hashes.collect(),
         );
         while row.level() < root_node.level {
-            row = self.hash_parents(&row);
+            self.fold_level(&mut row, &mut buffer);
             if row
                 .iter()
                 .any(|(node, hash)| hash != get_expected_hash(node))
@@ -150,8 +142,7 @@ impl BlockHashes {
         get_leaves(offsets).intersect(&intact_groups)
     }
 
-    fn hash_parents(&self, row: &Row) -> Row {
-        let Ok(parents) = row.hash_parents(|node| Ok::<_, Infallible>(self.get_hash(node)));
-        parents
+    fn fold_level(&self, row: &mut Row, buffer: &mut Vec<Hash>) {
+        let Ok(()) = row.fold_level(buffer, |node| Ok::<_, Infallible>(self.get_hash(node)));
     }
 }

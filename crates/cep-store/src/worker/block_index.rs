@@ -59,6 +59,11 @@ impl BlockIndex {
         self.entries.len()
     }
 
+    pub fn count_record_bytes(&self) -> u64 {
+        let entries = self.entries.values();
+        entries.map(|entry| u64::from(entry.location.length)).sum()
+    }
+
     pub fn generation(&self) -> u64 {
         self.generation
     }

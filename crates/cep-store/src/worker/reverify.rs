@@ -17,6 +17,8 @@ use super::view::View;
 
 /// The estimated cost of hashing stored blocks again.
 const CHECK_BYTES_PER_S: f64 = 2e9;
+/// The hashes and edge bytes of a sparse selection can be 100 times its size.
+const CHECK_RECORD_BYTES_PER_S: f64 = 1e8;
 const CHECK_DURATION_PER_BLOCK: Duration = Duration::from_micros(20);
 /// The final check may take this share of the transfer's duration, or the minimum.
 const FINAL_CHECK_SHARE: f64 = 0.01;
@@ -122,10 +124,13 @@ impl WorkerStore {
     /// which a slow transfer leaves the most time for.
     pub(super) fn check_all_if_cheap(&self) {
         let block_count = self.index.lock().count_entries() as f64;
+        let record_bytes = self.index.lock().count_record_bytes() as f64;
         let cost = CHECK_DURATION_PER_BLOCK.mul_f64(block_count)
-            + Duration::from_secs_f64(self.layout.requested_bytes() as f64 / CHECK_BYTES_PER_S);
+            + Duration::from_secs_f64(self.layout.requested_bytes() as f64 / CHECK_BYTES_PER_S)
+            + Duration::from_secs_f64(record_bytes / CHECK_RECORD_BYTES_PER_S);
         let budget = self.opened_at.elapsed().mul_f64(FINAL_CHECK_SHARE);
-        if cost > budget.max(MIN_FINAL_CHECK_DURATION) {
+        let budget = budget.max(MIN_FINAL_CHECK_DURATION);
+        if cost > budget {
             return;
         }
         let all_leaves = RangeSet::from(0..u64::MAX);
