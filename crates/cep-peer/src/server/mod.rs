@@ -5,6 +5,7 @@ mod connection;
 mod contention;
 mod disk;
 mod drain_meter;
+mod interface_meter;
 mod listener;
 mod memory;
 mod relay;

@@ -17,11 +17,15 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::drain_meter::DrainMeter;
+use super::interface_meter::InterfaceMeter;
 use super::socket::get_device_queue_bytes;
 
 /// The backlog that the kernel may hold, as time at the recent rate, and at least.
 const BACKLOG_DURATION: Duration = Duration::from_millis(8);
 const MIN_BACKLOG_BYTES: u64 = 12 << 10;
+/// The backlog on a link that other programs fill, as time at the rate of the whole link. It leaves
+/// the share of each connection to TCP.
+const SHARED_BACKLOG_DURATION: Duration = Duration::from_millis(100);
 /// An uplink that is this many times slower than the download holds less than one jumbo frame,
 /// because the download's requests and acknowledgements wait behind each frame.
 const ASYMMETRY_FACTOR: u64 = 4;
@@ -66,6 +70,7 @@ struct QueueState {
     bytes_per_s: f64,
     download_bytes_per_s: u64,
     drain_meter: DrainMeter,
+    interface_meter: InterfaceMeter,
     /// Whether the backlog was over its limit at the last measurement.
     is_waiting: bool,
     /// The moving average of the backlog, as time at `bytes_per_s`.
@@ -111,6 +116,7 @@ impl SendQueue {
             bytes_per_s: 0.0,
             download_bytes_per_s: 0,
             drain_meter: DrainMeter::new(now),
+            interface_meter: InterfaceMeter::default(),
             is_waiting: false,
             device_delay: Duration::ZERO,
             backlog_since: None,
@@ -213,6 +219,16 @@ impl QueueState {
         let limit_bytes = self
             .get_min_backlog_bytes()
             .max((bytes_per_s * BACKLOG_DURATION.as_secs_f64()) as u64);
+        if backlog_bytes >= limit_bytes {
+            self.interface_meter
+                .update(now, self.sent_bytes, self.download_bytes_per_s);
+        }
+        let shared_bytes_per_s = self
+            .interface_meter
+            .get_shared_rate(now)
+            .unwrap_or_default();
+        let limit_bytes =
+            limit_bytes.max((shared_bytes_per_s * SHARED_BACKLOG_DURATION.as_secs_f64()) as u64);
         self.is_waiting = backlog_bytes >= limit_bytes;
         // Waiting until part of the limit has drained as well saves most of the measurements.
         let excess_bytes = backlog_bytes.checked_sub(limit_bytes)? + limit_bytes / 4;
