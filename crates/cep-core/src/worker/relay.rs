@@ -46,6 +46,15 @@ impl Worker {
         let Some(segment) = positions.get_segment(block.segment) else {
             return RelayState::Ready;
         };
+        // Each delivery checks every waiting pull, most of which still lack their last leaf.
+        let end_leaf = block.leaves.bounds().unwrap_or_default().end;
+        let last = segment.to_positions(&(end_leaf.saturating_sub(1)..end_leaf));
+        if positions.has_selected_leaf(segment, &last) {
+            let last = RangeSet::from(last);
+            if self.coverage.intersect_missing(&last) == last && self.expects_any(rank, &last) {
+                return RelayState::Receiving;
+            }
+        }
         let runs = block.leaves.ranges().iter();
         let asked: RangeSet = runs.map(|run| segment.to_positions(run)).collect();
         let keep_selected = |set: RangeSet| -> RangeSet {
@@ -62,6 +71,15 @@ impl Worker {
                 RelayState::Unassigned
             };
         }
+        if self.expects_any(rank, &lacking) {
+            RelayState::Receiving
+        } else {
+            RelayState::Unassigned
+        }
+    }
+
+    /// Returns whether an assignment that precedes `rank` will deliver some of `lacking`.
+    fn expects_any(&self, rank: Rank, lacking: &RangeSet) -> bool {
         let is_in_flight = self.pulls.values().any(|pull| {
             let mut claimed = pull
                 .blocks
@@ -71,7 +89,7 @@ impl Worker {
                 && self.assignments[&pull.assignment].precedes(rank)
         });
         let is_queued = || {
-            let unclaimed = lacking.subtract(&self.coverage.intersect_in_flight(&lacking));
+            let unclaimed = lacking.subtract(&self.coverage.intersect_in_flight(lacking));
             let assignments = self
                 .assignments
                 .values()
@@ -85,10 +103,6 @@ impl Worker {
                         .any(|range| clip(&assigned.pending, range.clone()).next().is_some())
                 })
         };
-        if is_in_flight || is_queued() {
-            RelayState::Receiving
-        } else {
-            RelayState::Unassigned
-        }
+        is_in_flight || is_queued()
     }
 }
