@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
+use std::pin::pin;
+use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Serialize, de::DeserializeOwned};
@@ -71,15 +73,23 @@ impl<S: AsyncRead + Unpin> FrameReader<S> {
     }
 
     async fn read_header(&mut self) -> Result<(usize, usize), Error> {
-        while self.header_length < HEADER_BYTES {
+        loop {
+            if let Some(lengths) = self.get_lengths() {
+                return Ok(lengths);
+            }
             let unfilled = &mut self.header[self.header_length..];
             match self.stream.read(unfilled).await? {
                 0 => return Err(Error::Closed),
                 byte_count => self.header_length += byte_count,
             }
         }
+    }
+
+    /// Returns the lengths of the message and the payload, once the header has arrived.
+    fn get_lengths(&self) -> Option<(usize, usize)> {
         let mut header = &self.header[..];
-        Ok((header.get_u32_le() as usize, header.get_u32_le() as usize))
+        (self.header_length == HEADER_BYTES)
+            .then(|| (header.get_u32_le() as usize, header.get_u32_le() as usize))
     }
 
     async fn read_body(&mut self, length: usize) -> Result<(), Error> {
@@ -95,6 +105,23 @@ impl<S: AsyncRead + Unpin> FrameReader<S> {
             }
         }
         Ok(())
+    }
+}
+
+impl FrameReader {
+    /// Polls [`FrameReader::read_with_payload`], and lets the kernel collect the rest of a partial
+    /// frame before it wakes the task. A reader that uses this once must use nothing else.
+    pub fn poll_batched<T: DeserializeOwned>(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(T, Bytes), Error>> {
+        let frame = pin!(self.read_with_payload()).poll(context);
+        if frame.is_pending() {
+            let (message_length, payload_length) = self.get_lengths().unwrap_or_default();
+            self.stream
+                .expect_bytes(message_length + payload_length - self.body.len())?;
+        }
+        frame
     }
 }
 

@@ -1,7 +1,7 @@
 //! A TLS stream shared by the reading and the writing half of a connection.
 
 use std::{
-    io::{self, IoSlice},
+    io::{self, IoSlice, Write},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -15,6 +15,9 @@ use tokio::{
 use tokio_rustls::TlsStream;
 
 use crate::read_ahead::ReadAhead;
+
+/// The limit of the plaintext of one TLS record.
+const RECORD_BYTES: usize = 16 << 10;
 
 /// A handle to one TLS stream. Unlike `tokio::io::split`, it keeps the socket accessible.
 ///
@@ -30,6 +33,10 @@ impl SharedStream {
     /// Calls `function` with the socket, to read or set socket options.
     pub fn with_socket<T>(&self, function: impl FnOnce(&TcpStream) -> T) -> T {
         function(self.0.lock().get_ref().0.socket())
+    }
+
+    pub(crate) fn expect_bytes(&self, plaintext_bytes: usize) -> io::Result<()> {
+        self.0.lock().get_mut().0.expect_bytes(plaintext_bytes)
     }
 }
 
@@ -57,7 +64,16 @@ impl AsyncWrite for SharedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices)
+        let mut stream = self.0.lock();
+        // A header in a record of its own tells the reader the length with the first packet.
+        if let (TlsStream::Server(server), [header, payload, ..]) = (&mut *stream, slices)
+            && header.len() < RECORD_BYTES
+            && payload.len() > RECORD_BYTES
+            && let byte_count @ 1.. = server.get_mut().1.writer().write(header)?
+        {
+            return Poll::Ready(Ok(byte_count));
+        }
+        Pin::new(&mut *stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

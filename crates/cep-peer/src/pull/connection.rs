@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -145,7 +144,7 @@ fn read_frame_or_part(
 ) -> impl Future<Output = Result<Option<(FromSource, Bytes)>, cep_transport::Error>> {
     poll_fn(move |context| {
         let previous_bytes = reader.get_partial_frame_bytes();
-        let frame = pin!(reader.read_with_payload()).poll(context);
+        let frame = reader.poll_batched(context);
         if frame.is_pending()
             && reader.get_partial_frame_bytes() != previous_bytes
             && Instant::now() >= report_at
