@@ -120,7 +120,8 @@ pub fn run_node(node: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = Builder::new_multi_thread();
     if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        builder.worker_threads(core_count.min(MAX_NODE_THREAD_COUNT));
+        // A read from the page cache may use a worker thread only if another one remains.
+        builder.worker_threads(core_count.clamp(2, MAX_NODE_THREAD_COUNT));
     }
     builder.max_blocking_threads(MAX_NODE_BLOCKING_THREAD_COUNT);
     run_server(builder, node)

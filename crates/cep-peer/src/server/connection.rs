@@ -1,7 +1,6 @@
 //! Serves one inbound connection in one task.
 //!
-//! A pull waits for its data, then for the link, and is read only when it can be written. A queued
-//! pull therefore holds no payload, unless that had to be read on another thread.
+//! A pull waits for its data, and then for the link. A relay reads it only when it can be written.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -29,6 +28,7 @@ use super::response::Response;
 use super::send_queue::{Ticket, TicketKey};
 use super::socket::select_congestion_control;
 use super::{Origin, ServerState, count_pull_bytes, relay};
+use crate::pull::Receiver;
 
 /// A pull that waits this long for a holder's disk or link is reported to its receiver as deferred.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
@@ -53,10 +53,10 @@ enum ServeError {
 enum Stage {
     /// It waits for a relay's own source, or for a disk.
     Waiting(AbortHandle),
-    /// It waits for the link. The relay may yet receive more of the blocks `lacking`.
-    Unread { lacking: Vec<usize> },
-    /// It has been read on another thread, and waits for the link.
-    Read(Response, Reservation),
+    /// It waits for the link. The relay may yet receive more of the blocks with these indexes.
+    Relayed(Arc<Receiver>, Vec<usize>),
+    /// It has been read, and waits for the link.
+    Read(Response, Option<Reservation>),
 }
 
 struct PendingPull {
@@ -193,10 +193,10 @@ impl<'a> Responder<'a> {
                     return Poll::Ready(Ok(check));
                 }
             }
+            self.refuse_optional_pulls(now)?;
             while let Poll::Ready(Some(outcome)) = self.operations.poll_next_unpin(context) {
                 outcome.map_or(Ok(()), |outcome| self.apply_outcome(outcome))?;
             }
-            self.refuse_optional_pulls(now)?;
             let retry_at = match self.poll_response(context, now)? {
                 Poll::Ready(()) => continue,
                 Poll::Pending => self.ticket.get_retry_time(),
@@ -263,22 +263,30 @@ impl<'a> Responder<'a> {
     fn accept_pull(&mut self, pull: Arc<Pull>, now: Instant) {
         let state = self.state;
         let key = state.send_queue.create_key(&pull);
-        let mut stage = Stage::Unread {
-            lacking: Vec::new(),
-        };
+        let origin = state.find_origin(pull.source);
         // A wait for a relay's own source, or behind a backlog, is seldom brief.
         let mut defer_at = now;
-        match state.find_origin(pull.source) {
-            Origin::Relay(receiver) if relay::must_wait(&receiver, &pull) => {
-                let pull = pull.clone();
-                stage = Stage::Waiting(self.start_operation(async move {
-                    let lacking = relay::wait_for_leaves(&receiver, &pull).await;
-                    Outcome::Advanced(key, Stage::Unread { lacking })
-                }));
-            }
-            Origin::Holder(_) if !state.send_queue.has_backlog() => defer_at += DEFERRAL_DELAY,
-            _ => {}
+        if matches!(origin, Origin::Holder(_)) && !state.send_queue.has_backlog() {
+            defer_at += DEFERRAL_DELAY;
         }
+        let stage = match (origin, pull.clone()) {
+            (Origin::Relay(receiver), pull) if relay::must_wait(&receiver, &pull) => {
+                Stage::Waiting(self.start_operation(async move {
+                    let lacking = relay::wait_for_leaves(&receiver, &pull).await;
+                    Outcome::Advanced(key, Stage::Relayed(receiver, lacking))
+                }))
+            }
+            (Origin::Relay(receiver), _) => Stage::Relayed(receiver, Vec::new()),
+            (Origin::Holder(holder), pull) => {
+                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                Stage::Waiting(self.start_operation(async move {
+                    let reservation = reservation.await;
+                    let response = holder.read(pull, &state.send_queue).await;
+                    Outcome::Advanced(key, Stage::Read(response, Some(reservation)))
+                }))
+            }
+            (Origin::None, pull) => Stage::Read(Response::absent(&pull, Absence::Unready), None),
+        };
         self.waiting
             .get_or_insert_with(|| state.contention.add_connection());
         self.pulls.push(PendingPull {
@@ -330,7 +338,7 @@ impl<'a> Responder<'a> {
         Ok(())
     }
 
-    /// Takes the most urgent pull that waits for the link one step further, once it is admitted.
+    /// Answers the most urgent pull that waits for the link, once it is admitted.
     fn poll_response(
         &mut self,
         context: &mut Context<'_>,
@@ -350,17 +358,13 @@ impl<'a> Responder<'a> {
         else {
             return Ok(Poll::Pending);
         };
-        let mut pending = self.pulls.swap_remove(index);
+        let pending = self.pulls.swap_remove(index);
         let (response, _reservation) = match pending.stage {
-            Stage::Read(response, reservation) => (response, Some(reservation)),
-            stage => match self.read_response(&pending.pull, pending.key, stage) {
-                Ok(response) => (response, None),
-                Err(operation) => {
-                    pending.stage = Stage::Waiting(operation);
-                    self.pulls.push(pending);
-                    return Ok(Poll::Ready(()));
-                }
-            },
+            Stage::Read(response, reservation) => (response, reservation),
+            Stage::Relayed(receiver, lacking) => {
+                (relay::read_blocks(&receiver, &pending.pull, &lacking), None)
+            }
+            Stage::Waiting(_) => unreachable!("only a pull with its data is admitted"),
         };
         admission.set_sent_bytes(response.payload.len() as u64);
         let message = FromSource::Blocks {
@@ -372,30 +376,6 @@ impl<'a> Responder<'a> {
             .queue_with_payload(&message, response.payload.into())?;
         self.poll_flush(context, now)?;
         Ok(Poll::Ready(()))
-    }
-
-    /// Returns the response to `pull`, or starts to read it on other threads.
-    fn read_response(
-        &self,
-        pull: &Arc<Pull>,
-        key: TicketKey,
-        stage: Stage,
-    ) -> Result<Response, AbortHandle> {
-        match (self.state.find_origin(pull.source), stage) {
-            (Origin::Holder(holder), _) => holder.try_read(pull).ok_or_else(|| {
-                let (state, pull) = (self.state, pull.clone());
-                let reservation = self.memory.reserve(count_pull_bytes(&pull));
-                self.start_operation(async move {
-                    let reservation = reservation.await;
-                    let _busy = state.send_queue.count_as_busy();
-                    Outcome::Advanced(key, Stage::Read(holder.read(pull).await, reservation))
-                })
-            }),
-            (Origin::Relay(receiver), Stage::Unread { lacking }) => {
-                Ok(relay::read_blocks(&receiver, pull, &lacking))
-            }
-            _ => Ok(Response::absent(pull, Absence::Unready)),
-        }
     }
 
     fn announce_deferrals(&mut self, now: Instant) -> Result<(), ServeError> {

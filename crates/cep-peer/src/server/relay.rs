@@ -53,9 +53,11 @@ pub(super) async fn wait_for_leaves(receiver: &Receiver, pull: &Pull) -> Vec<usi
 /// Reads what `receiver` holds of `pull`. It may yet receive more of the blocks `lacking`.
 pub(super) fn read_blocks(receiver: &Receiver, pull: &Pull, lacking: &[usize]) -> Response {
     let store = receiver.get_store();
-    let mut response = Response::build(pull, |block, payload| {
-        store.read_block(pull.version, block, payload)
+    let blocks = pull.blocks.iter().map(|block| {
+        let mut payload = Vec::new();
+        (store.read_block(pull.version, block, &mut payload), payload)
     });
+    let mut response: Response = blocks.collect();
     for (index, header) in response.headers.iter_mut().enumerate() {
         if let BlockOutcome::Partial { reason, .. } = &mut header.outcome
             && (lacking.contains(&index) || *reason == Absence::Damaged)

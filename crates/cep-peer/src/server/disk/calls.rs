@@ -78,11 +78,15 @@ struct CallTable {
 }
 
 /// Removes a call when it returns, panics or is never started.
-struct CallGuard(Calls, u64);
+pub(super) struct CallGuard {
+    calls: Calls,
+    id: u64,
+    clock: Arc<CallClock>,
+}
 
 impl Drop for CallGuard {
     fn drop(&mut self) {
-        if let Some(call) = self.0.0.lock().calls.remove(&self.1) {
+        if let Some(call) = self.calls.0.lock().calls.remove(&self.id) {
             *call.lane.returned_at.lock() = Instant::now();
         }
     }
@@ -117,24 +121,33 @@ impl Calls {
         slots: OwnedSemaphorePermit,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
+        let call = self.register_call(lane, path, Some(slots));
+        tokio::task::spawn_blocking(move || {
+            let call = call;
+            call.clock.clone().observe_reads(work)
+        })
+    }
+
+    /// Counts the lifetime of the result as a call on `path`.
+    pub fn register_call(
+        &self,
+        lane: &Arc<Lane>,
+        path: &Arc<Path>,
+        slots: Option<OwnedSemaphorePermit>,
+    ) -> CallGuard {
         let clock = CallClock::start();
         let call = Call {
             lane: lane.clone(),
             path: path.clone(),
             clock: clock.clone(),
-            slots: Some(slots),
+            slots,
         };
-        let guard = {
-            let mut table = self.0.lock();
-            table.call_count += 1;
-            let id = table.call_count;
-            table.calls.insert(id, call);
-            CallGuard(self.clone(), id)
-        };
-        tokio::task::spawn_blocking(move || {
-            let _guard = guard;
-            clock.observe_reads(work)
-        })
+        let mut table = self.0.lock();
+        table.call_count += 1;
+        let id = table.call_count;
+        table.calls.insert(id, call);
+        let calls = self.clone();
+        CallGuard { calls, id, clock }
     }
 
     /// Waits for `operation`, which needs a call on `path` in `lane`, for as long as it can end.

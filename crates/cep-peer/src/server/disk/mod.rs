@@ -1,4 +1,4 @@
-//! Reads a holder's blocks: on the event loop from the page cache, and otherwise through the queue
+//! Reads a holder's blocks: from the page cache on the runtime's threads, and otherwise through the queue
 //! of their device. See `journal/disk-scheduler.md`.
 //!
 //! A slow or queued read has no timeout. Only a file whose own system call does not return is
@@ -8,6 +8,7 @@ mod calls;
 mod depth;
 mod device;
 mod elevator;
+mod inline;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,11 +23,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::response::Response;
+use super::send_queue::SendQueue;
 use crate::transfer::run_blocking;
 use calls::{Blocked, Calls, Lane};
 use device::Device;
+use inline::InlineReader;
 
-/// The proof of each run hashes up to two groups, so a pull with more runs is read on a thread.
+/// The proof of each run hashes up to two groups, so a block with more runs gets its own thread.
 const MAX_INLINE_RUN_COUNT: usize = 512;
 /// A block within this many bytes and without read-ahead does not wait for its device's sweep.
 const MAX_UNQUEUED_BYTES: u64 = 128 << 10;
@@ -37,6 +40,7 @@ type BlockResult = (BlockOutcome, Vec<u8>);
 pub(super) struct DiskSource {
     store: Arc<HolderStore>,
     calls: Calls,
+    inline_reader: InlineReader,
     /// A file's device is unknown until it is open, so the calls that may open one are per version.
     lanes: Mutex<FxHashMap<VersionId, Arc<Lane>>>,
     devices: Mutex<FxHashMap<u64, Arc<Device>>>,
@@ -44,30 +48,20 @@ pub(super) struct DiskSource {
 
 impl DiskSource {
     pub fn new(store: Arc<HolderStore>) -> Self {
+        let calls = Calls::default();
         Self {
             store,
-            calls: Calls::default(),
+            inline_reader: InlineReader::start(calls.clone()),
+            calls,
             lanes: Mutex::default(),
             devices: Mutex::default(),
         }
     }
 
-    /// Returns the response to `pull` if it takes no waiting and little processor time.
-    pub fn try_read(&self, pull: &Pull) -> Option<Response> {
-        let run_counts = pull.blocks.iter().map(|block| block.leaves.ranges().len());
-        if run_counts.sum::<usize>() > MAX_INLINE_RUN_COUNT {
-            return None;
-        }
-        let response = Response::try_build(pull, |block, payload| {
-            self.store
-                .try_read_block(pull.version, block, ReadMode::Nonblocking, payload)
-        });
-        response.ok()
-    }
-
-    /// Reads the blocks of `pull` concurrently, however long that takes.
-    pub async fn read(&self, pull: Arc<Pull>) -> Response {
-        let reads = (0..pull.blocks.len()).map(|index| self.read_block(&pull, index));
+    /// Reads the blocks of `pull` concurrently, however long that takes. The time that they need on
+    /// other threads is busy time of `queue`.
+    pub async fn read(&self, pull: Arc<Pull>, queue: &SendQueue) -> Response {
+        let reads = (0..pull.blocks.len()).map(|index| self.read_block(&pull, index, queue));
         let results = join_all(reads).await.into_iter().map(|result| {
             result.unwrap_or_else(|Blocked| (BlockOutcome::absent(Absence::Blocked), Vec::new()))
         });
@@ -98,12 +92,29 @@ impl DiskSource {
         }
     }
 
-    async fn read_block(&self, pull: &Arc<Pull>, index: usize) -> Result<BlockResult, Blocked> {
+    async fn read_block(
+        &self,
+        pull: &Arc<Pull>,
+        index: usize,
+        queue: &SendQueue,
+    ) -> Result<BlockResult, Blocked> {
         let path = match self.store.get_block_path(pull.version, &pull.blocks[index]) {
             Ok(path) => path,
             Err(reason) => return Ok((BlockOutcome::absent(reason), Vec::new())),
         };
-        let lane = self.get_lane(pull.version);
+        if pull.blocks[index].leaves.ranges().len() <= MAX_INLINE_RUN_COUNT {
+            let (store, pull) = (self.store.clone(), pull.clone());
+            let read = move || {
+                let (block, mut payload) = (&pull.blocks[index], Vec::new());
+                let outcome =
+                    store.try_read_block(pull.version, block, ReadMode::Nonblocking, &mut payload);
+                Some((outcome.ok()?, payload))
+            };
+            if let Some(result) = self.inline_reader.try_read(&path, read).await? {
+                return Ok(result);
+            }
+        }
+        let (lane, _busy) = (self.get_lane(pull.version), queue.count_as_busy());
         let mut mode = ReadMode::Cached;
         loop {
             let (store, request) = (self.store.clone(), pull.clone());
