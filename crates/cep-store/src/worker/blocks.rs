@@ -14,6 +14,10 @@ use super::record::{Piece, Record, Storage, are_leaves_selected, split_pieces};
 use super::view::View;
 use crate::BlockSource;
 
+/// The journal of a sparse selection can be 100 times its payload. Its writer waits for the disk from
+/// this size on, or the final fsync would write gigabytes without any visible progress.
+const MAX_UNSYNCED_JOURNAL_BYTES: u64 = 64 << 20;
+
 impl WorkerStore {
     /// Returns the anchors for a request of `leaves`. Does no I/O.
     pub fn select_anchors(&self, segment: SegmentId, leaves: &RangeSet) -> Anchors {
@@ -58,7 +62,11 @@ impl WorkerStore {
         };
         self.records.lock().insert(entry.location, Arc::new(record));
         let spans = self.get_spans(segment.id).widen(served);
+        let is_sparse = entry.location.length as usize > requested_bytes;
         self.index.lock().insert(segment.id, entry, &spans);
+        if is_sparse && self.journal.count_unsynced_bytes() > MAX_UNSYNCED_JOURNAL_BYTES {
+            self.sync()?;
+        }
         Ok(requested_bytes as u64)
     }
 

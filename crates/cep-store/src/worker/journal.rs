@@ -96,6 +96,11 @@ impl Journal {
         Ok(())
     }
 
+    pub fn count_unsynced_bytes(&self) -> u64 {
+        let tail = self.tail.lock();
+        tail.offset - tail.synced_offset
+    }
+
     /// Returns the body of the record at `location`.
     pub fn read(&self, location: Location) -> io::Result<Vec<u8>> {
         let length = location.length as usize;
