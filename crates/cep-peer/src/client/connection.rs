@@ -20,7 +20,7 @@ use super::statistics::SharedStatistics;
 use crate::pull::split_response;
 use crate::source::connect_source;
 
-/// A holder has failed when it has sent no byte for this long, or has not completed the handshake.
+/// The blocks of a holder fail when it has sent no byte for this long. Its connection stays.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The interval at which a connection is checked for a stall.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -55,8 +55,6 @@ enum ConnectionError {
     Transport(#[from] cep_transport::Error),
     #[error("a response does not match its pull")]
     Malformed,
-    #[error("the holder has sent nothing for {STALL_TIMEOUT:?}")]
-    Stalled,
 }
 
 struct QueuedBlock {
@@ -127,25 +125,32 @@ impl Pipeline {
         address: SocketAddr,
         blocks: &mut mpsc::UnboundedReceiver<QueuedBlock>,
     ) -> Result<(), ConnectionError> {
-        let connection = timeout(STALL_TIMEOUT, connect_source(endpoint, address)).await;
+        let mut connect = pin!(connect_source(endpoint, address));
+        let connection = loop {
+            match timeout(STALL_TIMEOUT, &mut connect).await {
+                Ok(connection) => break connection?,
+                Err(_) if blocks.is_closed() => return Ok(()),
+                Err(_) => while blocks.try_recv().is_ok() {},
+            }
+        };
         let Connection {
             mut reader,
             mut writer,
             ..
-        } = connection.map_err(|_| ConnectionError::Stalled)??;
+        } = connection;
         let mut check_timer = pin!(sleep(CHECK_INTERVAL));
         let (mut active_at, mut partial_bytes) = (Instant::now(), 0);
         let (mut is_open, mut needs_flush) = (true, false);
-        while is_open || !self.sent_pulls.is_empty() {
+        while is_open || self.has_waiting_block() {
             tokio::select! {
                 biased;
                 block = blocks.recv(), if is_open => {
                     is_open = block.is_some();
-                    self.queue.extend(block);
-                    self.queue.extend(std::iter::from_fn(|| blocks.try_recv().ok()));
-                    if self.sent_pulls.is_empty() {
+                    if !self.has_waiting_block() {
                         active_at = Instant::now();
                     }
+                    self.queue.extend(block);
+                    self.queue.extend(std::iter::from_fn(|| blocks.try_recv().ok()));
                 }
                 result = writer.flush(), if needs_flush => {
                     result?;
@@ -161,8 +166,9 @@ impl Pipeline {
                     if reader.get_partial_frame_bytes() != partial_bytes {
                         (active_at, partial_bytes) = (Instant::now(), reader.get_partial_frame_bytes());
                     }
-                    if !self.sent_pulls.is_empty() && active_at.elapsed() >= STALL_TIMEOUT {
-                        return Err(ConnectionError::Stalled);
+                    if self.has_waiting_block() && active_at.elapsed() >= STALL_TIMEOUT {
+                        self.queue.clear();
+                        self.sent_pulls.values_mut().for_each(|pull| pull.replies.clear());
                     }
                     if active_at.elapsed() >= IDLE_TIMEOUT {
                         blocks.close();
@@ -172,6 +178,14 @@ impl Pipeline {
             needs_flush |= self.queue_pulls(&mut writer)?;
         }
         Ok(())
+    }
+
+    fn has_waiting_block(&self) -> bool {
+        !self.queue.is_empty()
+            || self
+                .sent_pulls
+                .values()
+                .any(|pull| !pull.replies.is_empty())
     }
 
     /// Turns queued blocks into pulls while the window allows. Returns whether there were any.

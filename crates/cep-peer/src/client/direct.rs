@@ -12,6 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout_at};
 
+use super::buffers::BufferCache;
 use super::connection::{Refusal, STALL_TIMEOUT};
 use super::holders::{HolderPool, MAX_CONNECTION_COUNT};
 use super::locations::LocatedSegment;
@@ -22,6 +23,9 @@ use crate::transfer::resume_panic;
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
 /// The limit of the leaves of one block: 512 KiB of data.
 const BLOCK_LEAF_COUNT: u64 = 1 << 11;
+/// Fewer leaves are still cut into this many blocks of at least 256 KiB, so that the holder's read,
+/// the transfer and the verification overlap.
+const MIN_BLOCK_COUNT: u64 = 8;
 /// A smaller payload is verified before another thread could take it over.
 const MIN_OFFLOADED_BYTES: usize = 192 << 10;
 /// The leaves of a selection that are expanded at once.
@@ -61,12 +65,13 @@ struct BlockData {
 /// Returns what the holders deliver of each of `files`, or `None` if they are too large to try.
 pub(super) async fn fetch_files(
     holders: &HolderPool,
+    buffer_cache: &BufferCache,
     files: &[FileSelection],
 ) -> Option<Vec<ReceivedFile>> {
     let blocks = plan_blocks(files)?;
     let mut buffers: Vec<Vec<u8>> = files
         .iter()
-        .map(|file| vec![0; file.extent.byte_count() as usize])
+        .map(|file| buffer_cache.take_buffer(file.extent.byte_count() as usize))
         .collect();
     // A block that does not finish in time counts as refused by a busy holder.
     let mut outcomes = vec![Err(Refusal::Busy); blocks.len()];
@@ -93,7 +98,7 @@ pub(super) async fn fetch_files(
     drop(fetches);
 
     let create_file = |buffer: Vec<u8>| ReceivedFile {
-        packed: buffer.into(),
+        packed: buffer_cache.share_buffer(buffer),
         missing_offsets: RangeSet::new(),
         may_be_stale: false,
     };
@@ -155,12 +160,14 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
 /// Splits `leaves` into sets of at most [`BLOCK_LEAF_COUNT`].
 fn split_leaves(leaves: &RangeSet) -> Vec<RangeSet> {
     let mut blocks: Vec<RangeSet> = Vec::new();
+    let block_leaf_count =
+        (leaves.count() / MIN_BLOCK_COUNT).clamp(BLOCK_LEAF_COUNT / 2, BLOCK_LEAF_COUNT);
     let mut free_count = 0;
     for Range { mut start, end } in leaves.iter() {
         while start < end {
             if free_count == 0 {
                 blocks.push(RangeSet::new());
-                free_count = BLOCK_LEAF_COUNT;
+                free_count = block_leaf_count;
             }
             let (count, last_index) = (free_count.min(end - start), blocks.len() - 1);
             blocks[last_index].push(start..start + count);
@@ -244,10 +251,10 @@ mod tests {
 
     #[test]
     fn splits_leaves_into_full_blocks() {
-        let leaves: RangeSet = [3..10, 20..BLOCK_LEAF_COUNT * 2 + 20].into_iter().collect();
+        let leaves: RangeSet = [3..10, 20..BLOCK_LEAF_COUNT + 20].into_iter().collect();
         let blocks = split_leaves(&leaves);
         let counts: Vec<_> = blocks.iter().map(RangeSet::count).collect();
-        assert_eq!(counts, [BLOCK_LEAF_COUNT, BLOCK_LEAF_COUNT, 7]);
+        assert_eq!(counts, [BLOCK_LEAF_COUNT / 2, BLOCK_LEAF_COUNT / 2, 7]);
         assert_eq!(blocks.into_iter().flatten().collect::<RangeSet>(), leaves);
     }
 }

@@ -3,6 +3,7 @@
 //! A read looks up its files in [`locations`], and pulls them [`direct`]ly from their holders if
 //! it is small. What remains becomes a [`scheduled`] request. See `journal/direct-reads.md`.
 
+mod buffers;
 mod connection;
 mod direct;
 mod error;
@@ -26,6 +27,7 @@ use crate::{
     Destination, Error, GetRequest, PeerOptions, PublishOptions, PublishSummary, Query,
     SchedulerClient, Summary, Transfer, TransferEvent, catalog,
 };
+use buffers::BufferCache;
 pub use error::ClientError;
 use holders::HolderPool;
 use locations::Locations;
@@ -64,6 +66,7 @@ struct ClientState {
     scheduler: SchedulerClient,
     locations: Locations,
     holders: HolderPool,
+    buffers: BufferCache,
     /// Limits the direct reads. Each scheduled request has a limiter of its own.
     download_limiter: RateLimiter,
     scheduled: ScheduledReader,
@@ -88,6 +91,7 @@ impl Client {
         let statistics = SharedStatistics::default();
         Ok(Self(Arc::new(ClientState {
             locations: Locations::new(scheduler.clone()),
+            buffers: BufferCache::default(),
             holders: HolderPool::new(endpoint, statistics.clone()),
             download_limiter: RateLimiter::new(peer.download_limit),
             scheduled: ScheduledReader::new(scheduler.clone(), peer.clone(), statistics.clone()),

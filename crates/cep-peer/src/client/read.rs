@@ -139,7 +139,7 @@ impl ClientState {
         check_batch_size(pending.iter().map(|(_, read)| read))?;
 
         let files = unite_reads(pending.iter().map(|(_, read)| read))?;
-        if let Some(received) = direct::fetch_files(&self.holders, &files).await {
+        if let Some(received) = direct::fetch_files(&self.holders, &self.buffers, &files).await {
             pending.retain(|(index, read)| {
                 let file_index = find_file_index(&files, read);
                 let (extent, file) = (&files[file_index].extent, &received[file_index]);

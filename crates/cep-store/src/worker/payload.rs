@@ -12,6 +12,7 @@ use super::error::StoreError;
 use super::packed_payload::PackedPayload;
 use super::state::{OutputForm, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
+use super::write_hints::populate_pages;
 use crate::io_error::IoContext;
 
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
@@ -65,8 +66,12 @@ impl Payload {
     pub fn write(&self, file: FileId, offset: u64, data: &[u8]) -> Result<(), StoreError> {
         match self {
             Self::Memory(bytes) => {
+                let range = offset as usize..offset as usize + data.len();
+                // Page faults take longer than the copy, and need no exclusive lock.
+                let pages = bytes.read()[range.clone()].as_ptr_range();
+                populate_pages(pages);
                 let mut bytes = bytes.write();
-                Arc::make_mut(&mut bytes)[offset as usize..][..data.len()].copy_from_slice(data);
+                Arc::make_mut(&mut bytes)[range].copy_from_slice(data);
                 Ok(())
             }
             Self::Packed(packed) => packed.write(offset, data),

@@ -15,6 +15,8 @@ use super::huge_pages::HugePages;
 const MIN_PREPARED_BYTES: u64 = 128 << 20;
 /// Smaller writes stay in the page cache until the next fsync, which merges them.
 const MIN_WRITEBACK_BYTES: usize = 256 << 10;
+/// Fewer pages are faulted in about as fast as one system call allocates them.
+const MIN_POPULATED_BYTES: usize = 16 << 10;
 
 /// Prepares `file` for `length` bytes: reserves its blocks on a disk, or returns the allocator of
 /// its pages on tmpfs.
@@ -53,4 +55,18 @@ fn start_writeback(file: &File, offsets: Range<u64>) {
     let (start, length) = (offsets.start as i64, (offsets.end - offsets.start) as i64);
     // SAFETY: the call takes no pointer.
     unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+/// Allocates the whole pages of anonymous memory within `addresses` with one system call.
+#[expect(unsafe_code, reason = "no safe binding has madvise")]
+pub(super) fn populate_pages(addresses: Range<*const u8>) {
+    let page_bytes = rustix::param::page_size();
+    let start = addresses
+        .start
+        .map_addr(|address| address.next_multiple_of(page_bytes));
+    let length = addresses.end.addr().saturating_sub(start.addr()) / page_bytes * page_bytes;
+    if length >= MIN_POPULATED_BYTES {
+        // SAFETY: the advice changes no content, and fails for addresses that are not mapped.
+        unsafe { libc::madvise(start.cast_mut().cast(), length, libc::MADV_POPULATE_WRITE) };
+    }
 }
