@@ -5,6 +5,8 @@ mod format_1;
 use cep_layout::PeerId;
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand, UnixSeconds};
+use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
+use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
@@ -18,6 +20,7 @@ pub struct ClusterState {
     pub catalog: Catalog,
     pub nodes: NodeTable,
     pub requests: RequestTable,
+    pub revoked_credentials: Revocations,
 }
 
 impl ClusterState {
@@ -46,6 +49,15 @@ impl ClusterState {
                 Ok(Applied::Done)
             }
             Command::Request { time, command } => self.apply_request(log_index, time, command),
+            Command::RevokeCredentials { name, time } => {
+                if !self.revoked_credentials.has_capacity_for(&name) {
+                    return Err(CallError::Invalid(format!(
+                        "cannot revoke {name:?}: the limit is {MAX_REVOKED_NAME_COUNT} revoked names"
+                    )));
+                }
+                self.revoked_credentials.insert(&name, time);
+                Ok(Applied::Done)
+            }
         }
     }
 

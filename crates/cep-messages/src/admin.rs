@@ -8,6 +8,7 @@ use cep_layout::{CellId, Location, NodeId, RangeSet, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::log::UnixSeconds;
+use crate::revocation::UnixMilliseconds;
 
 /// The most requests in one page of [`AdminCall::ListRequests`].
 pub const MAX_REQUESTS_PER_PAGE: usize = 4096;
@@ -36,6 +37,12 @@ pub enum AdminCall {
     ForgetNode(NodeId),
     /// Lists one page of the cells of `version`, from `start`, without an intact copy on a live node.
     ListLostCells { version: VersionId, start: CellId },
+    /// Revokes the credentials of `name` that were issued up to the later of `time` and the
+    /// leader's clock. Needs the scheduler role.
+    RevokeCredentials {
+        name: String,
+        time: UnixMilliseconds,
+    },
 }
 
 /// The reply to an [`AdminCall`].
@@ -77,6 +84,18 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// While recovering: the replicas whose reply is still required.
     pub awaited_replicas: Vec<String>,
+    pub peers: Vec<PeerReplicaStatus>,
+}
+
+/// Another replica, as one replica sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerReplicaStatus {
+    pub name: String,
+    pub address: String,
+    /// Whether it has answered the latest ping.
+    pub is_reachable: bool,
+    /// The URL of its status page, if it has one and has ever answered.
+    pub status_page: Option<String>,
 }
 
 /// The role of a replica.

@@ -9,6 +9,7 @@ pub mod log;
 pub mod publication;
 pub mod pull;
 pub mod raft;
+pub mod revocation;
 pub mod session;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};

@@ -4,6 +4,7 @@ use cep_layout::{NodeId, PeerId, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CatalogCommand, CatalogReply};
+use crate::revocation::UnixMilliseconds;
 use crate::session::{CallError, HolderRegistration, InstanceId, Outcome, WorkerRegistration};
 
 /// The leader's wall clock in seconds since the Unix epoch. It is used for status output and for
@@ -25,6 +26,11 @@ pub enum Command {
     Request {
         time: UnixSeconds,
         command: RequestCommand,
+    },
+    /// Revokes the credentials of `name` that were issued up to `time`.
+    RevokeCredentials {
+        name: String,
+        time: UnixMilliseconds,
     },
 }
 

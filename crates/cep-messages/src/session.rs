@@ -17,6 +17,7 @@ use crate::admin::{AdminCall, AdminReply};
 use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::liveness::{LivenessQuery, LivenessReply, NodeHeartbeat};
+use crate::revocation::Revocations;
 
 /// The largest frame on a session connection.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -59,6 +60,8 @@ pub enum FromScheduler {
     Liveness(LivenessReply),
     /// Answers a [`ToScheduler::NodeHeartbeat`].
     Clock(Duration),
+    /// Every revocation that the replica knows, on connecting and at each change.
+    Revocations(Revocations),
 }
 
 /// What a replica knows about the leader of its current term.

@@ -13,7 +13,7 @@ pub use cep_core::leader::PlannerSettings;
 use cep_transport::{Config, Endpoint, Role};
 
 pub use error::Error;
-use raft::RaftNode;
+use raft::{RaftHandle, RaftNode};
 use sessions::Sessions;
 
 /// The default of [`SchedulerOptions::snapshot_threshold_bytes`].
@@ -55,22 +55,31 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
     let listener = listener::bind_address(&address);
     tracing::info!(name = options.name, address, "starting the scheduler");
     let listener = listener.map_err(|cause| Error::Listen { address, cause })?;
-    let sessions = Sessions::start(node.get_handle(), options.planner_settings.clone())
-        .map_err(Error::LeaderThread)?;
+    let sessions = Sessions::start(
+        node.get_handle(),
+        endpoint.clone(),
+        options.planner_settings.clone(),
+    )
+    .map_err(Error::LeaderThread)?;
     let serve_session = {
         let sessions = sessions.clone();
         move |connection| sessions.clone().serve(connection)
     };
     tokio::select! {
         error = sessions.wait_for_failure() => Err(Error::LeaderThread(error)),
-        Err(error) = serve_http(options.http_address, sessions.clone()) => Err(error),
+        never = sessions.enforce_revocations() => match never {},
+        Err(error) = serve_http(options.http_address, node.get_handle(), sessions.clone()) => Err(error),
         error = node.run(options.snapshot_threshold_bytes) => Err(error),
         never = listener::accept_connections(listener, endpoint, node.get_acceptor(), serve_session) => match never {},
     }
 }
 
 /// Serves the status page on `address`, if there is one.
-async fn serve_http(address: Option<SocketAddr>, sessions: Sessions) -> Result<(), Error> {
+async fn serve_http(
+    address: Option<SocketAddr>,
+    raft: RaftHandle,
+    sessions: Sessions,
+) -> Result<(), Error> {
     let Some(address) = address else {
         return Ok(());
     };
@@ -78,7 +87,11 @@ async fn serve_http(address: Option<SocketAddr>, sessions: Sessions) -> Result<(
         let sessions = sessions.clone();
         async move { sessions.get_status().await }
     };
-    let serve = async { http::serve(cep_transport::bind_listener(address)?, get_status).await };
+    let serve = async {
+        let listener = cep_transport::bind_listener(address)?;
+        raft.announce_http_address(listener.local_addr()?);
+        http::serve(listener, get_status).await
+    };
     serve.await.map_err(|cause| Error::Listen {
         address: address.to_string(),
         cause,

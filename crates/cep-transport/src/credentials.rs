@@ -16,6 +16,7 @@ use crate::{
     config::{FORMAT_VERSION, validate_schedulers, write_private_file},
     identity::validate_name,
     tls,
+    validity::{SharedRevocations, get_unix_milliseconds},
 };
 
 /// The name of the file that holds the authority's private key.
@@ -78,7 +79,8 @@ pub fn issue_credential(
     };
     let issued = authority.issue(role, name, validity)?;
     // Detects a key file that belongs to another cluster.
-    tls::build_configs(&issued).map_err(ConfigError::from_field(AUTHORITY_KEY_FILE))?;
+    tls::build_configs(&issued, &SharedRevocations::default())
+        .map_err(ConfigError::from_field(AUTHORITY_KEY_FILE))?;
     Ok(issued)
 }
 
@@ -123,9 +125,14 @@ impl Authority {
         let identity = Identity {
             role,
             name: name.to_owned(),
+            issued_at: get_unix_milliseconds(),
         };
         let mut parameters = create_parameters(name);
-        parameters.subject_alt_names = vec![SanType::URI(identity.to_uri().try_into()?)];
+        for uri in identity.to_uris() {
+            parameters
+                .subject_alt_names
+                .push(SanType::URI(uri.try_into()?));
+        }
         parameters.not_after = expiry.into();
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         Ok(Config {

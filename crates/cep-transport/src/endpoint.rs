@@ -4,14 +4,17 @@ use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use cep_messages::PROTOCOL_VERSION;
 use cep_messages::liveness::PATH_TIMEOUT;
+use cep_messages::revocation::Revocations;
 use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
 use tokio::net::{TcpStream, ToSocketAddrs};
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::connect::connect_socket;
 use crate::handshake_limit::HandshakeLimit;
 use crate::path::{set_keep_alive, set_path_timeout};
 use crate::read_ahead::ReadAhead;
+use crate::validity::{PeerCredential, SharedRevocations};
 use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
 
 /// A server closes a connection that has not authenticated after this long. It bounds the
@@ -90,19 +93,25 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn new(stream: TlsStream<ReadAhead>, max_frame_bytes: usize) -> Result<Self, Error> {
+    fn new(
+        stream: TlsStream<ReadAhead>,
+        revocations: &SharedRevocations,
+        max_frame_bytes: usize,
+    ) -> Result<Self, Error> {
         let (socket, session) = stream.get_ref();
         let socket = socket.socket();
-        let identity = session
+        let mut credential = session
             .peer_certificates()
-            .and_then(|chain| Identity::from_certificate(chain.first()?))
+            .and_then(|chain| PeerCredential::new(chain.first()?, revocations))
             .ok_or(Error::WrongCluster)?;
+        credential.check()?;
+        let identity = credential.identity.clone();
         let service = Service::ALL
             .into_iter()
             .find(|service| session.alpn_protocol() == Some(&service.to_alpn()))
             .ok_or(Error::ProtocolVersion)?;
         let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr()?);
-        let stream = SharedStream::new(stream);
+        let stream = SharedStream::new(stream, credential);
         Ok(Self {
             identity,
             service,
@@ -123,24 +132,38 @@ pub struct Endpoint {
     /// Separate, so that a server's backlog does not delay its connections to the schedulers.
     outbound_handshakes: Arc<HandshakeLimit>,
     inbound_handshakes: Arc<HandshakeLimit>,
+    revocations: SharedRevocations,
 }
 
 impl Endpoint {
     /// Loads the credential of `config`. Fails if it has expired or is inconsistent.
     pub fn new(config: &Config) -> Result<Self, Error> {
-        let (client_config, server_config) = tls::build_configs(config)?;
+        let revocations = SharedRevocations::default();
+        let (client_config, server_config) = tls::build_configs(config, &revocations)?;
         Ok(Self {
             identity: Arc::new(config.get_identity()?),
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
             outbound_handshakes: Arc::new(HandshakeLimit::new()),
             inbound_handshakes: Arc::new(HandshakeLimit::new()),
+            revocations,
         })
     }
 
     /// Returns the identity of this end.
     pub fn identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// Refuses the credentials that `revocations` covers from now on, also on open connections.
+    pub fn add_revocations(&self, revocations: &Revocations) {
+        self.revocations
+            .send_if_modified(|known| known.merge(revocations));
+    }
+
+    /// Subscribes to the union of the revocations that were added.
+    pub fn watch_revocations(&self) -> watch::Receiver<Revocations> {
+        self.revocations.subscribe()
     }
 
     /// Connects to any address of `address`. It fails with the path, and waits for a slow server.
@@ -166,7 +189,7 @@ impl Endpoint {
         let stream =
             finish_handshake(Box::pin(handshake), &self.outbound_handshakes, is_raft).await?;
         set_keep_alive(stream.get_ref().0.socket(), false)?;
-        let connection = Connection::new(stream, max_frame_bytes)?;
+        let connection = Connection::new(stream, &self.revocations, max_frame_bytes)?;
         service.check_server_role(connection.identity.role)?;
         Ok(connection)
     }
@@ -189,7 +212,7 @@ impl Endpoint {
         };
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept).await;
         let stream = stream.map_err(|_| Error::HandshakeTimeout)??;
-        let connection = Connection::new(stream, max_frame_bytes)?;
+        let connection = Connection::new(stream, &self.revocations, max_frame_bytes)?;
         connection
             .service
             .check_client_role(connection.identity.role)?;

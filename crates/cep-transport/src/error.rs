@@ -29,6 +29,10 @@ pub enum Error {
         "credential has expired, or a wall clock is wrong; renew it with `cep credential issue`"
     )]
     CredentialExpired,
+    #[error("credential has been revoked; ask the cluster's operator for a new one")]
+    CredentialRevoked,
+    #[error("the peer's credential has been revoked")]
+    PeerCredentialRevoked,
     #[error("the peer's credential has expired, or this host's wall clock is wrong")]
     PeerCredentialExpired,
     #[error("a credential with role {role} is not permitted at this end of a {service} connection")]
@@ -51,9 +55,15 @@ impl Error {
             Self::Config(_)
                 | Self::WrongCluster
                 | Self::CredentialExpired
+                | Self::CredentialRevoked
                 | Self::WrongRole { .. }
                 | Self::ProtocolVersion
         )
+    }
+
+    /// Returns whether every peer of the cluster refuses this end's credential, or soon will.
+    pub fn is_credential_invalid(&self) -> bool {
+        matches!(self, Self::CredentialExpired | Self::CredentialRevoked)
     }
 
     fn classify_tls_error(error: &rustls::Error) -> Option<Self> {
@@ -63,6 +73,8 @@ impl Error {
                 CertificateError::Expired | CertificateError::ExpiredContext { .. },
             ) => Some(Self::PeerCredentialExpired),
             AlertReceived(AlertDescription::CertificateExpired) => Some(Self::CredentialExpired),
+            InvalidCertificate(CertificateError::Revoked) => Some(Self::PeerCredentialRevoked),
+            AlertReceived(AlertDescription::CertificateRevoked) => Some(Self::CredentialRevoked),
             InvalidCertificate(_)
             | AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError) => {
                 Some(Self::WrongCluster)

@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
+use cep_messages::revocation::UnixMilliseconds;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
@@ -54,33 +55,41 @@ impl FromStr for Role {
     }
 }
 
-/// The subject of a certificate, stored in it as the URI `cep:ROLE:NAME`.
+/// The subject of a certificate, stored in it as the URIs `cep:ROLE:NAME` and `cep-issued:TIME`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub role: Role,
     /// The owner of the requests submitted with this credential.
     pub name: String,
+    /// By the issuer's clock. Zero if the certificate does not state it.
+    pub issued_at: UnixMilliseconds,
 }
 
 impl Identity {
-    pub(crate) fn to_uri(&self) -> String {
-        format!("cep:{}:{}", self.role, self.name)
+    pub(crate) fn to_uris(&self) -> [String; 2] {
+        [
+            format!("cep:{}:{}", self.role, self.name),
+            format!("cep-issued:{}", self.issued_at),
+        ]
     }
 
     /// Parses the identity without verifying the certificate.
     pub(crate) fn from_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-        let uri = certificate.valid_uri_names().next()?;
-        let (role, name) = uri.strip_prefix("cep:")?.split_once(':')?;
+        let mut uris = certificate.valid_uri_names();
+        let (role, name) = uris.next()?.strip_prefix("cep:")?.split_once(':')?;
         Some(Self {
             role: role.parse().ok()?,
             name: name.to_owned(),
+            issued_at: uris
+                .next()
+                .map_or(Some(0), |uri| uri.strip_prefix("cep-issued:")?.parse().ok())?,
         })
     }
 }
 
 /// Checks that `name` is safe in URIs, logs and shell commands without quoting.
-pub(crate) fn validate_name(name: &str) -> Result<(), ConfigError> {
+pub fn validate_name(name: &str) -> Result<(), ConfigError> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte);
     let has_valid_start = name.starts_with(|first: char| first.is_ascii_alphanumeric());
     if has_valid_start && name.len() <= MAX_NAME_BYTES && name.bytes().all(is_allowed) {

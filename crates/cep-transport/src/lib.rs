@@ -22,6 +22,7 @@ mod rate_limiter;
 mod read_ahead;
 mod stream;
 mod tls;
+mod validity;
 
 pub use config::{Config, MAX_SCHEDULERS, SchedulerAddress};
 pub use config_error::ConfigError;
@@ -29,7 +30,7 @@ pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service};
 pub use error::Error;
 pub use frame::{FrameReader, FrameWriter};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
-pub use identity::{Identity, Role};
+pub use identity::{Identity, Role, validate_name};
 pub use listener::{bind_listener, get_descriptor_limit};
 pub use local_address::{
     AddressError, find_reachable_ip, is_loopback_text, resolve_local_address,
@@ -38,3 +39,4 @@ pub use local_address::{
 pub use ping::{answer_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;
+pub use validity::get_unix_milliseconds;

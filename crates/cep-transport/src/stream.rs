@@ -15,19 +15,21 @@ use tokio::{
 use tokio_rustls::TlsStream;
 
 use crate::read_ahead::ReadAhead;
+use crate::validity::PeerCredential;
 
 /// The limit of the plaintext of one TLS record.
 const RECORD_BYTES: usize = 16 << 10;
 
 /// A handle to one TLS stream. Unlike `tokio::io::split`, it keeps the socket accessible.
 ///
+/// Reads and writes fail once the peer's credential has expired or been revoked.
 /// The socket closes when the last handle is dropped.
 #[derive(Clone)]
-pub struct SharedStream(Arc<Mutex<TlsStream<ReadAhead>>>);
+pub struct SharedStream(Arc<Mutex<TlsStream<ReadAhead>>>, PeerCredential);
 
 impl SharedStream {
-    pub(crate) fn new(stream: TlsStream<ReadAhead>) -> Self {
-        Self(Arc::new(Mutex::new(stream)))
+    pub(crate) fn new(stream: TlsStream<ReadAhead>, credential: PeerCredential) -> Self {
+        Self(Arc::new(Mutex::new(stream)), credential)
     }
 
     /// Calls `function` with the socket, to read or set socket options.
@@ -42,28 +44,31 @@ impl SharedStream {
 
 impl AsyncRead for SharedStream {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        self.1.check()?;
         Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
     }
 }
 
 impl AsyncWrite for SharedStream {
     fn poll_write(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.1.check()?;
         Pin::new(&mut *self.0.lock()).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.1.check()?;
         let mut stream = self.0.lock();
         // A header in a record of its own tells the reader the length with the first packet.
         if let (TlsStream::Server(server), [header, payload, ..]) = (&mut *stream, slices)

@@ -21,10 +21,14 @@ use rustls::{
 };
 
 use crate::entropy::{KernelRandom, KernelSeededX25519};
+use crate::validity::{RevocationVerifier, SharedRevocations};
 use crate::{Config, ConfigError, Error, Service};
 
 /// Builds both configurations, after checking the credential against its own authority.
-pub(crate) fn build_configs(config: &Config) -> Result<(ClientConfig, ServerConfig), Error> {
+pub(crate) fn build_configs(
+    config: &Config,
+    revocations: &SharedRevocations,
+) -> Result<(ClientConfig, ServerConfig), Error> {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![&KernelSeededX25519],
@@ -50,7 +54,10 @@ pub(crate) fn build_configs(config: &Config) -> Result<(ClientConfig, ServerConf
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has a TLS 1.3 cipher suite")
-        .with_client_cert_verifier(client_verifier)
+        .with_client_cert_verifier(Arc::new(RevocationVerifier {
+            inner: client_verifier,
+            revocations: revocations.clone(),
+        }))
         .with_cert_resolver(credential);
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;

@@ -21,6 +21,7 @@ impl From<ClusterStateV1> for ClusterState {
             catalog: state.catalog.into(),
             nodes: state.nodes,
             requests: state.requests.into(),
+            ..Self::default()
         }
     }
 }

@@ -28,6 +28,8 @@ pub(super) struct LeaderView {
     pub links: Vec<Arc<Link>>,
     /// Set while the replicas refuse this client for a reason that a retry cannot fix.
     rejection: Option<Error>,
+    /// Whether a replica has found the credential to be expired or revoked.
+    pub is_credential_invalid: bool,
     /// The state of each replica that was tried, for error messages.
     pub description: String,
 }
@@ -103,7 +105,9 @@ impl Discovery {
             let report_leadership =
                 |link: &Arc<Link>, leadership| report(Observation::Open(link.clone(), leadership));
             let error = match addresses.connect(index).await {
-                Ok(connection) => run_link(connection, report_leadership).await,
+                Ok(connection) => {
+                    run_link(addresses.endpoint(), connection, report_leadership).await
+                }
                 Err(error) => error,
             };
             let scheduler = &addresses.configured()[index];
@@ -177,6 +181,9 @@ impl Discovery {
             .filter_map(get_link)
             .collect();
         view.rejection = self.find_rejection();
+        view.is_credential_invalid = self.observations.iter().flatten().any(|observation| {
+            matches!(observation, Observation::Failed(error) if error.is_credential_invalid())
+        });
         view.description = self.describe_replicas();
     }
 

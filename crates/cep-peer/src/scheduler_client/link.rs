@@ -118,6 +118,7 @@ impl Link {
 
     async fn read_messages(
         self: &Arc<Self>,
+        endpoint: &Endpoint,
         reader: &mut FrameReader,
         report_leadership: impl Fn(&Arc<Self>, Leadership),
     ) -> Result<(), Error> {
@@ -150,6 +151,7 @@ impl Link {
                     let watcher = self.watcher.lock();
                     watcher.as_ref().map(|(replies, _)| replies.send(reply));
                 }
+                FromScheduler::Revocations(revocations) => endpoint.add_revocations(&revocations),
                 FromScheduler::Notice(Notice::Heartbeat) | FromScheduler::Clock(_) => {}
                 FromScheduler::Notice(notice) => self.deliver(SessionInput::Notice(notice)),
             }
@@ -177,6 +179,7 @@ pub(super) async fn connect_replica(
 
 /// Runs a link on `connection` until it fails. The first message of a replica is its leadership.
 pub(super) async fn run_link(
+    endpoint: &Endpoint,
     mut connection: Connection,
     report_leadership: impl Fn(&Arc<Link>, Leadership),
 ) -> Error {
@@ -196,7 +199,7 @@ pub(super) async fn run_link(
     let heartbeat = ToScheduler::Report(Report::Heartbeat);
     let get_interval = || link.get_heartbeat_interval();
     let result = tokio::select! {
-        result = link.read_messages(&mut connection.reader, report_leadership) => result,
+        result = link.read_messages(endpoint, &mut connection.reader, report_leadership) => result,
         result = write_with_heartbeats(&mut connection.writer, &mut outgoing, heartbeat, get_interval) => result,
         () = link.overflow.notified() => {
             Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())

@@ -168,12 +168,14 @@ impl SessionTask {
         check_call_size(&self.build_attach_call()).map_err(SessionEnd::Rejected)?;
         let client = self.client.clone();
         loop {
-            // Once acknowledged, a peer outlasts a rejection: a transfer can finish without a leader.
+            // Once acknowledged, a peer with a valid credential outlasts a rejection: a transfer
+            // can finish without a leader.
             let is_acknowledged = self.incarnation.borrow().peer.is_some();
             let leader = client
                 .wait_for_view(|view| {
-                    view.get_result()
-                        .filter(|result| result.is_ok() || !is_acknowledged)
+                    view.get_result().filter(|result| {
+                        result.is_ok() || !is_acknowledged || view.is_credential_invalid
+                    })
                 })
                 .await
                 .map_err(SessionEnd::Rejected)?;

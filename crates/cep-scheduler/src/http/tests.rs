@@ -39,6 +39,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
     };
     SchedulerStatus {
         replica: ReplicaStatus {
+            peers: Vec::new(),
             name: "first".to_owned(),
             state,
             term: 3,

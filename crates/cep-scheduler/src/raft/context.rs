@@ -1,6 +1,8 @@
 //! The state of a replica that exists before openraft starts, and that its network layer uses.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::OnceLock;
 use std::time::Instant;
 
 use cep_core::recovery::Recovery;
@@ -28,6 +30,8 @@ pub(super) struct ReplicaContext {
     pub contacts: Mutex<ContactHistory>,
     /// Signals that the current snapshot is unusable and must be rebuilt.
     pub snapshot_request: Notify,
+    /// The address of the status page, if there is one.
+    pub http_address: OnceLock<SocketAddr>,
 }
 
 impl ReplicaContext {
@@ -63,6 +67,7 @@ impl ReplicaContext {
             recovery: watch::Sender::new(recovery),
             contacts: Mutex::new(ContactHistory::new(Instant::now())),
             snapshot_request: Notify::new(),
+            http_address: OnceLock::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The interface of a replica to the session and catalog layers.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cep_core::state::ClusterState;
@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use super::{
     monitor::has_applied_current_term,
-    network::MAX_COMMAND_BYTES,
+    network::{MAX_COMMAND_BYTES, PeerClient},
     replica::Replica,
     types::{LogCommand, Raft},
 };
@@ -152,7 +152,19 @@ impl RaftHandle {
             awaited_replicas: awaited_peers
                 .filter_map(|peer| context.get_name(peer))
                 .collect(),
+            peers: context.peers.values().map(PeerClient::get_status).collect(),
         }
+    }
+
+    /// Returns whether another replica is known to use a credential of `name`.
+    pub fn is_peer_credential_name(&self, name: &str) -> bool {
+        let mut peers = self.0.context.peers.values();
+        peers.any(|peer| peer.has_credential_name(name))
+    }
+
+    /// Tells the other replicas the address of this one's status page.
+    pub fn announce_http_address(&self, address: SocketAddr) {
+        self.0.context.http_address.get_or_init(|| address);
     }
 
     fn get_raft(&self) -> Result<&Raft, CallError> {

@@ -62,6 +62,10 @@ impl Sessions {
                     .await?;
                 Ok(AdminReply::Done)
             }
+            AdminCall::RevokeCredentials { name, time } => {
+                self.revoke_credentials(identity, name, time).await?;
+                Ok(AdminReply::Done)
+            }
             AdminCall::ForgetNode(node) if is_operator => {
                 self.forget_node(node).await.map(|()| AdminReply::Done)
             }

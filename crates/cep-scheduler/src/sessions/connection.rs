@@ -7,6 +7,7 @@ use std::time::Duration;
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_core::leader::ConnectionId;
 use cep_layout::NodeId;
+use cep_messages::revocation::Revocations;
 use cep_messages::session::{
     FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CONCURRENT_CALLS,
     MAX_FRAME_BYTES, Notice, Report, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
@@ -105,6 +106,7 @@ pub(super) async fn serve_connection(
     let result = tokio::select! {
         biased;
         () = announce_leadership(&client, leadership.clone()) => Ok(()),
+        () = announce_revocations(&client, sessions.0.endpoint.watch_revocations()) => Ok(()),
         result = write_with_heartbeats(&mut writer, &mut outgoing, heartbeat, get_interval) => result,
         result = read_messages(sessions, &client, &mut reader, &mut has_session) => result,
         () = client.overflow.notified() => {
@@ -125,6 +127,16 @@ async fn announce_leadership(client: &Client, mut leadership: watch::Receiver<Le
         client.send(FromScheduler::Leadership(
             leadership.borrow_and_update().clone(),
         ));
+    }
+}
+
+async fn announce_revocations(client: &Client, mut revocations: watch::Receiver<Revocations>) {
+    if !revocations.borrow().is_empty() {
+        revocations.mark_changed();
+    }
+    while revocations.changed().await.is_ok() {
+        let revocations = revocations.borrow_and_update().clone();
+        client.send(FromScheduler::Revocations(revocations));
     }
 }
 

@@ -10,6 +10,7 @@ mod calls;
 mod connection;
 mod leader_thread;
 mod liveness;
+mod revocation;
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::time::SystemTime;
 
 use cep_core::leader::ConnectionId;
 use cep_messages::log::{Command, CommandResult, RequestCommand};
-use cep_transport::Connection;
+use cep_transport::{Connection, Endpoint};
 
 use crate::PlannerSettings;
 use crate::catalog::CatalogService;
@@ -32,6 +33,7 @@ pub struct Sessions(Arc<Shared>);
 
 struct Shared {
     raft: RaftHandle,
+    endpoint: Endpoint,
     catalog: CatalogService,
     leader: LeaderHandle,
     liveness: Arc<Liveness>,
@@ -42,12 +44,17 @@ struct Shared {
 
 impl Sessions {
     /// Starts the leader thread, which ends when the last clone is dropped.
-    pub fn start(raft: RaftHandle, settings: PlannerSettings) -> io::Result<Self> {
+    pub fn start(
+        raft: RaftHandle,
+        endpoint: Endpoint,
+        settings: PlannerSettings,
+    ) -> io::Result<Self> {
         Ok(Self(Arc::new(Shared {
             catalog: CatalogService::new(raft.clone()),
             leader: LeaderHandle::start(raft.clone(), settings)?,
             liveness: Liveness::start(),
             raft,
+            endpoint,
             next_connection_id: AtomicU64::new(0),
             status_lock: tokio::sync::Mutex::new(()),
         })))

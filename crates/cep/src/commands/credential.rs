@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_transport::Role;
+use cep_messages::admin::AdminCall;
 use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
+use cep_transport::{Role, get_unix_milliseconds};
 
 use crate::arguments::{ConfigArguments, parse_duration};
 use crate::exit::build_invalid_error;
@@ -18,27 +19,53 @@ pub enum Arguments {
     ///
     /// The configuration given with --config must be a scheduler's or a publisher's, in the
     /// directory that contains authority.key.
-    Issue {
-        /// scheduler, node, publisher or reader
-        #[arg(long)]
-        role: Role,
-        /// The credential's owner; requests belong to this name
-        #[arg(long)]
+    Issue(IssueArguments),
+    /// Make the cluster refuse every existing credential of a name
+    ///
+    /// Needs a scheduler's configuration. Open connections end within 10 s. A credential that is
+    /// issued afterwards is valid.
+    Revoke {
+        /// The name given to `cep credential issue`
         name: String,
-        /// Time until the credential expires [default: 10 years]
-        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
-        valid_for: Option<Duration>,
-        /// The new file [default: ROLE-NAME.toml beside the configuration]
-        #[arg(long, short, value_name = "FILE")]
-        output: Option<PathBuf>,
-        /// Replace an existing file, to renew a credential
-        #[arg(long)]
-        overwrite: bool,
     },
 }
 
-pub fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
-    let Arguments::Issue {
+#[derive(clap::Args)]
+pub struct IssueArguments {
+    /// scheduler, node, publisher or reader
+    #[arg(long)]
+    role: Role,
+    /// The credential's owner; requests belong to this name
+    #[arg(long)]
+    name: String,
+    /// Time until the credential expires [default: 10 years]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    valid_for: Option<Duration>,
+    /// The new file [default: ROLE-NAME.toml beside the configuration]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Replace an existing file, to renew a credential
+    #[arg(long)]
+    overwrite: bool,
+}
+
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+    match arguments {
+        Arguments::Issue(arguments) => write_credential(arguments, config),
+        Arguments::Revoke { name } => {
+            let call = AdminCall::RevokeCredentials {
+                name: name.clone(),
+                time: get_unix_milliseconds(),
+            };
+            config.create_client()?.call_admin(call).await?;
+            print_line(format_args!("Revoked the credentials of {name}"));
+            Ok(())
+        }
+    }
+}
+
+fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -> Result<()> {
+    let IssueArguments {
         role,
         name,
         valid_for,

@@ -94,7 +94,7 @@ impl Cli {
             Command::Requests(arguments) => run_client(requests::run(arguments, config)),
             Command::Cancel(arguments) => run_client(cancel::run(arguments, config)),
             Command::Init(arguments) => init::run(&arguments),
-            Command::Credential(arguments) => credential::run(arguments, config),
+            Command::Credential(arguments) => run_client(credential::run(arguments, config)),
             Command::Scheduler(arguments) => run_scheduler(scheduler::run(arguments, config)),
             Command::Recover(arguments) => run_client(recover::run(arguments, config)),
             Command::ReplaceScheduler(arguments) => {

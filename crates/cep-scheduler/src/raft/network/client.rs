@@ -1,8 +1,9 @@
 //! The calling side of the Raft service.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
+use cep_messages::admin::PeerReplicaStatus;
 use cep_transport::{Connection, Endpoint, SchedulerAddress, Service};
 use parking_lot::Mutex;
 
@@ -112,6 +113,10 @@ pub(in crate::raft) struct PeerClient {
     /// The result of the last connection attempt, so that only changes are logged.
     last_error: Mutex<Option<String>>,
     is_stopped: AtomicBool,
+    /// The name in the peer's credential, once it has been connected.
+    credential_name: Mutex<Option<String>>,
+    /// Whether the latest ping was answered, and the HTTP address in the latest answer.
+    ping_result: Mutex<(bool, Option<SocketAddr>)>,
 }
 
 impl PeerClient {
@@ -129,6 +134,8 @@ impl PeerClient {
             idle_connections: Mutex::default(),
             last_error: Mutex::default(),
             is_stopped: AtomicBool::new(false),
+            credential_name: Mutex::default(),
+            ping_result: Mutex::default(),
         }
     }
 
@@ -145,6 +152,28 @@ impl PeerClient {
         self.is_stopped.load(Ordering::Relaxed)
     }
 
+    /// Returns whether the peer was last connected with a credential of `name`.
+    pub fn has_credential_name(&self, name: &str) -> bool {
+        self.credential_name.lock().as_deref() == Some(name)
+    }
+
+    pub fn get_status(&self) -> PeerReplicaStatus {
+        let address = self.get_address();
+        let (is_reachable, http_address) = *self.ping_result.lock();
+        let format_url = |http_address: SocketAddr| match address.rsplit_once(':') {
+            Some((host, _)) if http_address.ip().is_unspecified() => {
+                format!("http://{host}:{}/", http_address.port())
+            }
+            _ => format!("http://{http_address}/"),
+        };
+        PeerReplicaStatus {
+            name: self.target.name.clone(),
+            is_reachable,
+            status_page: http_address.map(format_url),
+            address,
+        }
+    }
+
     /// Opens a connection outside the pool.
     pub async fn connect(&self) -> Result<RpcConnection, RpcError> {
         let hello = Hello {
@@ -158,6 +187,7 @@ impl PeerClient {
         self.is_stopped.store(is_refused, Ordering::Relaxed);
         self.log_change(result.as_ref().err().map(RpcError::to_string));
         let (connection, metadata) = result?;
+        *self.credential_name.lock() = Some(connection.connection.identity.name.clone());
         self.identity.learn_addresses(metadata).await;
         Ok(connection)
     }
@@ -182,7 +212,12 @@ impl PeerClient {
         loop {
             tokio::time::sleep(PING_INTERVAL).await;
             // `connect` logs a lasting failure.
-            let _ = self.call(&Request::Ping, CONNECT_TIMEOUT).await;
+            match self.call(&Request::Ping, CONNECT_TIMEOUT).await {
+                Ok(Response::Ping { http_address }) => {
+                    *self.ping_result.lock() = (true, http_address)
+                }
+                _ => self.ping_result.lock().0 = false,
+            }
         }
     }
 

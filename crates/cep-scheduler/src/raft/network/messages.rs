@@ -50,6 +50,9 @@ pub(in crate::raft) enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::raft) enum Response {
+    Ping {
+        http_address: Option<std::net::SocketAddr>,
+    },
     Done,
     Hello(ClusterMetadata),
     Probe(ProbeReply),

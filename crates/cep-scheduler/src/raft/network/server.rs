@@ -59,7 +59,9 @@ impl RequestHandler<'_> {
                     .await;
                 Response::Hello(context.storage.identity.get_metadata())
             }
-            Request::Ping => Response::Done,
+            Request::Ping => Response::Ping {
+                http_address: context.http_address.get().copied(),
+            },
             Request::Probe(probe) => Response::Probe(replica.answer_probe(probe).await),
             Request::Append(request) => {
                 let result = replica.wait_for_raft().await?.append_entries(request).await;

@@ -1,0 +1,51 @@
+//! The revoked credentials of a cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// The most names that a cluster can revoke.
+pub const MAX_REVOKED_NAME_COUNT: usize = 10_000;
+
+/// Milliseconds since the Unix epoch.
+pub type UnixMilliseconds = u64;
+
+/// For each name, the time of issue of its last revoked credential. Cheap to clone.
+///
+/// Entries are only added or raised, so the lists of any two replicas can be merged.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocations(Arc<BTreeMap<String, UnixMilliseconds>>);
+
+impl Revocations {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether the credential of `name` that was issued at `issued_at` is revoked.
+    pub fn covers(&self, name: &str, issued_at: UnixMilliseconds) -> bool {
+        self.0.get(name).is_some_and(|&time| issued_at <= time)
+    }
+
+    /// Returns whether `name` can be added within [`MAX_REVOKED_NAME_COUNT`].
+    pub fn has_capacity_for(&self, name: &str) -> bool {
+        self.0.len() < MAX_REVOKED_NAME_COUNT || self.0.contains_key(name)
+    }
+
+    /// Revokes the credentials of `name` that were issued up to `time`. Returns whether that is new.
+    pub fn insert(&mut self, name: &str, time: UnixMilliseconds) -> bool {
+        let is_new = !self.covers(name, time);
+        if is_new {
+            Arc::make_mut(&mut self.0).insert(name.to_owned(), time);
+        }
+        is_new
+    }
+
+    /// Adds the entries of `other`. Returns whether any was new.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let entries = other.0.iter();
+        entries.fold(false, |is_new, (name, &time)| {
+            self.insert(name, time) | is_new
+        })
+    }
+}

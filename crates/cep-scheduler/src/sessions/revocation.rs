@@ -1,0 +1,58 @@
+//! Commits revocations of credentials, and applies them to this replica's connections.
+
+use std::convert::Infallible;
+
+use cep_messages::log::Command;
+use cep_messages::revocation::{Revocations, UnixMilliseconds};
+use cep_messages::session::CallError;
+use cep_transport::{Identity, Role, get_unix_milliseconds, validate_name};
+
+use super::Sessions;
+
+impl Sessions {
+    /// Adds each applied revocation to the endpoint, from which the connections announce it.
+    pub async fn enforce_revocations(&self) -> Infallible {
+        let mut applied_index = self.0.raft.watch_applied_index();
+        let mut enforced = Revocations::default();
+        loop {
+            let applied = self.0.raft.read(|state| state.revoked_credentials.clone());
+            if applied != enforced {
+                self.0.endpoint.add_revocations(&applied);
+            }
+            // Clones compare by pointer.
+            enforced = applied;
+            let changed = applied_index.changed().await;
+            changed.expect("the handle keeps the sender alive");
+        }
+    }
+
+    /// The issuer's clock dates a credential, and the caller's `time` is most likely that clock.
+    pub(super) async fn revoke_credentials(
+        &self,
+        caller: &Identity,
+        name: String,
+        time: UnixMilliseconds,
+    ) -> Result<(), CallError> {
+        if caller.role != Role::Scheduler {
+            return Err(CallError::Denied(format!(
+                "revoking credentials requires a scheduler credential, but {:?} has role {}",
+                caller.name, caller.role
+            )));
+        }
+        validate_name(&name).map_err(|error| CallError::Invalid(error.to_string()))?;
+        if name == self.0.endpoint.identity().name || self.0.raft.is_peer_credential_name(&name) {
+            return Err(CallError::Invalid(format!(
+                "cannot revoke {name:?}: a scheduler runs with a credential of that name"
+            )));
+        }
+        if name == caller.name {
+            return Err(CallError::Invalid(format!(
+                "cannot revoke {name:?} with a credential of that name"
+            )));
+        }
+        let time = time.max(get_unix_milliseconds());
+        tracing::info!("{:?} revokes the credentials of {name:?}", caller.name);
+        let command = Command::RevokeCredentials { name, time };
+        self.0.raft.propose(command).await.map(drop)
+    }
+}

@@ -1,0 +1,117 @@
+//! Revoked and expired credentials.
+
+use std::time::Duration;
+
+use cep_messages::session::MAX_FRAME_BYTES;
+use cep_transport::{Config, Endpoint, Error, Service};
+
+use crate::harness::{Cluster, Worker, generate_bytes, wait_until};
+
+const REVOKED_MESSAGE: &str = "credential has been revoked";
+
+/// Writes the reader configuration `FILE.toml`.
+fn issue_reader(cluster: &Cluster, name: &str, file: &str, options: &str) {
+    let command = format!(
+        "credential issue --role reader --name {name} --output {file}.toml \
+         --config cluster/scheduler.toml {options}"
+    );
+    cluster.cep(&command).expect_success();
+}
+
+fn revoke_name(cluster: &Cluster, name: &str) {
+    let command = format!("credential revoke {name} --config cluster/scheduler.toml");
+    cluster.cep(&command).expect_success();
+}
+
+/// Starts a download that outlasts the test, with the configuration `FILE.toml`.
+fn start_endless_worker(cluster: &Cluster, file: &str) -> Worker {
+    let command =
+        format!("get ocean@v1 --json --download-limit 100kB --config {file}.toml --output {file}");
+    cluster.cep(&command).spawn()
+}
+
+/// Returns whether the first node refuses the handshake of `FILE.toml` as revoked.
+fn is_refused_by_node(cluster: &Cluster, file: &str) -> bool {
+    let status = cluster.get_status();
+    let address = status["nodes"][0]["address"].as_str().unwrap();
+    let config = Config::load(cluster.get_path(format!("{file}.toml"))).unwrap();
+    let connect = async {
+        let endpoint = Endpoint::new(&config)?;
+        let mut connection = endpoint
+            .connect(address, Service::Data, MAX_FRAME_BYTES)
+            .await?;
+        connection.reader.read::<()>().await
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let result =
+        runtime.block_on(async { tokio::time::timeout(Duration::from_secs(1), connect).await });
+    matches!(result, Ok(Err(Error::CredentialRevoked)))
+}
+
+#[test]
+fn revocation_ends_a_download_survives_a_restart_and_spares_a_later_credential() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, 40_000_000));
+    issue_reader(&cluster, "leaver", "old", "");
+    issue_reader(&cluster, "colleague", "other", "");
+    let mut worker = start_endless_worker(&cluster, "old");
+    worker.wait_for_acknowledgement();
+
+    revoke_name(&cluster, "leaver");
+    issue_reader(&cluster, "leaver", "new", "");
+
+    let outcome = worker.wait().expect_status(1);
+    assert!(outcome.stderr.contains(REVOKED_MESSAGE), "{outcome}");
+    wait_until("the node's refusal", || is_refused_by_node(&cluster, "old"));
+    cluster.cep("cluster down cluster").expect_success();
+    cluster.restart_missing();
+    wait_until("the restarted node's refusal", || {
+        is_refused_by_node(&cluster, "old")
+    });
+    for command in ["ls", "requests", "get ocean@v1 --output again"] {
+        let command = format!("{command} --config old.toml");
+        cluster.cep(&command).expect_failure(1, &[REVOKED_MESSAGE]);
+    }
+    for file in ["new", "other"] {
+        let command = format!("get ocean@v1 --config {file}.toml --output {file}");
+        cluster.cep(&command).expect_success();
+    }
+}
+
+#[test]
+fn revocation_needs_a_scheduler_credential_and_spares_the_schedulers() {
+    let cluster = Cluster::start(0);
+    cluster
+        .cep("credential revoke reader")
+        .expect_failure(1, &["requires a scheduler credential"]);
+    cluster
+        .cep("credential revoke scheduler --config cluster/scheduler.toml")
+        .expect_failure(2, &["a scheduler runs with a credential of that name"]);
+    cluster
+        .cep("credential revoke a/b --config cluster/scheduler.toml")
+        .expect_failure(2, &["a/b"]);
+    cluster
+        .cep("ls --config cluster/reader.toml")
+        .expect_success();
+}
+
+#[test]
+fn revoked_node_exits() {
+    let cluster = Cluster::start(1);
+    revoke_name(&cluster, "node");
+    wait_until("the exit of the node", || !cluster.is_running("node-0"));
+}
+
+#[test]
+fn expiry_ends_a_download() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(2, 40_000_000));
+    issue_reader(&cluster, "guest", "guest", "--valid-for 5s");
+
+    let outcome = start_endless_worker(&cluster, "guest")
+        .wait()
+        .expect_status(1);
+
+    assert!(
+        outcome.stderr.contains("credential has expired"),
+        "{outcome}"
+    );
+}
