@@ -54,8 +54,9 @@ pub(super) struct Holder {
     pub next_query_at: Duration,
     path: PathState,
     evidence_at: Duration,
-    /// When a heartbeat last arrived at any replica.
-    heartbeat_at: Duration,
+    /// When a heartbeat last arrived at any replica, plus twice its delay: a retransmission
+    /// timeout doubles, so a late heartbeat predicts a later one.
+    silent_from: Duration,
     saturated_at: Option<Duration>,
     /// The probes and the connection errors since the last evidence.
     probe_count: u32,
@@ -73,7 +74,7 @@ impl Holder {
         let fraction = f64::from(FxBuildHasher.hash_one(seed) as u16) / f64::from(u16::MAX);
         Self {
             evidence_at: started_at,
-            heartbeat_at: started_at,
+            silent_from: started_at,
             probe_phase: (PROBE_INTERVAL / 2).mul_f64(fraction),
             ..Self::default()
         }
@@ -95,7 +96,8 @@ impl Holder {
         is_saturated: bool,
     ) {
         let received_at = query_at.saturating_sub(ages.received);
-        self.heartbeat_at = self.heartbeat_at.max(received_at);
+        let delay = ages.sent.saturating_sub(ages.received);
+        self.silent_from = self.silent_from.max(received_at + delay * 2);
         if is_saturated {
             self.saturated_at = self.saturated_at.max(Some(received_at));
         }
@@ -238,7 +240,7 @@ impl Holder {
 
     /// Returns whether a healthy replica, asked at `observed_at`, lacks its heartbeats too.
     pub fn is_silent_at(&self, observed_at: Duration) -> bool {
-        observed_at >= self.heartbeat_at + CONFIRMATION_DELAY
+        observed_at >= self.silent_from + CONFIRMATION_DELAY
     }
 
     /// Returns whether connections are failing repeatedly while neither link was congested. The
