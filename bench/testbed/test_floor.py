@@ -1,4 +1,4 @@
-"""Checks the floor against a recursive Merkle tree, and the calibration of the family."""
+"""Checks the lower bounds, the floor against a recursive Merkle tree, and the family."""
 
 from __future__ import annotations
 
@@ -10,6 +10,7 @@ import pytest
 import family
 from bound import compute_bound, compute_floor
 from generate import SCALES, Selection
+from relay_bound import compute_relay_bound
 from segments import HASH_BYTES, LEAF_SHIFT, HolderBytes, Segments
 from workload import Holder, Worker, Workload, expand_selection, format_workload
 
@@ -67,6 +68,15 @@ def test_holders_send_shared_leaves_and_hashes_once() -> None:
     floor = compute_floor(workload)
     assert floor.requested_bytes == (256 + 2 * HASH_BYTES) + (512 + HASH_BYTES)
     assert floor.bound_s == floor.first_copy_s == (512 + HASH_BYTES) / 100
+
+
+def test_a_worker_relays_only_what_it_requests() -> None:
+    holders = [Holder("h0", 1000, 1000, [[0, 12_000]])]
+    workers = [Worker(f"w{i}", 250, 10_000, 0, [[0, 6000]]) for i in range(4)]
+    workers.append(Worker("w4", 100_000, 10_000, 0, [[9000, 3000]]))
+    workload = Workload("test", 0, 12_000, holders, workers, [])
+    assert compute_bound(workload).upload_s < 1
+    assert compute_relay_bound(workload) == pytest.approx(27_000 / 2000)
 
 
 @pytest.mark.parametrize("seed", range(12))
