@@ -36,7 +36,8 @@ are development builds.
 | Hash only | 40 | 991 | 18 | 7 kB |
 | Hash only, workers with `--no-relay` | 68 | 238 | 18 | 11 kB |
 | The same, with `MALLOC_ARENA_MAX=8` | 72 | 307 | 18 | 12 kB |
+| Hash only, and the planner releases selections | 72 | 273 | 19 | 12 kB |
 
-The first guess for the leader's 991 MiB was glibc's arena per thread. The last row refutes it. The cause
+The first guess for the leader's 991 MiB was glibc's arena per thread. The two rows without relays refute it. The cause
 was a second owner: the planner kept the selections of the last 48 sparse relays of each region after
 they had left. A planner must hold no selection of a removed peer.

@@ -12,7 +12,6 @@
 //!   wait for leaves that one of its own assignments with a lower `rank` has yet to deliver.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use cep_layout::{NodeId, PeerId, RangeSet, Selection, VersionId};
 use serde::{Deserialize, Serialize};
@@ -83,11 +82,6 @@ pub struct Revocation {
     pub cells: RangeSet,
 }
 
-/// The time over which receivers spread their first probes after they have lost their leader.
-pub const PROBE_SPREAD: Duration = Duration::from_secs(8);
-/// The limit of a delay of a handshake.
-pub const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(300);
-
 /// From a receiver to the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkerReport {
@@ -110,10 +104,8 @@ pub struct Snapshot {
     pub assignments: Vec<Assignment>,
     /// The highest assignment ID that the receiver has seen. Later ones are still in transit.
     pub last_assignment: Option<AssignmentId>,
-    /// As in [`Progress`], so that a new leader can tell whether a later report has new bytes.
+    /// As in [`Progress`].
     pub held_bytes: u64,
-    /// The time for which the receiver has waited without a new byte.
-    pub idle_time: Duration,
 }
 
 /// The changes since the previous report of this session.

@@ -186,6 +186,21 @@ impl CellCounts {
         planes.fold(0, |cells, plane| cells | plane)
     }
 
+    /// Returns the cells whose counter exceeds `count`.
+    pub fn select_above(&self, count: u32) -> CellMask {
+        if u64::from(count) >> self.planes.len() != 0 {
+            return 0;
+        }
+        let planes = self.planes.iter().enumerate();
+        planes.fold(0, |above, (bit, plane)| {
+            if count >> bit & 1 == 1 {
+                above & plane
+            } else {
+                above | plane
+            }
+        })
+    }
+
     /// Returns the cells whose counter is positive.
     pub fn select_positive(&self) -> CellMask {
         self.positive
@@ -260,6 +275,11 @@ mod tests {
                 (matching.map(|bit| 1 << bit).sum(), count)
             };
             let (smallest, largest) = (bits().map(get_count).min(), bits().map(get_count).max());
+            let threshold = rng.random_range(0..70);
+            let above = bits()
+                .filter(|&bit| get_count(bit) > threshold)
+                .map(|bit| 1 << bit);
+            assert_eq!(counts.select_above(threshold) & cells, above.sum::<u64>());
             assert_eq!(counts.select_smallest(cells), select(smallest.unwrap()));
             assert_eq!(counts.select_largest(cells), select(largest.unwrap()));
         }

@@ -3,33 +3,41 @@
 //! The [`Planner`] is a state machine without I/O: events and time in, commands out. All of its
 //! state is rebuilt from the peers' reports in each term. `docs/scheduling.md` has the policy.
 //!
-//! - `index` records which request misses or holds which cells.
-//! - `flow` spreads the first copies over the holders.
-//! - `dispatch` turns both into assignments whenever a source and a receiver have free capacity.
+//! Each module owns its state, and imports only from the layers above it in this table.
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `cells`, `peers`, `sampler`, `settings`, `pace` | Masks, identities and the time scale |
+//! | `layout`, `storage`, `sample` | The bytes and the holders of a cell |
+//! | `index`, `network`, `history` | Demand and relays; links; a receiver's past sources |
+//! | `flow`, `assignments` | The holders' first copies; the assignments in progress |
+//! | `version`, `state` | All of the above for one term |
+//! | `routing` | The cost model and the admission rule. It only reads the state |
+//! | `stages`, `dispatch` | The searches that start stages and issue assignments |
+//! | `planner` | The interface, and the order of the pending work |
 //!
 //! Times inside this crate are seconds since the origin of the caller's clock.
 
 mod assignments;
 mod cells;
-mod claims;
 mod dispatch;
 mod flow;
-mod handshake_delays;
+mod history;
 mod index;
-mod membership;
+mod layout;
+mod network;
 mod pace;
-mod peer;
+mod peers;
 mod planner;
-mod rates;
-mod reports;
-mod request;
+mod routing;
+mod sample;
+mod sampler;
 mod settings;
-mod status;
+mod stages;
+mod state;
 mod storage;
-mod tick;
-mod uplink;
 mod version;
 
-pub use planner::{Output, Planner};
+pub use planner::{Planner, RegionDemand};
 pub use settings::{Settings, SettingsError};
-pub use status::{RegionDemand, SourceCells};
+pub use state::Output;

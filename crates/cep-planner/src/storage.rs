@@ -1,25 +1,31 @@
-//! Which holders store the cells of a version.
+//! Which live holders store the cells of a version.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 
-use cep_layout::{ClassId, NodeId, RangeSet, SegmentId};
+use cep_layout::{ClassId, NodeId, Placement, RangeSet, SegmentId};
 use cep_messages::dispatch::Holdings;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::cells::{CellMask, MaskList, RegionId};
-use crate::peer::PeerKey;
-use crate::version::Version;
+use crate::cells::{CellCounts, CellMask, MaskList, RegionId};
+use crate::layout::Layout;
+use crate::peers::PeerKey;
 
 /// The cells of a version that one holder serves.
 #[derive(Debug)]
-pub struct Share {
+struct Share {
     node: NodeId,
-    pub intact: MaskList,
-    pub damaged: MaskList,
-    /// The index in `intact` at which the next search for first copies starts.
-    pub cursor: usize,
-    /// The indexes in `intact` of the best regions so far, each with its last known value.
-    pub best_regions: Vec<(usize, f64)>,
+    intact: MaskList,
+    damaged: MaskList,
+}
+
+/// The cells of a region that one holder serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Replica {
+    pub holder: PeerKey,
+    pub intact: CellMask,
+    pub damaged: CellMask,
 }
 
 /// Consecutive cells of a region whose segments have the same placement class.
@@ -31,71 +37,134 @@ pub struct ClassCells {
     pub cells: CellMask,
 }
 
-/// The placement of one region, derived on first use. Searches then visit no segment or share.
-#[derive(Debug, Default)]
-pub struct RegionStorage {
+/// The placement of one region. Its lists are derived on first use.
+#[derive(Clone, Debug, Default)]
+struct RegionStorage {
+    /// The number of live holders with an intact copy of each cell.
+    replica_counts: CellCounts,
     classes: OnceCell<SmallVec<[ClassCells; 2]>>,
-    holders: OnceCell<SmallVec<[(PeerKey, CellMask); 4]>>,
+    replicas: OnceCell<SmallVec<[Replica; 3]>>,
 }
 
-impl Version {
+#[derive(Debug)]
+pub struct Storage {
+    placement: Arc<Placement>,
+    regions: Vec<RegionStorage>,
+    shares: FxHashMap<PeerKey, Share>,
+    /// The keys of `shares` by node.
+    holders: FxHashMap<NodeId, PeerKey>,
+}
+
+impl Storage {
+    pub fn new(layout: &Layout, placement: Arc<Placement>) -> Self {
+        Self {
+            placement,
+            regions: vec![RegionStorage::default(); layout.count_regions()],
+            shares: FxHashMap::default(),
+            holders: FxHashMap::default(),
+        }
+    }
+
+    /// Replaces the placement, and returns whether it is another one.
+    pub fn set_placement(&mut self, placement: Arc<Placement>) -> bool {
+        if Arc::ptr_eq(&self.placement, &placement) {
+            return false;
+        }
+        self.placement = placement;
+        for region in &mut self.regions {
+            (region.classes, region.replicas) = Default::default();
+        }
+        true
+    }
+
     /// Replaces what `holder` serves. Segments and cells that do not exist are ignored.
-    pub fn set_share(&mut self, node: NodeId, holder: PeerKey, holdings: &Holdings) {
+    pub fn set_share(
+        &mut self,
+        layout: &Layout,
+        node: NodeId,
+        holder: PeerKey,
+        holdings: &Holdings,
+    ) {
         self.remove_share(holder);
-        let mut stored = RangeSet::new();
-        let segment_ids = 0..self.manifest.segment_count().into();
-        for segments in holdings.segments.iter_within(segment_ids) {
-            let first = self.manifest.get_segment_cells(segments.start as SegmentId);
-            let last = self
-                .manifest
-                .get_segment_cells(segments.end as SegmentId - 1);
+        let (manifest, mut stored) = (&layout.manifest, RangeSet::new());
+        for segments in holdings
+            .segments
+            .iter_within(0..manifest.segment_count().into())
+        {
+            let first = manifest.get_segment_cells(segments.start as SegmentId);
+            let last = manifest.get_segment_cells(segments.end as SegmentId - 1);
             stored.push(first.start.into()..last.end.into());
         }
         let share = Share {
             node,
             intact: MaskList::new(stored.subtract(&holdings.damaged_cells).iter()),
             damaged: MaskList::new(stored.intersect(&holdings.damaged_cells).iter()),
-            cursor: 0,
-            best_regions: Vec::new(),
         };
-        for (region, cells) in share.intact.iter() {
-            self.replica_counts[region as usize].add(cells);
-            self.invalidate_holders(region);
-        }
+        self.update_regions(&share, CellCounts::add);
         self.shares.insert(holder, share);
-        self.share_holders.insert(node, holder);
+        self.holders.insert(node, holder);
     }
 
     pub fn remove_share(&mut self, holder: PeerKey) {
-        let Some(share) = self.shares.remove(&holder) else {
-            return;
-        };
-        self.share_holders.remove(&share.node);
-        for (region, cells) in share.intact.iter() {
-            self.replica_counts[region as usize].subtract(cells);
-            self.invalidate_holders(region);
+        if let Some(share) = self.shares.remove(&holder) {
+            self.holders.remove(&share.node);
+            self.update_regions(&share, CellCounts::subtract);
         }
     }
 
-    fn invalidate_holders(&mut self, region: RegionId) {
-        if let Some(region) = &mut self.regions[region as usize] {
-            region.storage.holders.take();
+    fn update_regions(&mut self, share: &Share, update_counts: fn(&mut CellCounts, CellMask)) {
+        let damaged = share.damaged.iter().map(|(region, _)| (region, 0));
+        for (region, cells) in share.intact.iter().chain(damaged) {
+            let region = &mut self.regions[region as usize];
+            update_counts(&mut region.replica_counts, cells);
+            region.replicas.take();
         }
+    }
+
+    pub fn iter_holders(&self) -> impl Iterator<Item = PeerKey> {
+        self.shares.keys().copied()
+    }
+
+    pub fn count_classes(&self) -> usize {
+        self.placement.classes().len()
+    }
+
+    pub fn iter_class_holders(&self, class: ClassId) -> impl Iterator<Item = PeerKey> {
+        let nodes = self.placement.classes()[class as usize].iter();
+        nodes.filter_map(|node| self.holders.get(node).copied())
+    }
+
+    /// Returns all cells of which `holder` has an intact copy.
+    pub fn find_share(&self, holder: PeerKey) -> Option<&MaskList> {
+        Some(&self.shares.get(&holder)?.intact)
     }
 
     /// Returns the cells of `region` of which some live holder has an intact copy.
     pub fn get_stored_cells(&self, region: RegionId) -> CellMask {
-        self.replica_counts[region as usize].select_positive()
+        self.regions[region as usize]
+            .replica_counts
+            .select_positive()
+    }
+
+    /// Returns the least number of live holders of one of the non-empty `cells`.
+    pub fn count_replicas(&self, region: RegionId, cells: CellMask) -> u32 {
+        self.regions[region as usize]
+            .replica_counts
+            .select_smallest(cells)
+            .1
     }
 
     /// Splits `cells` by placement class.
     pub fn iter_classes(
         &self,
+        layout: &Layout,
         region: RegionId,
         cells: CellMask,
     ) -> impl Iterator<Item = ClassCells> {
-        let cache = &self.get_region(region).storage.classes;
-        let parts = cache.get_or_init(|| self.list_classes(region)).iter();
+        let cache = &self.regions[region as usize].classes;
+        let parts = cache
+            .get_or_init(|| self.list_classes(layout, region))
+            .iter();
         parts
             .map(move |part| ClassCells {
                 cells: part.cells & cells,
@@ -104,15 +173,15 @@ impl Version {
             .filter(|part| part.cells != 0)
     }
 
-    fn list_classes(&self, region: RegionId) -> SmallVec<[ClassCells; 2]> {
+    fn list_classes(&self, layout: &Layout, region: RegionId) -> SmallVec<[ClassCells; 2]> {
         let mut parts = SmallVec::<[ClassCells; 2]>::new();
-        for (segment, cells) in self.iter_segments(region, self.get_region_mask(region)) {
+        for (segment, cells) in layout.iter_segments(region, layout.get_region_mask(region)) {
             let Some(&class) = self.placement.segment_classes().get(segment as usize) else {
                 continue;
             };
-            let segment_cells = self.manifest.get_segment_cells(segment);
+            let segment_cells = layout.manifest.get_segment_cells(segment);
             let cell_share = cells.count_ones() as f32 / segment_cells.len() as f32;
-            let bytes = self
+            let bytes = layout
                 .manifest
                 .get_cell_range(segment, segment_cells)
                 .count_bytes() as f32
@@ -134,38 +203,22 @@ impl Version {
         parts
     }
 
-    /// Iterates over the live holders of the classes of `cells`, each with its share. A holder
-    /// appears once per class.
-    pub fn iter_shares(
-        &self,
-        region: RegionId,
-        cells: CellMask,
-    ) -> impl Iterator<Item = (PeerKey, &Share)> {
-        self.iter_classes(region, cells)
-            .flat_map(|part| &self.placement.classes()[part.class as usize])
-            .filter_map(|node| self.share_holders.get(node))
-            .map(|&holder| (holder, &self.shares[&holder]))
-    }
-
-    /// Returns the live holders of `region`, each with its intact cells.
-    pub fn get_holders(&self, region: RegionId) -> &[(PeerKey, CellMask)] {
-        self.get_region(region).storage.holders.get_or_init(|| {
-            let shares = self.iter_shares(region, CellMask::MAX);
-            let mut holders: SmallVec<_> = shares
-                .map(|(holder, share)| (holder, share.intact.get_mask(region)))
-                .filter(|&(_, cells)| cells != 0)
+    /// Returns the live holders of `region`.
+    pub fn get_replicas(&self, layout: &Layout, region: RegionId) -> &[Replica] {
+        self.regions[region as usize].replicas.get_or_init(|| {
+            let mut replicas: SmallVec<_> = self
+                .iter_classes(layout, region, CellMask::MAX)
+                .flat_map(|part| self.iter_class_holders(part.class))
+                .map(|holder| Replica {
+                    holder,
+                    intact: self.shares[&holder].intact.get_mask(region),
+                    damaged: self.shares[&holder].damaged.get_mask(region),
+                })
+                .filter(|replica| replica.intact | replica.damaged != 0)
                 .collect();
-            holders.sort_unstable();
-            holders.dedup();
-            holders
+            replicas.sort_unstable();
+            replicas.dedup();
+            replicas
         })
-    }
-
-    /// Returns the cells of `region` of which `holder` has an intact copy.
-    pub fn get_intact_cells(&self, holder: PeerKey, region: RegionId) -> CellMask {
-        let mut holders = self.get_holders(region).iter();
-        holders
-            .find(|&&(key, _)| key == holder)
-            .map_or(0, |&(_, cells)| cells)
     }
 }

@@ -104,6 +104,8 @@ impl Leader {
                     location,
                 );
                 self.planner.add_holder(now, peer, node, address);
+                self.planner
+                    .set_location(peer, &self.sessions[&connection].location);
                 Ok(Reply::Acknowledged { peer })
             }
             Attachment::Stage(stage) => self.attach_stage(now, state, connection, caller, stage),
@@ -147,6 +149,8 @@ impl Leader {
         );
         self.planner
             .add_worker(now, peer, worker.address, worker.version, worker.selection);
+        self.planner
+            .set_location(peer, &self.sessions[&connection].location);
         Ok(Reply::Acknowledged { peer })
     }
 

@@ -42,7 +42,7 @@ impl Leader {
                     ..
                 }
             ) {
-                let cells = self.planner.update_source_cells(session.peer).lost_cells;
+                let cells = self.planner.get_lost_cells(session.peer);
                 let had_lost_cells =
                     std::mem::replace(&mut session.has_lost_cells, !cells.is_empty());
                 // In one list, cells may be lost only because their holders have yet to attach.

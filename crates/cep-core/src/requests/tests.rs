@@ -1,11 +1,19 @@
 //! Incarnations, outcomes, retention and limits of the request table.
 
-use cep_layout::{Extent, RangeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{Extent, Location, NodeId, Pattern, RangeSet};
+use cep_messages::dispatch::{Snapshot, WorkerCommand, WorkerReport};
 use cep_messages::log::{CommandResult, RequestCommand};
+use cep_messages::session::{HolderReport, Notice, Registration, Report};
 
 use super::*;
+use crate::leader::{Attachment, ConnectionId, Leader, Output};
 use crate::state::ClusterState;
-use crate::state_fixture::{OWNER, StateFixture, WHOLE_FILE, create_worker_registration};
+use crate::state_fixture::{
+    OWNER, StateFixture, VERSION, WHOLE_FILE, create_holdings, create_worker_registration,
+};
 
 fn finish_request(
     fixture: &mut StateFixture,
@@ -212,4 +220,60 @@ fn registration_in_a_log_of_format_1_is_the_same_request() {
     fixture.apply_request(command).unwrap();
     let peer = PeerId(fixture.log_index);
     assert_eq!(fixture.register(7, 1), Ok(peer));
+}
+
+#[test]
+fn nothing_keeps_the_selection_of_a_disconnected_worker() {
+    let mut fixture = StateFixture::new();
+    let extent = Extent::from_patterns([Pattern::new(0, 1000, [(4096, 500)]).unwrap()]).unwrap();
+    let worker_peer = fixture
+        .register_extent(OWNER, 7, 1, extent.clone())
+        .unwrap();
+    let mut registration = create_worker_registration(7, extent);
+    registration.address = Some(([127, 0, 0, 1], 7).into());
+    let selection = Arc::downgrade(&registration.selection);
+    let worker = Registration::Worker(registration);
+    let worker = Attachment::from_incarnation(worker_peer, worker, Location::default()).unwrap();
+    let holder = Attachment::Holder {
+        node: NodeId(1),
+        peer: fixture.register_node(1, 1),
+        location: Location::default(),
+    };
+    let sealed = fixture.state.catalog.require_sealed(VERSION).unwrap();
+    let snapshot = Snapshot {
+        missing_cells: (0..sealed.manifest.cell_count().into()).into(),
+        ..Snapshot::default()
+    };
+    let (now, state) = (Duration::from_secs(1), &fixture.state);
+    let mut leader = Leader::new(now, 1);
+    for (connection, attachment, report) in [
+        (
+            ConnectionId(1),
+            holder,
+            Report::Holder(HolderReport::Holdings(create_holdings(1))),
+        ),
+        (
+            ConnectionId(7),
+            worker,
+            Report::Worker(WorkerReport::Snapshot(snapshot)),
+        ),
+    ] {
+        leader
+            .handle_attach(now, state, connection, OWNER, attachment)
+            .unwrap();
+        leader.handle_report(now, connection, report);
+    }
+    let now = now + Duration::from_secs(1);
+    while leader.run_step(now) {}
+    let is_assignment = |output| {
+        matches!(
+            output,
+            Output::Notice(_, Notice::Worker(WorkerCommand::Assign { .. }))
+        )
+    };
+    assert!(std::iter::from_fn(|| leader.poll_output()).any(is_assignment));
+
+    leader.handle_disconnect(now, ConnectionId(7));
+    while leader.run_step(now) {}
+    assert_eq!(selection.strong_count(), 0);
 }

@@ -59,7 +59,7 @@ impl Worker {
     pub(super) fn report(&mut self, now: Duration) {
         let report = match self.get_next_report() {
             Some((ReportKind::Snapshot, time)) if time <= now => {
-                WorkerReport::Snapshot(self.take_snapshot(now))
+                WorkerReport::Snapshot(self.take_snapshot())
             }
             Some((ReportKind::Progress, time)) if time <= now => {
                 WorkerReport::Progress(self.take_progress())
@@ -70,7 +70,7 @@ impl Worker {
         self.actions.push_back(Action::Report(report));
     }
 
-    fn take_snapshot(&mut self, now: Duration) -> Snapshot {
+    fn take_snapshot(&mut self) -> Snapshot {
         self.reporter.ended_assignments.clear();
         self.coverage.take_completed_cells();
         let coverage = &self.coverage;
@@ -92,7 +92,6 @@ impl Worker {
             assignments: assignments.collect(),
             last_assignment: self.last_assignment,
             held_bytes: self.get_reported_bytes(),
-            idle_time: now.saturating_sub(self.progress_at),
         }
     }
 

@@ -1,274 +1,389 @@
-//! Pairs sources and receivers that have free capacity.
+//! Decides when to search, and issues what the searches find.
 //!
-//! Holders choose first: each sends the first copies of the highest value. Receivers then fill
-//! their queues from relays, or else from holders. Every search looks at a bounded sample, so its
-//! cost does not grow with the number of peers or cells.
+//! A source searches when it has gained capacity or cells, and a receiver when it has reported.
+//! Periodic searches make the planner live whatever those events and the samples miss.
 
-mod connections;
-mod drafting;
-mod fallbacks;
-mod first_copy;
-mod holder_search;
-mod keep_alive;
-mod lost_cells;
-mod offers;
-mod recovery;
-mod relay_search;
-mod sharing;
-mod staging;
+mod outbox;
+mod search;
 
+use std::collections::VecDeque;
+
+use outbox::Outbox;
+pub use outbox::collect_cells;
+use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
-use crate::cells::CellMask;
-use crate::index::EntryIndex;
-use crate::peer::PeerKey;
-use crate::planner::Planner;
-use crate::request::Request;
+use crate::assignments::ActiveAssignment;
+use crate::cells::RegionId;
+use crate::peers::PeerKey;
+use crate::routing::{
+    self, Budget, Draft, First, MAX_ASSIGNMENT_COUNT, RECOVERY_BUDGET_ROUNDS, Router,
+};
+use crate::state::State;
 
-/// The number of holders and of receivers that one step serves at most.
+/// The number of holders that one step serves at most. It serves half as many receivers.
 const STEP_HOLDER_COUNT: usize = 8;
-const STEP_RECEIVER_COUNT: usize = 4;
-/// The share of its limit below which a receiver's assigned work may let its link go idle.
-const UNDERFILLED_SHARE: f64 = 0.6;
-/// The factor by which a small request may exceed a source's limit.
-const SMALL_OVERBOOKING: f64 = 3.0;
-/// The limit of the assignments of one receiver.
-const MAX_ASSIGNMENT_COUNT: usize = 96;
-/// The longest pause between two unsuccessful searches, in rounds, and in seconds unless
-/// that is less than half a round.
-const MAX_RETRY_ROUNDS: u32 = 3;
+/// The number of unsuccessful searches up to which the pause grows: by a round for a receiver, and by
+/// a tenth of one for a holder.
+const MAX_MISS_COUNT: u32 = 3;
+/// The longest pause between two unsuccessful searches, unless that is less than half a round.
 const MAX_RETRY_S: f64 = 2.0;
 /// The limit of the periodic searches of all receivers.
 const MAX_RETRIES_PER_S: f64 = 5000.0;
 
-/// A candidate source for some cells of one entry.
-#[derive(Clone, Copy, Debug)]
-struct Pick {
-    source: PeerKey,
-    entry: EntryIndex,
-    cells: CellMask,
-    kind: PickKind,
-    /// The estimated delay in rounds, plus penalties.
-    cost: f64,
+/// The schedule of one holder's or receiver's searches.
+#[derive(Debug, Default)]
+struct Schedule {
+    queued_at: Option<f64>,
+    /// The number of consecutive searches without a result, and the time of the next.
+    miss_count: u32,
+    retry_at: f64,
+    /// A relay with free capacity, and a region in which it has needed cells.
+    offer: Option<(PeerKey, RegionId)>,
+    /// Whether a receiver is queued for a search, and not only for `offer`.
+    needs_search: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum PickKind {
-    /// From a holder, of cells that no relay offers.
-    FirstCopy,
-    /// From a holder, although a relay offers the cells.
-    ExtraCopy,
-    /// From a relay that holds the cells.
-    Relay,
-    /// From a relay that is still receiving the cells, under its assignment at this index.
-    CutThrough(usize),
+#[derive(Debug, Default)]
+pub struct Dispatcher {
+    schedules: SecondaryMap<PeerKey, Schedule>,
+    /// The budgets of the receivers with a free window that are not queued.
+    waiting: SecondaryMap<PeerKey, f64>,
+    holder_queue: VecDeque<PeerKey>,
+    receiver_queue: VecDeque<PeerKey>,
+    /// The receivers with assignments from a removed source.
+    orphan_queue: VecDeque<PeerKey>,
+    pub outbox: Outbox,
 }
 
-fn select_cheapest(picks: impl IntoIterator<Item = Pick>) -> Option<Pick> {
-    picks
-        .into_iter()
-        .min_by(|left, right| left.cost.total_cmp(&right.cost))
-}
-
-impl Planner {
-    /// Serves some queued holders and receivers, and sends the holders' first copies. Holders go
-    /// first, but neither queue starves the other.
-    pub(crate) fn run_dispatch_step(&mut self) {
-        let mut recipients = SmallVec::<[PeerKey; STEP_HOLDER_COUNT]>::new();
-        for _ in 0..STEP_HOLDER_COUNT {
-            if let Some(key) = self.holder_queue.pop_front()
-                && let Some(holder) = self.holders.get_mut(key)
-            {
-                holder.is_queued = false;
-                recipients.extend(self.serve_holder(key));
-            }
-        }
-        let receiver_count = if self.holder_queue.is_empty() {
-            STEP_RECEIVER_COUNT
-        } else {
-            1
-        };
-        for _ in 0..receiver_count {
-            if let Some(key) = self.receiver_queue.pop_front()
-                && let Some(request) = self.requests.get_mut(key)
-            {
-                request.dispatch.is_queued = false;
-                self.pace
-                    .record_queue_delay(self.now - request.dispatch.queued_at);
-                self.serve_receiver(key);
-            }
-        }
-        recipients
-            .into_iter()
-            .for_each(|key| self.finish_dispatch(key));
+impl Dispatcher {
+    pub fn add_peer(&mut self, key: PeerKey) {
+        self.schedules.insert(key, Schedule::default());
     }
 
-    pub(crate) fn queue_holder(&mut self, key: PeerKey) {
-        if !std::mem::replace(&mut self.holders[key].is_queued, true) {
+    /// Removes a peer, and queues the receivers that it was serving.
+    pub fn remove_peer(&mut self, state: &mut State, key: PeerKey) {
+        self.orphan_queue.extend(state.remove_peer(key));
+        self.schedules.remove(key);
+        self.waiting.remove(key);
+        self.outbox.flush(state, key);
+    }
+
+    pub fn has_orphans(&self) -> bool {
+        !self.orphan_queue.is_empty()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_orphans() || !self.holder_queue.is_empty() || !self.receiver_queue.is_empty()
+    }
+
+    pub fn queue_holder(&mut self, now: f64, key: PeerKey) {
+        if self.schedules[key].queued_at.replace(now).is_none() {
             self.holder_queue.push_back(key);
         }
     }
 
-    pub(crate) fn queue_receiver(&mut self, key: PeerKey) {
-        self.requests[key].dispatch.needs_search = true;
-        self.queue_offer(key);
+    pub fn queue_receiver(&mut self, now: f64, key: PeerKey) {
+        self.schedules[key].needs_search = true;
+        self.queue_offer(now, key);
     }
 
-    /// Queues a receiver for its offer, without a search.
-    fn queue_offer(&mut self, key: PeerKey) {
-        if !std::mem::replace(&mut self.requests[key].dispatch.is_queued, true) {
-            self.waiting_receivers.remove(key);
-            self.requests[key].dispatch.queued_at = self.now;
+    fn queue_offer(&mut self, now: f64, key: PeerKey) {
+        if self.schedules[key].queued_at.is_none() {
+            self.schedules[key].queued_at = Some(now);
+            self.waiting.remove(key);
             self.receiver_queue.push_back(key);
         }
     }
 
-    /// Queues every holder, and the receivers that wait for a source or for a late assignment.
-    /// Events make most of these searches unnecessary; this one makes the planner live.
-    pub(crate) fn queue_periodic_dispatch(&mut self) {
-        if self.active_versions.is_empty() {
-            return;
-        }
-        let due = self
-            .holders
-            .iter()
-            .filter(|(_, holder)| self.now >= holder.retry_at);
-        for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
-            self.queue_holder(key);
-        }
-        let is_due = |request: &Request| {
-            request.missing_cell_count > 0
-                && self.now >= request.dispatch.retry_at
-                && self.now - request.downlink.reported_at
-                    >= self.pace.round_s.min(self.get_max_retry_s())
-        };
-        let due = self.requests.iter().filter(|(_, request)| is_due(request));
-        for key in due.map(|(key, _)| key).collect::<Vec<_>>() {
-            self.queue_receiver(key);
-        }
-    }
-
-    fn get_max_retry_s(&self) -> f64 {
-        MAX_RETRY_S.max(self.pace.round_s / 2.0)
-    }
-
-    /// Fills a receiver's queue, and sends the new assignments.
-    fn serve_receiver(&mut self, key: PeerKey) {
-        if let Some((source, region)) = self.requests[key].dispatch.offer.take()
-            && self.has_free_capacity(&self.requests[key])
-            && let Some(pick) = self.evaluate_offer(key, source, region)
+    /// Looks for a receiver of `source`, which has gained capacity or cells of `region`.
+    pub fn offer_source(&mut self, state: &State, source: PeerKey, region: RegionId) {
+        if state
+            .peers
+            .get(source)
+            .is_some_and(|peer| peer.node.is_some())
         {
-            self.assign_pick(key, pick);
+            self.queue_holder(state.now, source);
+        } else if let Some(key) =
+            search::search_children(state, source, region, |key| self.waiting.get(key).copied())
+        {
+            self.schedules[key].offer = Some((source, region));
+            self.queue_offer(state.now, key);
         }
-        if !std::mem::take(&mut self.requests[key].dispatch.needs_search) {
-            return self.finish_dispatch(key);
+    }
+
+    /// Queues every holder, and the receivers that have not searched for a round.
+    pub fn queue_periodic_searches(&mut self, state: &State) {
+        for key in state.peers.list_holders() {
+            self.queue_holder(state.now, key);
         }
-        while self.share_late_assignment(key) {}
-        while self.assign_needed_cells(key) {
-            let dispatch = &mut self.requests[key].dispatch;
-            (dispatch.miss_count, dispatch.is_starved) = (0, false);
-            // Receivers without data take turns, which keeps the first forwarding trees shallow.
-            if self.requests[key].held_bytes == 0 {
-                if self.requests[key].assignments.len() == 1 {
-                    self.flush_commands(key);
-                }
-                return self.queue_receiver(key);
+        let reported_before = state.now - state.pace.round_s.min(get_max_retry_s(state));
+        for (key, request) in state.index.iter() {
+            if request.missing_cell_count > 0
+                && state.now >= self.schedules[key].retry_at
+                && state.network.get_download_meter(key).updated_at <= reported_before
+            {
+                self.queue_receiver(state.now, key);
             }
         }
-        self.assign_to_idle_receiver(key);
-        self.assign_keep_alive(key);
-        let min_retry_s = self.pace.active_count as f64 / MAX_RETRIES_PER_S;
-        let max_retry_s = self.get_max_retry_s();
-        let dispatch = &mut self.requests[key].dispatch;
-        dispatch.miss_count = MAX_RETRY_ROUNDS.min(dispatch.miss_count + 1);
-        let pause_s = f64::from(dispatch.miss_count) * self.pace.round_s;
-        dispatch.retry_at = self.now + pause_s.min(max_retry_s).max(min_retry_s);
-        self.finish_dispatch(key);
+    }
+
+    /// Serves some queued holders and receivers. Holders go first, but neither queue starves the
+    /// other. Returns the receivers that are idle, and whose unindexed cells may have a source.
+    pub fn run_step(&mut self, state: &mut State) -> SmallVec<[PeerKey; 4]> {
+        let mut recipients = SmallVec::<[PeerKey; STEP_HOLDER_COUNT]>::new();
+        for _ in 0..STEP_HOLDER_COUNT {
+            if let Some(key) = self.holder_queue.pop_front()
+                && let Some(schedule) = self.schedules.get_mut(key)
+            {
+                schedule.queued_at = None;
+                recipients.extend(self.serve_holder(state, key));
+            }
+        }
+        let mut blocked = SmallVec::new();
+        for _ in 0..if self.holder_queue.is_empty() {
+            STEP_HOLDER_COUNT / 2
+        } else {
+            1
+        } {
+            if let Some(key) = self.receiver_queue.pop_front()
+                && let Some(queued_at) = self
+                    .schedules
+                    .get_mut(key)
+                    .and_then(|schedule| schedule.queued_at.take())
+            {
+                state.pace.record_queue_delay(state.now - queued_at);
+                self.serve_receiver(state, key);
+                blocked.extend(is_blocked(state, key).then_some(key));
+            }
+        }
+        recipients
+            .into_iter()
+            .for_each(|key| self.finish_dispatch(state, key));
+        blocked
+    }
+
+    /// Gives a holder one assignment, and returns its receiver.
+    fn serve_holder(&mut self, state: &mut State, holder: PeerKey) -> Option<PeerKey> {
+        if state.now < self.schedules[holder].retry_at
+            || state.network.is_suspect(state.now, holder)
+        {
+            return None;
+        }
+        let mut versions = state.sampler.sample(&state.active_versions, 4);
+        let found = versions.find_map(|&version| {
+            search::search_receivers(state, holder, version, &|key| {
+                self.waiting.contains_key(key)
+            })
+        });
+        drop(versions);
+        let schedule = &mut self.schedules[holder];
+        let Some((key, draft)) = found else {
+            schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
+            schedule.retry_at =
+                state.now + f64::from(schedule.miss_count) / 10.0 * state.pace.round_s;
+            return None;
+        };
+        schedule.miss_count = 0;
+        self.issue(state, key, &draft);
+        self.queue_holder(state.now, holder);
+        Some(key)
+    }
+
+    /// Fills a receiver's window, and sends the new assignments.
+    fn serve_receiver(&mut self, state: &mut State, key: PeerKey) {
+        if let Some((source, region)) = self.schedules[key].offer.take()
+            && let Some(draft) = search::evaluate_offer(state, key, source, region)
+        {
+            self.issue(state, key, &draft);
+        }
+        if std::mem::take(&mut self.schedules[key].needs_search) {
+            self.share_late_assignments(state, key);
+            while let Some(draft) = search::search_sources(state, key) {
+                self.issue(state, key, &draft);
+                self.schedules[key].miss_count = 0;
+                // While others wait, receivers alternate, which keeps forwarding trees shallow.
+                if !self.receiver_queue.is_empty()
+                    && state.network.get_download_meter(key).peak_bytes_per_s == 0.0
+                {
+                    if state.assignments[key].assignments.len() == 1 {
+                        self.outbox.flush(state, key);
+                    }
+                    return self.queue_receiver(state.now, key);
+                }
+            }
+            let schedule = &mut self.schedules[key];
+            schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
+            let pause_s =
+                (f64::from(schedule.miss_count) * state.pace.round_s).min(get_max_retry_s(state));
+            schedule.retry_at =
+                state.now + pause_s.max(state.pace.active_count as f64 / MAX_RETRIES_PER_S);
+        }
+        self.finish_dispatch(state, key);
+    }
+
+    fn share_late_assignments(&mut self, state: &mut State, key: PeerKey) {
+        if !state.settings.sharing || !state.network.is_measured {
+            return;
+        }
+        let count = state.assignments[key].assignments.len();
+        for position in 0..count.min(MAX_ASSIGNMENT_COUNT.saturating_sub(count)) {
+            if let Some(draft) = search::search_second_source(state, key, position) {
+                state
+                    .assignments
+                    .postpone_sharing(key, position, state.now + state.pace.round_s);
+                draft.inspect(|draft| self.issue(state, key, draft));
+            }
+        }
     }
 
     /// Sends the commands of a receiver, and lets it get offers if it is short of work.
-    fn finish_dispatch(&mut self, key: PeerKey) {
-        let request = &self.requests[key];
-        let is_waiting = !request.open_entries.is_empty() && self.is_underfilled(request);
-        if is_waiting && !request.dispatch.is_queued {
-            self.waiting_receivers
-                .insert(key, self.get_next_connection_at(request));
+    fn finish_dispatch(&mut self, state: &mut State, key: PeerKey) {
+        let budget = Budget::compute(state, key);
+        if budget.has_window
+            && !state.index[key].open_entries.is_empty()
+            && self.schedules[key].queued_at.is_none()
+        {
+            self.waiting.insert(key, budget.rounds);
         } else {
-            self.waiting_receivers.remove(key);
+            self.waiting.remove(key);
         }
-        self.flush_commands(key);
+        self.outbox.flush(state, key);
     }
 
-    fn assign_needed_cells(&mut self, key: PeerKey) -> bool {
-        let request = &self.requests[key];
-        if !self.has_free_capacity(request) {
-            return false;
+    fn issue(&mut self, state: &mut State, key: PeerKey, draft: &Draft) {
+        self.outbox.issue(state, key, draft);
+        self.waiting.remove(key);
+        let (leg, region) = (draft.legs[0], draft.pieces[0].region);
+        if !leg.is_holder {
+            self.offer_source(state, leg.source, region);
         }
-        let pick = if self.is_small(request) {
-            select_cheapest(
-                [self.search_holders(key), self.search_relays(key)]
-                    .into_iter()
-                    .flatten(),
-            )
-        } else {
-            self.search_relays(key).or_else(|| self.search_holders(key))
+        if routing::allows_cut_through(state) {
+            self.offer_source(state, key, region);
+        }
+    }
+
+    /// Replaces the assignments of one receiver whose source has been removed.
+    pub fn replace_orphans(&mut self, state: &mut State) {
+        let Some(key) = self
+            .orphan_queue
+            .pop_front()
+            .filter(|&key| state.peers.contains(key))
+        else {
+            return;
         };
-        let Some(pick) = pick else {
-            return false;
-        };
-        self.assign_pick(key, pick);
-        if self.settings.peer_local_choice && pick.kind == PickKind::Relay {
-            self.share_assignment(
-                key,
-                self.requests[key].assignments.len() - 1,
-                self.settings.relay_rounds,
-            );
+        let assignments = state.assignments[key].assignments.iter();
+        let ids: Vec<_> = assignments
+            .filter(|active| is_orphan(state, active))
+            .map(|active| active.id)
+            .collect();
+        let orphans = state.remove_assignments(key, |assignment| ids.contains(&assignment.id));
+        orphans
+            .iter()
+            .for_each(|orphan| self.outbox.revoke(key, orphan));
+        self.reassign(state, key, &orphans, f64::INFINITY);
+        self.outbox.flush(state, key);
+        self.queue_receiver(state.now, key);
+    }
+
+    /// Assigns the needed cells of assignments that have `ended` at once, since children may be
+    /// waiting for them. Returns whether all have found a route within `budget_rounds`.
+    pub fn reassign(
+        &mut self,
+        state: &mut State,
+        key: PeerKey,
+        ended: &[ActiveAssignment],
+        budget_rounds: f64,
+    ) -> bool {
+        let mut is_complete = true;
+        for assignment in ended {
+            let max_count =
+                (2 * MAX_ASSIGNMENT_COUNT).max(state.assignments[key].assignments.len() + 1);
+            for piece in &assignment.pieces {
+                while state.assignments[key].assignments.len() < max_count {
+                    let select_needed = |piece: &crate::assignments::Piece| {
+                        (
+                            piece.entry,
+                            piece.cells & state.index[key].get_entry(piece.entry).get_needed(),
+                        )
+                    };
+                    let (entry, cells @ 1..) = select_needed(piece) else {
+                        break;
+                    };
+                    let router = Router::for_replacement(state, key, budget_rounds);
+                    let Some(route) = router.find_route(entry, cells, First::Any) else {
+                        is_complete = false;
+                        break;
+                    };
+                    let draft =
+                        router.extend_route(&route, assignment.pieces.iter().map(select_needed));
+                    self.issue(state, key, &draft);
+                }
+            }
         }
-        true
+        is_complete
     }
 
-    fn has_free_capacity(&self, request: &Request) -> bool {
-        !request.open_entries.is_empty()
-            && request.assignments.len() < MAX_ASSIGNMENT_COUNT
-            && self.get_assigned_share(request) < 1.0
-    }
-
-    /// Returns the assigned work of `request` over its limit. The limit grows with the urgency,
-    /// because saturated sources serve each receiver in proportion to its assigned work.
-    fn get_assigned_share(&self, request: &Request) -> f64 {
-        let factor =
-            1.0 + (self.get_urgency(request) - self.settings.critical_urgency).clamp(-0.5, 0.5);
-        let limit_rounds = self.settings.receiver_rounds * factor;
-        self.get_download_rounds(request, request.assigned_bytes) / limit_rounds
-    }
-
-    pub(crate) fn is_underfilled(&self, request: &Request) -> bool {
-        self.get_assigned_share(request) < UNDERFILLED_SHARE
-    }
-
-    /// Returns the factor by which `request` may exceed the limit of a source, for cells that few
-    /// others need if `is_unpopular`. A holder sends those last, and each of their assignments waits
-    /// for its whole backlog, so only a full queue keeps their receiver's link busy.
-    fn get_overbooking(&self, request: &Request, is_unpopular: bool) -> f64 {
-        if self.is_small(request) {
-            SMALL_OVERBOOKING
-        } else if self.is_critical(request) && (is_unpopular || self.is_underfilled(request)) {
-            self.settings.overbooking
-        } else {
-            1.0
+    /// Assigns some of the cells of `key` that only relays can serve, whatever else it has queued.
+    pub fn assign_lost_cells(&mut self, state: &mut State, key: PeerKey) {
+        for _ in 0..4 {
+            let (request, storage) = (&state.index[key], &state.get_version(key).storage);
+            let mut router = Router::new(state, key);
+            router.budget.rounds = router.budget.rounds.max(RECOVERY_BUDGET_ROUNDS);
+            let is_full = state.assignments[key].assignments.len() >= MAX_ASSIGNMENT_COUNT;
+            let route = state
+                .sampler
+                .scan(&request.open_entries)
+                .take_while(|_| !is_full && router.work_count.get() < 1024)
+                .find_map(|&index| {
+                    let entry = request.get_entry(index);
+                    let offered = state
+                        .index
+                        .find_region(request.version, entry.region)?
+                        .relays
+                        .counts
+                        .select_positive();
+                    let cells =
+                        entry.get_needed() & offered & !storage.get_stored_cells(entry.region);
+                    (cells != 0).then(|| router.find_route(index, cells, First::Any))?
+                });
+            let Some(draft) = route.map(|route| router.create_draft(&route)) else {
+                break;
+            };
+            self.issue(state, key, &draft);
         }
+        self.outbox.flush(state, key);
     }
+}
 
-    /// Returns the rounds of work of `source`, or infinity if it is removed or suspended.
-    fn get_source_rounds(&self, source: PeerKey) -> f64 {
-        match self.uplinks.get(source) {
-            Some(uplink) if !uplink.is_suspended(self.now) => self.get_upload_rounds(source),
-            _ => f64::INFINITY,
-        }
-    }
+pub fn is_orphan(state: &State, assignment: &ActiveAssignment) -> bool {
+    assignment
+        .loads
+        .iter()
+        .any(|load| !state.peers.contains(load.source))
+}
 
-    /// Returns the rounds of work of `source` if it is in service and has fewer than `limit`.
-    fn get_admitted_rounds(&self, source: PeerKey, limit: f64) -> Option<f64> {
-        Some(self.get_source_rounds(source)).filter(|&rounds| rounds < limit)
-    }
+fn get_max_retry_s(state: &State) -> f64 {
+    MAX_RETRY_S.max(state.pace.round_s / 2.0)
+}
+
+/// Returns whether `key` is idle, has unindexed cells, and may ask no holder for an indexed one.
+fn is_blocked(state: &State, key: PeerKey) -> bool {
+    let (request, history) = (&state.index[key], &state.histories[key]);
+    let has_holder = |&index: &_| {
+        let entry = request.get_entry(index);
+        state
+            .get_version(key)
+            .get_replicas(entry.region)
+            .iter()
+            .any(|replica| {
+                entry.get_needed()
+                    & replica.intact
+                    & !history.get_excluded_cells(state.now, replica.holder, entry.region)
+                    != 0
+            })
+    };
+    request.has_unindexed_cells()
+        && state.assignments[key].assignments.is_empty()
+        && !request.open_entries.iter().any(has_holder)
 }

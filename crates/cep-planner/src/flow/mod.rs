@@ -1,26 +1,35 @@
 //! Decides which holder sends the first copy of each placement class.
 //!
 //! A solve runs in bounded steps beside the dispatcher: it sums the uncopied demand per class,
-//! builds a [`Network`] and balances it. Until the first result, any holder may send any copy.
+//! builds a [`Solver`] and balances it. Until the first result, any holder may send any copy.
 
-mod network;
+mod demand;
+mod solver;
 
-use cep_layout::VersionId;
+use cep_layout::{ClassId, VersionId};
 use rustc_hash::FxHashMap;
+use solver::Solver;
 
 use crate::cells::{CellMask, RegionId};
-use crate::peer::PeerKey;
-use crate::planner::Planner;
-use crate::version::Version;
-use network::Network;
+use crate::index::DemandIndex;
+use crate::layout::Layout;
+use crate::peers::PeerKey;
+use crate::sampler::Sampler;
+use crate::storage::{ClassCells, Storage};
 
 /// The number of regions, classes or edges that one step visits.
 const STEP_VISIT_COUNT: usize = 10_000;
-/// The assumed share of the sparse demand for a cell that its sparse copies do not cover.
-const PARTLY_COPIED_SHARE: f64 = 0.3;
-/// The pause between two solves, in rounds, and in seconds per step that the first one took.
-const PAUSE_ROUNDS: f64 = 2.0;
-const PAUSE_S_PER_STEP: f64 = 0.005;
+/// The pause after a solve per step that it took, if that exceeds two rounds.
+const PAUSE_S_PER_STEP: f64 = 0.02;
+
+/// What a solve reads.
+pub struct Inputs<'a> {
+    pub version: VersionId,
+    pub layout: &'a Layout,
+    pub storage: &'a Storage,
+    pub index: &'a DemandIndex,
+    pub sampler: &'a Sampler,
+}
 
 /// The flow of one version.
 #[derive(Debug, Default)]
@@ -32,7 +41,7 @@ pub struct FirstCopies {
 
 #[derive(Debug)]
 struct Plan {
-    network: Network,
+    solver: Solver,
     holder_indexes: FxHashMap<PeerKey, u32>,
 }
 
@@ -45,139 +54,129 @@ struct Solve {
 }
 
 impl FirstCopies {
-    /// Returns the bytes of first copies that `holder` has left to send, if a flow is known.
-    pub fn get_load(&self, holder: PeerKey) -> Option<u64> {
+    fn find_holder(&self, holder: PeerKey) -> Option<(&Solver, u32)> {
         let plan = self.plan.as_ref()?;
-        Some(plan.network.get_load(*plan.holder_indexes.get(&holder)?))
+        Some((&plan.solver, *plan.holder_indexes.get(&holder)?))
     }
-}
 
-impl Version {
-    /// Returns those `cells` whose first copy the flow does not give to other holders only.
-    pub fn select_planned(&self, holder: PeerKey, region: RegionId, cells: CellMask) -> CellMask {
-        let Some(plan) = &self.first_copies.plan else {
-            return cells;
-        };
-        let Some(&index) = plan.holder_indexes.get(&holder) else {
-            return cells;
-        };
-        self.iter_classes(region, cells)
-            .filter(|part| plan.network.get_flow(part.class, index) != Some(0))
+    /// Returns the bytes of first copies that `holder` has left to send.
+    pub fn get_load(&self, holder: PeerKey) -> u64 {
+        self.find_holder(holder)
+            .map_or(0, |(solver, index)| solver.get_load(index))
+    }
+
+    /// Returns the cells of those `parts` that the flow does not give to other holders only.
+    pub fn select_planned(
+        &self,
+        holder: PeerKey,
+        parts: impl Iterator<Item = ClassCells>,
+    ) -> CellMask {
+        let found = self.find_holder(holder);
+        parts
+            .filter(|part| {
+                found.is_none_or(|(solver, index)| solver.get_flow(part.class, index) != Some(0))
+            })
             .fold(0, |planned, part| planned | part.cells)
     }
 
-    /// Deducts first copies that `holder` has been assigned from the flow.
-    pub fn consume_flow(&mut self, holder: PeerKey, region: RegionId, cells: CellMask, bytes: u64) {
-        let Some(mut plan) = self.first_copies.plan.take() else {
-            return;
-        };
-        if let Some(&index) = plan.holder_indexes.get(&holder) {
-            for part in self.iter_classes(region, cells) {
-                let part_bytes =
-                    bytes * u64::from(part.cells.count_ones()) / u64::from(cells.count_ones());
-                plan.network.consume(part.class, index, part_bytes);
-            }
+    /// Deducts first copies that `holder` has been assigned.
+    pub fn consume(&mut self, holder: PeerKey, class: ClassId, byte_count: u64) {
+        if let Some(plan) = &mut self.plan
+            && let Some(&index) = plan.holder_indexes.get(&holder)
+        {
+            plan.solver.consume(class, index, byte_count);
         }
-        self.first_copies.plan = Some(plan);
+    }
+
+    /// Starts a solve unless one is running or has just ended, and returns whether it did.
+    pub fn start_solve(
+        &mut self,
+        now: f64,
+        storage: &Storage,
+        get_rate: impl Fn(PeerKey) -> f64,
+    ) -> bool {
+        if self.solve.is_some() || now < self.next_solve_at {
+            return false;
+        }
+        self.solve = Some(Solve {
+            plan: Plan {
+                solver: Solver::new(storage.iter_holders().map(get_rate)),
+                holder_indexes: storage.iter_holders().zip(0..).collect(),
+            },
+            class_bytes: vec![0; storage.count_classes()],
+            next_region: 0,
+            step_count: 0,
+        });
+        true
+    }
+
+    /// Does a bounded amount of work, and returns whether more is pending.
+    pub fn run_step(&mut self, now: f64, round_s: f64, inputs: &Inputs<'_>) -> bool {
+        if let Some(solve) = self.solve.take_if(|solve| solve.run_step(inputs)) {
+            self.next_solve_at =
+                now + (f64::from(solve.step_count) * PAUSE_S_PER_STEP).max(2.0 * round_s);
+            self.plan = Some(solve.plan);
+        }
+        self.solve.is_some()
     }
 }
 
 impl Solve {
     /// Does a bounded amount of work, and returns whether the plan is complete.
-    fn run_step(&mut self, version: &Version) -> bool {
+    fn run_step(&mut self, inputs: &Inputs<'_>) -> bool {
         self.step_count += 1;
         let mut visit_count = 0;
         while visit_count < STEP_VISIT_COUNT {
-            visit_count += if self.next_region < version.regions.len() {
-                self.add_region(version)
-            } else if self.plan.network.class_count() < self.class_bytes.len() {
-                self.add_class(version)
+            visit_count += if self.next_region < inputs.layout.count_regions() {
+                self.add_region(inputs)
+            } else if self.plan.solver.class_count() < self.class_bytes.len() {
+                self.add_class(inputs.storage)
             } else {
-                return self.plan.network.solve(STEP_VISIT_COUNT - visit_count);
+                return self.plan.solver.solve(STEP_VISIT_COUNT - visit_count);
             };
         }
         false
     }
 
-    fn add_region(&mut self, version: &Version) -> usize {
+    fn add_region(&mut self, inputs: &Inputs<'_>) -> usize {
         let id = self.next_region as RegionId;
         self.next_region += 1;
-        let Some(region) = version.find_region(id) else {
+        let Some(region) = inputs.index.find_region(inputs.version, id) else {
             return 1;
         };
-        let uncopied = region.waiting.select_positive() & !region.dense_copies.select_positive();
-        let dense = region.dense_waiting.select_positive();
-        let partly_copied = region.copies.select_positive();
-        if uncopied == 0 {
-            return 1;
-        }
-        let mut visit_count = 1;
-        for part in version.iter_classes(id, uncopied) {
+        let uncopied =
+            region.waiters.counts.select_positive() & !region.relays.dense_counts.select_positive();
+        let sparse = uncopied & !region.waiters.dense_counts.select_positive();
+        let (sparse_bytes, compared_count) = match sparse {
+            0 if uncopied == 0 => return 1,
+            0 => (0.0, 0),
+            _ => demand::estimate_sparse_bytes(
+                inputs.index,
+                inputs.layout,
+                inputs.sampler,
+                (id, region),
+                sparse,
+            ),
+        };
+        let mut visit_count = 1 + 4 * compared_count;
+        for part in inputs.storage.iter_classes(inputs.layout, id, uncopied) {
             let count_cells = |mask: CellMask| f64::from((part.cells & mask).count_ones());
-            let sparse_count = count_cells(!dense & !partly_copied)
-                + PARTLY_COPIED_SHARE * count_cells(!dense & partly_copied);
-            let cell_count = count_cells(dense) + sparse_count * f64::from(region.max_density);
-            self.class_bytes[part.class as usize] +=
-                (f64::from(part.cell_bytes) * cell_count) as u64;
+            let byte_count = f64::from(part.cell_bytes) * count_cells(!sparse)
+                + sparse_bytes * count_cells(sparse) / f64::from(sparse.count_ones().max(1));
+            self.class_bytes[part.class as usize] += byte_count as u64;
             visit_count += 2;
         }
         visit_count
     }
 
-    fn add_class(&mut self, version: &Version) -> usize {
-        let class = self.plan.network.class_count();
+    fn add_class(&mut self, storage: &Storage) -> usize {
+        let class = self.plan.solver.class_count();
         let byte_count = self.class_bytes[class];
-        let holders = version.placement.classes()[class]
-            .iter()
-            .filter(|_| byte_count > 0)
-            .filter_map(|node| {
-                self.plan
-                    .holder_indexes
-                    .get(version.share_holders.get(node)?)
-                    .copied()
-            });
-        self.plan.network.add_class(byte_count, holders);
+        let holders = storage
+            .iter_class_holders(class as ClassId)
+            .filter(|_| byte_count > 0);
+        let indexes = holders.filter_map(|holder| self.plan.holder_indexes.get(&holder).copied());
+        self.plan.solver.add_class(byte_count, indexes);
         1
-    }
-}
-
-impl Planner {
-    /// Starts a solve for `id` unless one is running or has just ended.
-    pub(crate) fn start_flow(&mut self, id: VersionId) {
-        let version = &self.versions[&id];
-        if version.first_copies.solve.is_some() || self.now < version.first_copies.next_solve_at {
-            return;
-        }
-        let holders = || version.shares.keys().copied();
-        let plan = Plan {
-            network: Network::new(holders().map(|holder| self.get_upload_rate(holder))),
-            holder_indexes: holders().zip(0..).collect(),
-        };
-        let solve = Solve {
-            plan,
-            class_bytes: vec![0; version.placement.classes().len()],
-            next_region: 0,
-            step_count: 0,
-        };
-        self.versions[&id].first_copies.solve = Some(solve);
-        self.flow_queue.push_back(id);
-    }
-
-    pub(crate) fn run_flow_step(&mut self, id: VersionId) {
-        let Some(version) = self.versions.get_mut(&id) else {
-            return;
-        };
-        let Some(mut solve) = version.first_copies.solve.take() else {
-            return;
-        };
-        if solve.run_step(version) {
-            let pause_s = f64::from(solve.step_count) * PAUSE_S_PER_STEP;
-            let next_solve_at = self.now + pause_s.max(PAUSE_ROUNDS * self.pace.round_s);
-            version.first_copies.plan = Some(solve.plan);
-            version.first_copies.next_solve_at = next_solve_at;
-        } else {
-            version.first_copies.solve = Some(solve);
-            self.flow_queue.push_back(id);
-        }
     }
 }

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::EntryIndex;
+use super::region::EntryIndex;
 use crate::cells::RegionId;
 
 /// The first entries usually have consecutive regions, and then take no memory and no lookup.

@@ -1,252 +1,308 @@
 //! The demand index: which request misses, is receiving or holds which cells.
 //!
-//! A request has one [`Entry`] of three masks per region that it touches. A [`Region`] has
-//! counters per cell, and lists of the entries that need or offer some of its cells. Nothing is
-//! stored per pair of request and cell, and demand never splits the holders' segments.
+//! A request has one [`Entry`] of masks per region that it touches. A [`Region`] has counters per
+//! cell, and lists of the entries that need or offer some of its cells. Nothing is stored per pair
+//! of request and cell, and demand never splits the holders' segments.
 
-mod coverage;
 mod entry_indexes;
-mod indexing;
+mod region;
+mod request;
 mod shape;
+mod unindexed;
 
-use std::cell::Cell;
+use std::hash::BuildHasher;
+use std::ops::Index;
 
-use coverage::Origins;
-pub use coverage::{Coverages, MIN_COVERAGE};
-pub use entry_indexes::EntryIndexes;
-pub use shape::Shape;
+use cep_layout::{RangeSet, VersionId};
+pub use region::{EntryIndex, Member, Region};
+pub use request::{Entry, Request, Role};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use shape::Shape;
+use slotmap::SecondaryMap;
+use unindexed::{RegionCells, UnindexedCells};
 
-use crate::cells::{CellCounts, CellMask, RegionId};
-use crate::peer::PeerKey;
-use crate::planner::Planner;
-use crate::request::Request;
-use crate::storage::RegionStorage;
+use crate::cells::{self, CellMask, RegionId};
+use crate::layout::Layout;
+use crate::peers::PeerKey;
 
-/// The index of an entry in its request.
-pub type EntryIndex = u32;
+/// The number of entries that one step creates at most, and at least.
+const STEP_ENTRY_COUNTS: [usize; 2] = [1024, 32];
+/// The number of entries with needed cells that all requests share, and the bounds of one request's
+/// share. Its further regions are indexed as it progresses.
+const TOTAL_OPEN_ENTRY_COUNT: usize = 1_200_000;
+const OPEN_ENTRY_COUNTS: [usize; 2] = [192, 4096];
+/// The multiple of that share from which a request's oldest complete entries are reused. It is then
+/// no longer a relay of their cells.
+const MAX_ENTRY_FACTOR: usize = 4;
 
-/// The list index of an entry that is not in the list.
-const UNLISTED: u32 = u32::MAX;
+/// The regions of a version. One that no request has touched is `None`.
+pub type Regions = [Option<Box<Region>>];
 
-/// The state of one request in one region.
-#[derive(Clone, Debug)]
-pub struct Entry {
-    pub region: RegionId,
-    pub missing: CellMask,
-    /// The missing cells that have an assignment.
-    pub assigned: CellMask,
-    pub held: CellMask,
-    /// The missing cells that a sparse origin with sufficient coverage has been assigned, among the
-    /// region's first `checked_origin_count` origins. Searches update both.
-    copied: Cell<CellMask>,
-    checked_origin_count: Cell<u32>,
-    /// The entry's index in `Request::open_entries`, and in its region's lists.
-    open_index: u32,
-    waiter_index: u32,
-    relay_index: u32,
-}
-
-impl Entry {
-    fn new(region: RegionId) -> Self {
-        Self {
-            region,
-            missing: 0,
-            assigned: 0,
-            held: 0,
-            copied: Cell::new(0),
-            checked_origin_count: Cell::new(0),
-            open_index: UNLISTED,
-            waiter_index: UNLISTED,
-            relay_index: UNLISTED,
-        }
-    }
-
-    /// Returns the missing cells without an assignment.
-    pub fn get_needed(&self) -> CellMask {
-        self.missing & !self.assigned
-    }
-
-    /// Returns the cells that the request holds or is receiving.
-    pub fn get_offered(&self) -> CellMask {
-        self.held | self.assigned
-    }
-}
-
-/// Refers to an entry of some request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct EntryRef {
-    pub request: PeerKey,
-    pub index: EntryIndex,
-}
-
-impl EntryRef {
-    pub fn new(request: PeerKey, index: EntryIndex) -> Self {
-        Self { request, index }
-    }
-}
-
-/// An entry with needed cells. The copy of its mask saves a cache miss in every search.
-#[derive(Clone, Copy, Debug)]
-pub struct Waiter {
-    pub entry: EntryRef,
-    pub needed: CellMask,
-}
-
-/// An entry with offered cells, and copies of its masks.
-#[derive(Clone, Copy, Debug)]
-pub struct Relay {
-    pub entry: EntryRef,
-    pub is_dense: bool,
-    pub offered: CellMask,
-    pub held: CellMask,
-}
-
-/// The demand for one region, and its relays.
 #[derive(Debug, Default)]
-pub struct Region {
-    /// The number of requests that need each cell, and of those that need all of its bytes.
-    pub waiting: CellCounts,
-    pub dense_waiting: CellCounts,
-    /// The number of relays that offer each cell, and of those that select all of its bytes.
-    pub copies: CellCounts,
-    pub dense_copies: CellCounts,
-    /// The number of times that a holder has been assigned each cell.
-    pub holder_copies: CellCounts,
-    /// The number of stages that have been started for each cell.
-    pub staged_copies: CellCounts,
-    /// The entries of workers, and of stages, with needed cells.
-    pub waiters: Vec<Waiter>,
-    pub stage_waiters: Vec<Waiter>,
-    /// The entries of workers, and of stages, with offered cells.
-    pub relays: Vec<Relay>,
-    pub stages: Vec<Relay>,
-    pub origins: Origins,
-    /// The highest density of a sparse request in this region.
-    pub max_density: f32,
-    pub storage: RegionStorage,
+pub struct DemandIndex {
+    versions: FxHashMap<VersionId, Box<Regions>>,
+    requests: SecondaryMap<PeerKey, Request>,
 }
 
-impl Region {
-    /// Returns about the number of workers that need or offer some cell.
-    pub fn count_requests(&self) -> usize {
-        self.waiters.len().max(self.relays.len()).max(1)
-    }
+impl Index<PeerKey> for DemandIndex {
+    type Output = Request;
 
-    fn get_waiter_list(&mut self, is_stage: bool) -> &mut Vec<Waiter> {
-        if is_stage {
-            &mut self.stage_waiters
-        } else {
-            &mut self.waiters
-        }
-    }
-
-    fn get_relay_list(&mut self, is_stage: bool) -> &mut Vec<Relay> {
-        if is_stage {
-            &mut self.stages
-        } else {
-            &mut self.relays
-        }
+    fn index(&self, key: PeerKey) -> &Request {
+        &self.requests[key]
     }
 }
 
-/// Inserts, replaces or removes the item of `list` at `index`, and updates `index`. Returns the item
-/// that a removal has moved to the old index.
-fn update_list<T: Copy>(list: &mut Vec<T>, index: &mut u32, item: Option<T>) -> Option<(T, u32)> {
-    match (item, *index) {
-        (None, UNLISTED) => {}
-        (Some(item), UNLISTED) => {
-            *index = list.len() as u32;
-            list.push(item);
+impl DemandIndex {
+    pub fn add_version(&mut self, id: VersionId, layout: &Layout) {
+        self.versions
+            .insert(id, (0..layout.count_regions()).map(|_| None).collect());
+    }
+
+    /// Removes a version that has no requests.
+    pub fn remove_version(&mut self, id: VersionId) {
+        self.versions.remove(&id);
+    }
+
+    pub fn add_request(&mut self, key: PeerKey, request: Request) {
+        self.requests.insert(key, request);
+    }
+
+    pub fn remove_request(&mut self, key: PeerKey) {
+        self.remove_entries(key);
+        self.requests.remove(key);
+    }
+
+    pub fn get(&self, key: PeerKey) -> Option<&Request> {
+        self.requests.get(key)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (PeerKey, &Request)> {
+        self.requests.iter()
+    }
+
+    pub fn get_regions(&self, version: VersionId) -> &Regions {
+        &self.versions[&version]
+    }
+
+    pub fn find_region(&self, version: VersionId, region: RegionId) -> Option<&Region> {
+        self.get_regions(version)[region as usize].as_deref()
+    }
+
+    /// Replaces the cells of a request that has no assigned ones, and returns whether they differ.
+    /// [`Self::run_step`] then creates its entries.
+    pub fn set_cells(
+        &mut self,
+        key: PeerKey,
+        layout: &Layout,
+        missing: &RangeSet,
+        held: &RangeSet,
+    ) -> bool {
+        let hash = FxBuildHasher.hash_one((missing, held));
+        if self.requests[key].snapshot_hash.replace(hash) == Some(hash) {
+            return false;
         }
-        (Some(item), _) => list[*index as usize] = item,
-        (None, _) => {
-            let old_index = std::mem::replace(index, UNLISTED);
-            list.swap_remove(old_index as usize);
-            return Some((*list.get(old_index as usize)?, old_index));
+        self.remove_entries(key);
+        let open_limit = self.get_open_entry_limit();
+        let request = &mut self.requests[key];
+        let [missing, held] = [missing, held].map(|cells| cells.clip(layout.get_cells()));
+        request.missing_cell_count = missing.count();
+        if !std::mem::replace(&mut request.has_snapshot, true) {
+            let sampled = if held.count() > missing.count() {
+                &held
+            } else {
+                &missing
+            };
+            request.shape = Shape::estimate(
+                layout,
+                &request.selection,
+                sampled,
+                held.count() + missing.count(),
+            );
+        }
+        let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
+        request.entries.reserve(entry_count);
+        request.open_entries.reserve(entry_count);
+        request.unindexed = Some(UnindexedCells {
+            missing,
+            held,
+            next_region: 0,
+        });
+        true
+    }
+
+    /// Creates the next entries of a request.
+    pub fn run_step(&mut self, key: PeerKey) {
+        let ([max_count, min_count], open_limit) = (STEP_ENTRY_COUNTS, self.get_open_entry_limit());
+        let Some(mut unindexed) = self.requests[key].unindexed.take() else {
+            return;
+        };
+        let mut regions = unindexed.iter_regions();
+        for (count, cells) in (1..=max_count).zip(&mut regions) {
+            if self.requests[key].find_entry(cells.0).is_none() {
+                if self.requests[key].entries.len() >= MAX_ENTRY_FACTOR * open_limit {
+                    self.free_oldest_entry(key, cells.0);
+                }
+                self.insert_entry(key, cells);
+            }
+            if count >= min_count && self.requests[key].open_entries.len() >= open_limit {
+                break;
+            }
+        }
+        let next_region = regions.next().map(|(region, ..)| region);
+        drop(regions);
+        if let Some(next_region) = next_region {
+            unindexed.next_region = next_region;
+            self.requests[key].unindexed = Some(unindexed);
         }
     }
-    None
-}
 
-impl Planner {
-    pub(crate) fn get_entry(&self, entry: EntryRef) -> &Entry {
-        &self.requests[entry.request].entries[entry.index as usize]
+    /// Returns whether a request has unindexed cells, and fewer open entries than its share.
+    pub fn needs_step(&self, key: PeerKey) -> bool {
+        let request = &self.requests[key];
+        request.unindexed.is_some()
+            && request.open_entries.len() + STEP_ENTRY_COUNTS[1] <= self.get_open_entry_limit()
+    }
+
+    /// Records that a request holds `cells`.
+    pub fn complete_cells(&mut self, key: PeerKey, region: RegionId, cells: CellMask) {
+        let index = self.get_or_insert_entry(key, region);
+        let completed = cells & self.requests[key].get_entry(index).missing;
+        self.update_entry(key, index, |entry| {
+            entry.missing &= !cells;
+            entry.held |= cells;
+        });
+        let request = &mut self.requests[key];
+        request.snapshot_hash = None;
+        request.missing_cell_count -= u64::from(completed.count_ones());
+        if completed != 0 && request.get_entry(index).missing == 0 {
+            request.complete_entries.push_back(index);
+        }
+    }
+
+    pub fn set_assigned(&mut self, key: PeerKey, index: EntryIndex, cells: CellMask) {
+        self.update_entry(key, index, |entry| entry.assigned = cells);
+    }
+
+    /// Returns the entry of a request in `region`. A new one has the cells of the last snapshot.
+    pub fn get_or_insert_entry(&mut self, key: PeerKey, region: RegionId) -> EntryIndex {
+        let request = &self.requests[key];
+        if let Some(index) = request.entry_indexes.get(region) {
+            return index;
+        }
+        let unindexed = request
+            .unindexed
+            .as_ref()
+            .filter(|unindexed| region >= unindexed.next_region);
+        let [missing, held] = unindexed.map_or([0; 2], |unindexed| {
+            [&unindexed.missing, &unindexed.held].map(|set| cells::get_mask(set, region))
+        });
+        self.insert_entry(key, (region, missing, held))
+    }
+
+    fn get_open_entry_limit(&self) -> usize {
+        (TOTAL_OPEN_ENTRY_COUNT / self.requests.len().max(1))
+            .clamp(OPEN_ENTRY_COUNTS[0], OPEN_ENTRY_COUNTS[1])
+    }
+
+    /// Frees the entry of a request that was completed first, unless indexing has yet to pass it.
+    fn free_oldest_entry(&mut self, key: PeerKey, next_region: RegionId) {
+        let request = &mut self.requests[key];
+        let Some(index) = request.complete_entries.pop_front() else {
+            return;
+        };
+        let region = request.get_entry(index).region;
+        if region < next_region {
+            request.entry_indexes.remove(region);
+            request.free_entries.push(index);
+            self.update_entry(key, index, |entry| entry.held = 0);
+        }
+    }
+
+    fn insert_entry(&mut self, key: PeerKey, (region, missing, held): RegionCells) -> EntryIndex {
+        let request = &mut self.requests[key];
+        let index = request
+            .free_entries
+            .pop()
+            .unwrap_or(request.entries.len() as EntryIndex);
+        match request.entries.get_mut(index as usize) {
+            Some(entry) => *entry = Entry::new(region),
+            None => request.entries.push(Entry::new(region)),
+        }
+        request.entry_indexes.insert(region, index);
+        if missing == 0 {
+            request.complete_entries.push_back(index);
+        }
+        self.update_entry(key, index, |entry| {
+            (entry.missing, entry.held) = (missing, held & !missing)
+        });
+        index
+    }
+
+    fn remove_entries(&mut self, key: PeerKey) {
+        for index in 0..self.requests[key].entries.len() as EntryIndex {
+            self.update_entry(key, index, |entry| (entry.missing, entry.held) = (0, 0));
+        }
+        let request = &mut self.requests[key];
+        request.entries.clear();
+        request.entry_indexes = Default::default();
+        request.complete_entries.clear();
+        request.free_entries.clear();
     }
 
     /// Applies `update` to an entry, and keeps its region's counters and lists consistent.
-    pub(crate) fn update_entry(&mut self, target: EntryRef, update: impl FnOnce(&mut Entry)) {
-        let request = &mut self.requests[target.request];
-        let (is_stage, shape) = (request.is_stage, request.get_shape());
-        let relay_mask = if request.is_relay { CellMask::MAX } else { 0 };
-        let entry = &mut request.entries[target.index as usize];
+    fn update_entry(&mut self, key: PeerKey, index: EntryIndex, update: impl FnOnce(&mut Entry)) {
+        let request = &mut self.requests[key];
+        let (is_stage, is_dense) = (request.role == Role::Stage, request.shape.is_dense());
+        let relay_mask = if request.role == Role::Leaf {
+            0
+        } else {
+            CellMask::MAX
+        };
+        let entry = &mut request.entries[index as usize];
         let (old_needed, old_offered) = (entry.get_needed(), entry.get_offered() & relay_mask);
         update(entry);
         entry.assigned &= entry.missing;
-        let (needed, offered) = (entry.get_needed(), entry.get_offered() & relay_mask);
+        let (needed, offered, held) = (
+            entry.get_needed(),
+            entry.get_offered() & relay_mask,
+            entry.held,
+        );
 
-        let region = self.versions[&request.version].get_region_mut(entry.region);
-        region.waiting.replace(old_needed, needed);
-        region.copies.replace(old_offered, offered);
-        if shape.is_dense() {
-            region.dense_waiting.replace(old_needed, needed);
-            region.dense_copies.replace(old_offered, offered);
-        } else {
-            region.max_density = region.max_density.max(shape.density);
-        }
-
-        let waiter = (needed != 0).then_some(Waiter {
-            entry: target,
-            needed,
-        });
-        let relay = (offered != 0).then_some(Relay {
-            entry: target,
-            is_dense: shape.is_dense(),
-            offered,
-            held: entry.held,
-        });
-        let moved_waiter = update_list(
-            region.get_waiter_list(is_stage),
+        let regions = self
+            .versions
+            .get_mut(&request.version)
+            .expect("every request has a version");
+        let region = regions[entry.region as usize].get_or_insert_default();
+        let create_member = |cells| Member {
+            key,
+            entry: index,
+            is_dense,
+            cells,
+            held,
+        };
+        let moved_waiter = region.waiters.update(
             &mut entry.waiter_index,
-            waiter,
+            old_needed,
+            create_member(needed),
+            is_stage,
         );
-        let moved_relay = update_list(
-            region.get_relay_list(is_stage),
+        let moved_relay = region.relays.update(
             &mut entry.relay_index,
-            relay,
+            old_offered,
+            create_member(offered),
+            is_stage,
         );
-        let open = waiter.map(|_| target.index);
+        let open = (needed != 0).then_some(index);
         if let Some((moved, index)) =
-            update_list(&mut request.open_entries, &mut entry.open_index, open)
+            region::update_list(&mut request.open_entries, &mut entry.open_index, open)
         {
             request.entries[moved as usize].open_index = index;
         }
         if let Some((moved, index)) = moved_waiter {
-            self.get_entry_mut(moved.entry).waiter_index = index;
+            self.requests[moved.key].entries[moved.entry as usize].waiter_index = index;
         }
         if let Some((moved, index)) = moved_relay {
-            self.get_entry_mut(moved.entry).relay_index = index;
+            self.requests[moved.key].entries[moved.entry as usize].relay_index = index;
         }
-    }
-
-    fn get_entry_mut(&mut self, entry: EntryRef) -> &mut Entry {
-        &mut self.requests[entry.request].entries[entry.index as usize]
-    }
-
-    /// Returns what `key` offers in `region`, if it relays the version of `receiver`.
-    pub(crate) fn find_relay(
-        &self,
-        receiver: &Request,
-        key: PeerKey,
-        region: RegionId,
-    ) -> Option<Relay> {
-        let request = self.requests.get(key)?;
-        let index = request.entry_indexes.get(region)?;
-        let entry = &request.entries[index as usize];
-        (request.is_relay && request.version == receiver.version).then_some(Relay {
-            entry: EntryRef::new(key, index),
-            is_dense: request.get_shape().is_dense(),
-            offered: entry.get_offered(),
-            held: entry.held,
-        })
     }
 }

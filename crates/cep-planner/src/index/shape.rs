@@ -2,10 +2,9 @@
 
 use cep_layout::{Cell, CellId, LEAF_BYTES, RangeSet, Selection};
 
-use crate::version::Version;
+use crate::layout::Layout;
 
 const SAMPLE_CELL_COUNT: u64 = 16;
-const SAMPLE_RUN_COUNT: usize = 3;
 /// The density from which a request is taken to hold entire cells.
 const MIN_DENSE_SHARE: f32 = 0.95;
 /// The file count up to which the selected bytes are counted and not estimated.
@@ -16,7 +15,6 @@ const RUN_OVERHEAD_BYTES: f64 = LEAF_BYTES as f64 + 128.0;
 /// The averages of a request over its cells.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shape {
-    pub selected_bytes: u64,
     /// The wire bytes per cell.
     pub cell_bytes: f64,
     /// The wire bytes of the whole request.
@@ -30,14 +28,14 @@ pub struct Shape {
 impl Shape {
     /// Estimates the shape of `selection`, which touches `cell_count` cells, from some of them.
     pub fn estimate(
-        version: &Version,
+        layout: &Layout,
         selection: &Selection,
         cells: &RangeSet,
         cell_count: u64,
     ) -> Self {
         let (mut sample_count, mut stored_bytes, mut selected_bytes, mut run_count) =
             (0.0, 0.0, 0.0, 0.0);
-        for cell in sample_cells(cells).map(|cell| version.get_cell(cell)) {
+        for cell in sample_cells(cells).map(|cell| layout.get_cell(cell)) {
             let byte_count = cell.count_selected_bytes(selection) as f64;
             sample_count += 1.0;
             stored_bytes += cell.count_bytes() as f64;
@@ -48,7 +46,7 @@ impl Shape {
         }
         let cell_count = cell_count.max(1) as f64;
         let has_few_files = selection.iter_files().nth(MAX_COUNTED_FILE_COUNT).is_none();
-        let counted_bytes = has_few_files.then(|| version.manifest.check_selection(selection).ok());
+        let counted_bytes = has_few_files.then(|| layout.manifest.check_selection(selection).ok());
         let requested_bytes = counted_bytes.flatten().map_or_else(
             || cell_count * selected_bytes / f64::max(sample_count, 1.0),
             |byte_count| byte_count as f64,
@@ -56,7 +54,6 @@ impl Shape {
         let overhead_factor = 1.0 + RUN_OVERHEAD_BYTES * run_count / f64::max(selected_bytes, 1.0);
         let total_bytes = (requested_bytes * overhead_factor).max(1.0);
         Self {
-            selected_bytes: requested_bytes as u64,
             cell_bytes: total_bytes / cell_count,
             total_bytes,
             overhead_factor,
@@ -87,12 +84,12 @@ fn sample_cells(cells: &RangeSet) -> impl Iterator<Item = CellId> {
     })
 }
 
-/// Returns the length of the longest of the first runs at `cell`, since the very first may be cut.
+/// Returns the length of the longer of the first two runs at `cell`, since the first may be cut.
 fn estimate_run_bytes(cell: &Cell<'_>, selection: &Selection) -> f64 {
     let runs = selection
         .get_extent(cell.file)
         .into_iter()
         .flat_map(|extent| extent.iter_runs(cell.offsets.start..extent.bounds().end));
-    let lengths = runs.take(SAMPLE_RUN_COUNT).map(|run| run.end - run.start);
+    let lengths = runs.take(2).map(|run| run.end - run.start);
     lengths.max().unwrap_or(0).max(LEAF_BYTES) as f64
 }

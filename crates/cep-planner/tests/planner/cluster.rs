@@ -38,7 +38,6 @@ pub struct Receiver {
     assignments: Vec<Assignment>,
     last_assignment: Option<AssignmentId>,
     snapshot_at: Duration,
-    progressed_at: Duration,
 }
 
 pub struct Cluster {
@@ -55,6 +54,10 @@ pub struct Cluster {
     /// The bytes that have moved between two hosts.
     pub remote_bytes: u64,
     pub workers_per_host: u64,
+    /// The number of racks over which the workers alternate, or 0. The holders have no location.
+    pub rack_count: u64,
+    /// The bytes that have entered a rack.
+    pub rack_bytes: u64,
     pub assignment_count: usize,
     term: u64,
     manifest: Arc<Manifest>,
@@ -89,6 +92,8 @@ impl Cluster {
             sent_bytes: BTreeMap::new(),
             remote_bytes: 0,
             workers_per_host: 1,
+            rack_count: 0,
+            rack_bytes: 0,
             assignment_count: 0,
             term: 0,
             manifest: Arc::new(builder.finish()),
@@ -247,7 +252,6 @@ impl Cluster {
             assignments: Vec::new(),
             last_assignment: None,
             snapshot_at: self.now,
-            progressed_at: self.now,
         };
         self.receivers.insert(peer, receiver);
         self.register_receiver(peer);
@@ -266,7 +270,18 @@ impl Cluster {
                 .planner
                 .add_worker(self.now, peer, address, version, selection),
         }
+        if let Some(rack) = self.get_rack(peer) {
+            self.planner
+                .set_location(peer, &format!("site/rack-{rack}").parse().unwrap());
+        }
         self.send_snapshot(peer);
+    }
+
+    fn get_rack(&self, peer: PeerId) -> Option<u64> {
+        self.receivers
+            .get(&peer)
+            .filter(|receiver| receiver.stage.is_none())?;
+        peer.0.checked_rem(self.rack_count)
     }
 
     fn get_complete_cells(&self, receiver: &Receiver) -> RangeSet {
@@ -282,7 +297,6 @@ impl Cluster {
             assignments: receiver.assignments.clone(),
             last_assignment: receiver.last_assignment,
             held_bytes: receiver.held.count(),
-            idle_time: self.now - receiver.progressed_at,
         };
         self.receivers.get_mut(&peer).unwrap().snapshot_at = self.now;
         self.send_report(peer, &WorkerReport::Snapshot(snapshot));
@@ -449,16 +463,20 @@ impl Cluster {
         free_bytes: &mut u64,
     ) -> Option<()> {
         let is_remote = self.get_address(peer).ip() != self.get_address(source).ip();
+        let enters_rack = self
+            .get_rack(peer)
+            .is_some_and(|rack| Some(rack) != self.get_rack(source));
         let receiver = self.receivers.get_mut(&peer).unwrap();
         for range in bytes.iter() {
             let length = (range.end - range.start).min(*free_bytes);
             let moved = range.start..range.start + length;
             *free_bytes -= length;
             self.remote_bytes += if is_remote { length } else { 0 };
+            self.rack_bytes += if enters_rack { length } else { 0 };
             *self.sent_bytes.entry(source).or_default() += length;
             receiver.missing.remove(moved.clone());
             receiver.held.insert(moved.clone());
-            receiver.progressed_at = self.now;
+
             if moved != range {
                 return None;
             }

@@ -1,9 +1,8 @@
 //! Checks what the planner assigns, and that every request with a source completes.
 
-mod claims;
 mod cluster;
-mod keep_alive;
 mod rates;
+mod scarcity;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,9 +12,7 @@ use cep_layout::{
     Extent, ManifestBuilder, NodeId, Pattern, PeerId, Placement, RangeSet, Selection, SelectionItem,
 };
 use cep_messages::admin::Bottleneck;
-use cep_messages::dispatch::{
-    Assignment, Holdings, Progress, Snapshot, WorkerCommand, WorkerReport,
-};
+use cep_messages::dispatch::{Holdings, Progress, Snapshot, WorkerCommand, WorkerReport};
 use cep_planner::{Output, Planner};
 use cluster::{Cluster, SEGMENT_BYTES, VERSIONS};
 use rand::Rng;
@@ -102,16 +99,6 @@ fn the_workers_of_one_host_fetch_a_common_range_about_once() {
 }
 
 #[test]
-fn a_sparse_relay_serves_the_overlap_and_the_holder_only_the_rest() {
-    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 4]);
-    add_worker(&mut cluster, create_rows(0, 5000, 150));
-    assert!(cluster.run_until_complete(TIMEOUT));
-    add_worker(&mut cluster, create_rows(200, 5000, 150));
-    assert!(cluster.run_until_complete(TIMEOUT));
-    assert!(get_sent_bytes(&cluster, 0) < 150 * 6000);
-}
-
-#[test]
 fn a_hot_holder_promptly_sends_the_bytes_that_the_only_relay_lacks() {
     const CELL_BYTES: u64 = 16_384;
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
@@ -128,30 +115,6 @@ fn a_hot_holder_promptly_sends_the_bytes_that_the_only_relay_lacks() {
     }
     add_worker(&mut cluster, 0..41 * CELL_BYTES);
     assert!(cluster.run_until_complete(Duration::from_secs(3)));
-}
-
-#[test]
-fn a_receiver_behind_a_backlog_gets_one_cell_that_passes_the_queue() {
-    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; 8]);
-    let workers: Vec<_> = (0..8)
-        .map(|index| {
-            add_worker(
-                &mut cluster,
-                index * SEGMENT_BYTES..(index + 1) * SEGMENT_BYTES,
-            )
-        })
-        .collect();
-    // No receiver runs, so the holder's backlog stays.
-    while cluster.now < Duration::from_secs(12) {
-        cluster.run_planner();
-        cluster.now += Duration::from_millis(250);
-    }
-    for worker in workers {
-        let assignments = cluster.get_assignments(worker);
-        let is_keep_alive =
-            |assignment: &&Assignment| assignment.rank.order == 0 && assignment.cells.count() == 1;
-        assert_eq!(assignments.iter().filter(is_keep_alive).count(), 1);
-    }
 }
 
 #[test]
@@ -211,11 +174,7 @@ fn a_damaged_holder_serves_its_other_bytes() {
     let worker = add_worker(&mut cluster, FIRST_SEGMENT);
     assert!(!cluster.run_until_complete(Duration::from_secs(10)));
     assert_eq!(cluster.receivers[&worker].missing, (20_000..21_000).into());
-    let cells = cluster.planner.update_source_cells(worker);
-    assert_eq!(
-        (cells.lost_cells, cells.relayed_cells),
-        ((1..2).into(), RangeSet::new())
-    );
+    assert_eq!(cluster.planner.get_lost_cells(worker), (1..2).into());
 }
 
 #[test]
@@ -228,54 +187,22 @@ fn relays_of_any_coverage_replace_a_dead_holder() {
     cluster.remove_peer(PeerId(0));
     let worker = add_worker(&mut cluster, 0..40 * 14_400);
     cluster.run_planner();
-    let cells = cluster.planner.update_source_cells(worker);
     assert_eq!(
-        cells.relayed_cells,
+        cluster.planner.get_lost_cells(worker),
         cluster.get_cells(&(0..40 * 14_400).into())
     );
     assert!(cluster.run_until_complete(Duration::from_secs(15)));
 }
 
 #[test]
-fn cells_of_a_holder_that_only_the_receiver_cannot_reach_are_not_claimed() {
-    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
-    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
-    cluster.blocked_pairs.insert((worker, PeerId(0)));
-    assert!(!cluster.run_until_complete(Duration::from_secs(1)));
-    add_worker(&mut cluster, FIRST_SEGMENT);
-    while !cluster.receivers[&worker].missing.is_empty() {
-        let cells = cluster.planner.update_source_cells(worker);
-        assert_eq!(cells.relayed_cells, RangeSet::new());
-        assert!(cluster.now < TIMEOUT);
-        cluster.run_tick();
-    }
-}
-
-#[test]
-fn a_cell_of_which_relays_lack_a_byte_is_not_claimed() {
-    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
-    add_worker(&mut cluster, 10_000..65_535);
-    add_worker(&mut cluster, create_rows(200_000, 14_399, 10));
-    assert!(cluster.run_until_complete(TIMEOUT));
-    cluster.remove_peer(PeerId(0));
-    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
-    cluster.run_planner();
-    let cells = cluster.planner.update_source_cells(worker);
-    assert_eq!(
-        cells.relayed_cells,
-        cluster.get_cells(&(16_384..49_152).into())
-    );
-}
-
-#[test]
 fn a_busy_receiver_is_assigned_the_lost_cells_of_a_partial_relay() {
-    let mut holder_sets = vec![vec![1]; 40];
+    let mut holder_sets = vec![vec![1]; 400];
     holder_sets[0] = vec![0];
     let mut cluster = Cluster::new(1, 2, &holder_sets);
     let relay = add_worker(&mut cluster, 20_000..21_000);
     assert!(cluster.run_until_complete(TIMEOUT));
     cluster.remove_peer(PeerId(0));
-    let worker = add_worker(&mut cluster, 0..40 * SEGMENT_BYTES);
+    let worker = add_worker(&mut cluster, 0..400 * SEGMENT_BYTES);
     let uses_relay = |cluster: &Cluster| {
         let mut assignments = cluster.get_assignments(worker).iter();
         assignments.any(|assignment| assignment.source.peer == relay)
@@ -320,14 +247,11 @@ fn only_a_few_relays_are_tried_for_bytes_that_none_has() {
     assert!(cluster.run_until_complete(TIMEOUT));
     cluster.remove_peer(PeerId(0));
     let assignment_count = cluster.assignment_count;
-    let worker = add_worker(&mut cluster, 0..10 * 14_400);
+    add_worker(&mut cluster, 0..10 * 14_400);
     assert!(!cluster.run_until_complete(Duration::from_secs(10)));
     let cell_count = cluster.get_cells(&(0..10 * 14_400).into()).count() as usize;
-    assert!(cluster.assignment_count - assignment_count <= 8 * cell_count);
-    assert_eq!(
-        cluster.planner.update_source_cells(worker).relayed_cells,
-        RangeSet::new()
-    );
+    let tried_count = cluster.assignment_count - assignment_count;
+    assert!(tried_count <= 8 * cell_count, "{tried_count} assignments");
 }
 
 #[test]

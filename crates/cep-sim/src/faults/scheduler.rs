@@ -434,8 +434,6 @@ fn generate_settings(rng: &mut SmallRng) -> Settings {
     }
     Settings {
         cut_through_blocks: 0.0,
-        cut_through_urgency: 0.0,
-        cut_through_cost: rng.random(),
         staging: rng.random_bool(0.8),
         first_copy_flow: rng.random_bool(0.8),
         sharing: rng.random_bool(0.8),

@@ -23,7 +23,7 @@ struct HolderNode {
     load: u64,
     capacity: u64,
     edges: Vec<u32>,
-    /// The index in `Network::order` at which the holder's group starts.
+    /// The index in `Solver::order` at which the holder's group starts.
     group: u32,
     /// The distance from a holder with an excess.
     label: u32,
@@ -35,14 +35,14 @@ struct HolderNode {
 enum Phase {
     #[default]
     SetCapacities,
-    /// Expands `Network::labeled[next]`.
+    /// Expands `Solver::labeled[next]`.
     Label { next: usize },
-    /// Drains the excess of `Network::labeled[next]`.
+    /// Drains the excess of `Solver::labeled[next]`.
     Augment { next: usize },
 }
 
 #[derive(Debug)]
-pub struct Network {
+pub struct Solver {
     holders: Vec<HolderNode>,
     edges: Vec<Edge>,
     /// The edges of class `c` are `class_starts[c]..class_starts[c + 1]`.
@@ -56,8 +56,8 @@ pub struct Network {
     phase: Phase,
 }
 
-impl Network {
-    /// Returns a network without classes for holders with positive `rates`.
+impl Solver {
+    /// Returns a solver without classes for holders with positive `rates`.
     pub fn new(rates: impl IntoIterator<Item = f64>) -> Self {
         let create_node = |rate| HolderNode {
             rate,
@@ -292,24 +292,24 @@ mod tests {
     /// The byte count and the holders of each class.
     type Classes = Vec<(u64, Vec<u32>)>;
 
-    fn solve_random_network(seed: u64) -> (Vec<f64>, Classes, Network) {
+    fn solve_random_network(seed: u64) -> (Vec<f64>, Classes, Solver) {
         let mut rng = StdRng::seed_from_u64(seed);
         let holder_count = rng.random_range(1..25);
         let rates: Vec<f64> = (0..holder_count)
             .map(|_| rng.random_range(1.0..10.0))
             .collect();
-        let mut network = Network::new(rates.clone());
+        let mut solver = Solver::new(rates.clone());
         let mut classes = Classes::new();
         for _ in 0..rng.random_range(1..60) {
             let replica_count = rng.random_range(1..=holder_count.min(3));
             let indexes = sample(&mut rng, holder_count, replica_count);
             let holders: Vec<u32> = indexes.iter().map(|index| index as u32).collect();
             let byte_count = rng.random_range(1..10) * 10u64.pow(rng.random_range(7..10));
-            network.add_class(byte_count, holders.clone());
+            solver.add_class(byte_count, holders.clone());
             classes.push((byte_count, holders));
         }
-        while !network.solve(10) {}
-        (rates, classes, network)
+        while !solver.solve(10) {}
+        (rates, classes, solver)
     }
 
     /// Returns whether an exact max-flow routes all classes within `finish_time`.
@@ -333,9 +333,9 @@ mod tests {
     #[test]
     fn largest_finish_time_matches_an_exact_solver() {
         for seed in 0..300 {
-            let (rates, classes, network) = solve_random_network(seed);
+            let (rates, classes, solver) = solve_random_network(seed);
             let finish_time = (0..rates.len())
-                .map(|holder| network.get_load(holder as u32) as f64 / rates[holder])
+                .map(|holder| solver.get_load(holder as u32) as f64 / rates[holder])
                 .fold(0.0, f64::max);
             assert!(
                 is_feasible(&rates, &classes, finish_time * 1.0001),
@@ -352,10 +352,10 @@ mod tests {
     #[test]
     fn every_class_is_sent_in_full_by_its_earliest_holders() {
         for seed in 0..300 {
-            let (rates, classes, network) = solve_random_network(seed);
-            let get_time = |holder: u32| network.get_load(holder) as f64 / rates[holder as usize];
+            let (rates, classes, solver) = solve_random_network(seed);
+            let get_time = |holder: u32| solver.get_load(holder) as f64 / rates[holder as usize];
             for (class, (byte_count, holders)) in classes.iter().enumerate() {
-                let get_flow = |&holder: &u32| network.get_flow(class as u32, holder).unwrap();
+                let get_flow = |&holder: &u32| solver.get_flow(class as u32, holder).unwrap();
                 assert_eq!(holders.iter().map(get_flow).sum::<u64>(), *byte_count);
                 let times = holders.iter().map(|&holder| get_time(holder));
                 let earliest = times.fold(f64::MAX, f64::min);

@@ -1,0 +1,133 @@
+//! What one receiver has learned about its sources: connections, failures and shortfalls.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::cells::{CellMask, RegionId};
+use crate::peers::PeerKey;
+
+/// The number of recent sources to which a receiver is assumed to have a connection.
+const MAX_CONNECTION_COUNT: usize = 64;
+/// The first and the longest delay after consecutive failures.
+const BACKOFF_S: [f64; 2] = [0.2, 3.2];
+
+/// Consecutive failures, and the time of the next attempt.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backoff {
+    pub count: u32,
+    pub retry_at: f64,
+}
+
+impl Backoff {
+    pub fn record_failure(&mut self, now: f64) {
+        self.retry_at = now + (BACKOFF_S[0] * f64::from(self.count).exp2()).min(BACKOFF_S[1]);
+        self.count = self.count.saturating_add(1);
+    }
+}
+
+/// Cells that `source` did not deliver, and is not asked for again before `until`. That time is
+/// infinite for a relay that has sent all that it will ever have.
+#[derive(Clone, Copy, Debug)]
+pub struct Exclusion {
+    pub source: PeerKey,
+    pub cells: CellMask,
+    pub until: f64,
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    /// The recent sources, latest last.
+    connections: Vec<PeerKey>,
+    failures: FxHashMap<PeerKey, Backoff>,
+    exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
+}
+
+impl History {
+    pub fn get_connections(&self) -> &[PeerKey] {
+        &self.connections
+    }
+
+    pub fn is_connected(&self, source: PeerKey) -> bool {
+        self.connections.contains(&source)
+    }
+
+    pub fn record_connection(&mut self, source: PeerKey) {
+        self.connections.retain(|&key| key != source);
+        if self.connections.len() == MAX_CONNECTION_COUNT {
+            self.connections.remove(0);
+        }
+        self.connections.push(source);
+    }
+
+    /// Records a failed pull, and returns whether it is the first since the last backoff.
+    pub fn record_failure(&mut self, now: f64, source: PeerKey) -> bool {
+        let backoff = self.failures.entry(source).or_default();
+        let is_new = now >= backoff.retry_at;
+        if is_new {
+            backoff.record_failure(now);
+        }
+        is_new
+    }
+
+    pub fn retain_failures(&mut self, mut predicate: impl FnMut(PeerKey) -> bool) {
+        self.failures.retain(|&source, _| predicate(source));
+    }
+
+    /// Returns whether a pull from `source` has failed so recently that others are preferred.
+    pub fn is_suspect(&self, now: f64, source: PeerKey) -> bool {
+        self.failures
+            .get(&source)
+            .is_some_and(|backoff| now < backoff.retry_at + BACKOFF_S[1])
+    }
+
+    pub fn count_failures(&self, source: PeerKey) -> u32 {
+        self.failures
+            .get(&source)
+            .map_or(0, |backoff| backoff.count)
+    }
+
+    pub fn iter_failed_sources(&self) -> impl Iterator<Item = PeerKey> {
+        self.failures.keys().copied()
+    }
+
+    pub fn add_exclusion(&mut self, region: RegionId, exclusion: Exclusion) {
+        self.exclusions.entry(region).or_default().push(exclusion);
+    }
+
+    /// Removes the exclusions of `region` that have expired or concern none of the `missing` cells.
+    pub fn trim_exclusions(&mut self, now: f64, region: RegionId, missing: CellMask) {
+        if let Some(exclusions) = self.exclusions.get_mut(&region) {
+            exclusions.retain(|exclusion| now < exclusion.until && exclusion.cells & missing != 0);
+            if exclusions.is_empty() {
+                self.exclusions.remove(&region);
+            }
+        }
+    }
+
+    /// Returns the cells of `region` that `source` must not be asked for at `now`.
+    pub fn get_excluded_cells(&self, now: f64, source: PeerKey, region: RegionId) -> CellMask {
+        if self
+            .failures
+            .get(&source)
+            .is_some_and(|backoff| now < backoff.retry_at)
+        {
+            return CellMask::MAX;
+        }
+        let exclusions = self.exclusions.get(&region).into_iter().flatten();
+        exclusions
+            .filter(|exclusion| exclusion.source == source && now < exclusion.until)
+            .fold(0, |cells, exclusion| cells | exclusion.cells)
+    }
+
+    /// Iterates over the exclusions of the relays that have sent all that they will ever have.
+    pub fn iter_exhaustions(&self, region: RegionId) -> impl Iterator<Item = &Exclusion> {
+        let exclusions = self.exclusions.get(&region).into_iter().flatten();
+        exclusions.filter(|exclusion| exclusion.until.is_infinite())
+    }
+
+    /// Returns the cells of `region` for which some relay has been exhausted.
+    pub fn select_remainders(&self, region: RegionId) -> CellMask {
+        self.iter_exhaustions(region)
+            .fold(0, |cells, exclusion| cells | exclusion.cells)
+    }
+}

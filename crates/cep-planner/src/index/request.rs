@@ -1,0 +1,121 @@
+//! The cells of one request. Only the [`DemandIndex`](super::DemandIndex) changes them.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cep_layout::{Selection, VersionId};
+
+use super::entry_indexes::EntryIndexes;
+use super::region::{EntryIndex, UNLISTED};
+use super::shape::Shape;
+use super::unindexed::UnindexedCells;
+use crate::cells::{CellMask, RegionId};
+
+/// The state of one request in one region.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub region: RegionId,
+    pub missing: CellMask,
+    /// The missing cells that have an assignment.
+    pub assigned: CellMask,
+    pub held: CellMask,
+    /// The cells in which a search has found relays for all bytes. Holders do not examine them again.
+    pub copied: Cell<CellMask>,
+    /// The entry's index in `Request::open_entries`, and in its region's lists.
+    pub(super) open_index: u32,
+    pub(super) waiter_index: u32,
+    pub(super) relay_index: u32,
+}
+
+impl Entry {
+    pub(super) fn new(region: RegionId) -> Self {
+        Self {
+            region,
+            missing: 0,
+            assigned: 0,
+            held: 0,
+            copied: Cell::new(0),
+            open_index: UNLISTED,
+            waiter_index: UNLISTED,
+            relay_index: UNLISTED,
+        }
+    }
+
+    /// Returns the missing cells without an assignment.
+    pub fn get_needed(&self) -> CellMask {
+        self.missing & !self.assigned
+    }
+
+    /// Returns the cells that the request holds or is receiving.
+    pub fn get_offered(&self) -> CellMask {
+        self.held | self.assigned
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A worker that accepts no connections.
+    Leaf,
+    /// A worker that serves what it has received.
+    Relay,
+    Stage,
+}
+
+#[derive(Debug)]
+pub struct Request {
+    pub version: VersionId,
+    pub selection: Arc<Selection>,
+    pub role: Role,
+    pub has_snapshot: bool,
+    pub shape: Shape,
+    pub missing_cell_count: u64,
+    pub entries: Vec<Entry>,
+    /// The entries that have needed cells, in any order.
+    pub open_entries: Vec<EntryIndex>,
+    pub(super) entry_indexes: EntryIndexes,
+    /// The entries without missing cells, oldest first, and those that are not in use.
+    pub(super) complete_entries: VecDeque<EntryIndex>,
+    pub(super) free_entries: Vec<EntryIndex>,
+    pub(super) unindexed: Option<UnindexedCells>,
+    /// The hash of the cells of the last snapshot, while no cell has been completed since.
+    pub(super) snapshot_hash: Option<u64>,
+}
+
+impl Request {
+    pub fn new(version: VersionId, selection: Arc<Selection>, role: Role) -> Self {
+        Self {
+            version,
+            selection,
+            role,
+            has_snapshot: false,
+            shape: Shape::default(),
+            missing_cell_count: 0,
+            entries: Vec::new(),
+            open_entries: Vec::new(),
+            entry_indexes: EntryIndexes::default(),
+            complete_entries: VecDeque::new(),
+            free_entries: Vec::new(),
+            unindexed: None,
+            snapshot_hash: None,
+        }
+    }
+
+    pub fn get_entry(&self, index: EntryIndex) -> &Entry {
+        &self.entries[index as usize]
+    }
+
+    pub fn find_entry(&self, region: RegionId) -> Option<(EntryIndex, &Entry)> {
+        let index = self.entry_indexes.get(region)?;
+        Some((index, self.get_entry(index)))
+    }
+
+    pub fn has_unindexed_cells(&self) -> bool {
+        self.unindexed.is_some()
+    }
+
+    /// Returns the estimated wire bytes of the missing cells.
+    pub fn get_missing_bytes(&self) -> f64 {
+        self.missing_cell_count as f64 * self.shape.cell_bytes
+    }
+}

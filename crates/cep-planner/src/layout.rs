@@ -1,0 +1,112 @@
+//! Maps the cell masks of one version to segments and bytes.
+
+use std::cell::OnceCell;
+use std::iter;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cep_layout::{Cell, CellId, Manifest, RangeSet, SegmentId, Selection};
+
+use crate::cells::{self, CellMask, RegionId};
+
+#[derive(Debug)]
+pub struct Layout {
+    pub manifest: Arc<Manifest>,
+    /// Each region's first segment and the first cells of its others, once they have been needed.
+    segment_starts: Vec<OnceCell<(SegmentId, CellMask)>>,
+}
+
+impl Layout {
+    pub fn new(manifest: Arc<Manifest>) -> Self {
+        Self {
+            segment_starts: vec![OnceCell::new(); cells::count_regions(manifest.cell_count())],
+            manifest,
+        }
+    }
+
+    pub fn count_regions(&self) -> usize {
+        self.segment_starts.len()
+    }
+
+    /// Returns the IDs of all cells.
+    pub fn get_cells(&self) -> Range<u64> {
+        0..self.manifest.cell_count().into()
+    }
+
+    /// Iterates over the masks of `set`, ignoring cells that do not exist.
+    pub fn iter_masks<'a>(
+        &self,
+        set: &'a RangeSet,
+    ) -> impl Iterator<Item = (RegionId, CellMask)> + use<'a> {
+        cells::iter_masks(set.iter_within(self.get_cells()))
+    }
+
+    /// Returns the cells of `region` that exist.
+    pub fn get_region_mask(&self, region: RegionId) -> CellMask {
+        cells::get_range_mask(region, self.get_cells())
+    }
+
+    /// Returns the bytes of `cell`, without the manifest's binary search.
+    pub fn get_cell(&self, cell: CellId) -> Cell<'_> {
+        self.manifest
+            .get_cell_range(self.find_segment(cell), cell..cell + 1)
+    }
+
+    fn find_segment(&self, cell: CellId) -> SegmentId {
+        let region = cells::get_region(cell.into());
+        let starts = &self.segment_starts[region as usize];
+        let (first_segment, later_starts) =
+            *starts.get_or_init(|| self.find_segment_starts(region));
+        let passed = later_starts & cells::get_range_mask(region, 0..u64::from(cell) + 1);
+        first_segment + passed.count_ones()
+    }
+
+    /// Returns the segment of the first cell of `region`, and the first cells of its other segments.
+    fn find_segment_starts(&self, region: RegionId) -> (SegmentId, CellMask) {
+        let first = self
+            .manifest
+            .find_cell_segment(cells::get_first_cell(region, CellMask::MAX));
+        let starts = (first + 1..self.manifest.segment_count())
+            .map(|segment| u64::from(self.manifest.get_segment_cells(segment).start))
+            .map(|cell| cells::get_range_mask(region, cell..cell + 1))
+            .take_while(|&start| start != 0);
+        (first, starts.sum())
+    }
+
+    /// Splits `cells` by segment.
+    pub fn iter_segments(
+        &self,
+        region: RegionId,
+        mut cells: CellMask,
+    ) -> impl Iterator<Item = (SegmentId, CellMask)> {
+        iter::from_fn(move || {
+            let cell = (cells != 0).then(|| cells::get_first_cell(region, cells))?;
+            let segment = self.find_segment(cell);
+            let end = self.manifest.get_segment_cells(segment).end.into();
+            let part = cells & cells::get_range_mask(region, cell.into()..end);
+            cells &= !part;
+            Some((segment, part))
+        })
+    }
+
+    /// Iterates over the runs of `cells` within one segment, each as if it were one cell.
+    pub fn iter_runs(&self, region: RegionId, cells: CellMask) -> impl Iterator<Item = Cell<'_>> {
+        self.iter_segments(region, cells)
+            .flat_map(move |(segment, part)| {
+                cells::iter_runs(region, part).map(move |run| {
+                    self.manifest
+                        .get_cell_range(segment, run.start as CellId..run.end as CellId)
+                })
+            })
+    }
+
+    pub fn count_selected_bytes(
+        &self,
+        selection: &Selection,
+        region: RegionId,
+        cells: CellMask,
+    ) -> u64 {
+        let runs = self.iter_runs(region, cells);
+        runs.map(|run| run.count_selected_bytes(selection)).sum()
+    }
+}

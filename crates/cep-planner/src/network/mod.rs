@@ -1,0 +1,365 @@
+//! The links of peers and locations, each with a rate, a backlog and a price.
+
+mod link;
+mod meters;
+mod topology;
+
+use cep_messages::dispatch::UploadLoad;
+pub use link::{Link, MAX_PRICE};
+pub use meters::{DelayMeter, Observation, UploadMeter};
+use slotmap::SecondaryMap;
+use smallvec::SmallVec;
+pub use topology::HOST_PREFIX;
+use topology::{Ancestors, Crossing, Direction, Topology};
+
+use crate::history::Backoff;
+use crate::pace::{self, Pace};
+use crate::peers::PeerKey;
+
+/// Until a rate has been observed, a request of mean size is assumed to take this long, within
+/// these rates. The first assignments are a fixed share of a request whatever these values are.
+const ASSUMED_DOWNLOAD_S: f64 = 10.0;
+const ASSUMED_BYTES_PER_S: [f64; 2] = [250_000.0, 2e9];
+/// The quantile of the observed rates that is the prior of a link.
+const PRIOR_QUANTILE: f64 = 0.85;
+/// The number of consecutive failures, at any receivers, that make a source suspect.
+const SUSPECT_FAILURE_COUNT: u32 = 3;
+
+/// What a search reads of every candidate source. It has its own table, which fits a CPU cache.
+#[derive(Debug)]
+struct Endpoint {
+    /// The peer whose links this peer uses: a stage's holder, otherwise itself.
+    owner: PeerKey,
+    is_holder: bool,
+    uplink: Link,
+    /// The time until which it is a source only if there is no other.
+    suspect_until: f64,
+    ancestors: Ancestors,
+}
+
+#[derive(Debug)]
+struct Meters {
+    upload: UploadMeter,
+    download: DelayMeter,
+    failures: Backoff,
+}
+
+/// The links that an assignment loads, other than its receiver's.
+#[derive(Clone, Debug, Default)]
+pub struct Path {
+    /// The owner of the source's uplink, or the null key.
+    pub uplink: PeerKey,
+    crossings: SmallVec<[Crossing; 2]>,
+}
+
+#[derive(Debug)]
+pub struct Network {
+    endpoints: SecondaryMap<PeerKey, Endpoint>,
+    meters: SecondaryMap<PeerKey, Meters>,
+    topology: Topology,
+    /// The priors of a worker's links and of a holder's.
+    pub worker_bytes_per_s: f64,
+    holder_bytes_per_s: f64,
+    /// Whether the priors have been observed, so that estimated times can be compared with a clock.
+    pub is_measured: bool,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self {
+            endpoints: SecondaryMap::new(),
+            meters: SecondaryMap::new(),
+            topology: Topology::default(),
+            worker_bytes_per_s: ASSUMED_BYTES_PER_S[0],
+            holder_bytes_per_s: ASSUMED_BYTES_PER_S[0],
+            is_measured: false,
+        }
+    }
+}
+
+impl Network {
+    /// Adds a peer that uses the links of `owner`. Call [`Self::set_location`] next.
+    pub fn add_peer(&mut self, now: f64, key: PeerKey, owner: PeerKey, is_holder: bool) {
+        let endpoint = Endpoint {
+            owner,
+            is_holder,
+            uplink: Link::new(if is_holder {
+                self.holder_bytes_per_s
+            } else {
+                self.worker_bytes_per_s
+            }),
+            suspect_until: 0.0,
+            ancestors: if owner == key {
+                self.topology.add_peer(now, std::iter::empty())
+            } else {
+                Ancestors::new()
+            },
+        };
+        self.endpoints.insert(key, endpoint);
+        let meters = Meters {
+            upload: UploadMeter::default(),
+            download: DelayMeter::new(now),
+            failures: Backoff::default(),
+        };
+        self.meters.insert(key, meters);
+    }
+
+    /// Moves the owner of `key` to the location with `labels`, outermost first.
+    pub fn set_location(&mut self, now: f64, key: PeerKey, labels: impl Iterator<Item = String>) {
+        let owner = self.get_owner(key);
+        let ancestors = self.topology.add_peer(now, labels);
+        let previous = std::mem::replace(&mut self.endpoints[owner].ancestors, ancestors);
+        self.topology.remove_peer(&previous);
+    }
+
+    /// Removes a peer whose links no other peer uses.
+    pub fn remove_peer(&mut self, key: PeerKey) {
+        self.meters.remove(key);
+        if let Some(endpoint) = self
+            .endpoints
+            .remove(key)
+            .filter(|endpoint| endpoint.owner == key)
+        {
+            self.topology.remove_peer(&endpoint.ancestors);
+        }
+    }
+
+    pub fn get_owner(&self, key: PeerKey) -> PeerKey {
+        self.endpoints[key].owner
+    }
+
+    fn get_endpoint(&self, key: PeerKey) -> &Endpoint {
+        &self.endpoints[self.get_owner(key)]
+    }
+
+    pub fn get_uplink(&self, key: PeerKey) -> &Link {
+        &self.get_endpoint(key).uplink
+    }
+
+    pub fn find_upload_meter(&self, owner: PeerKey) -> Option<&UploadMeter> {
+        Some(&self.meters.get(owner)?.upload)
+    }
+
+    pub fn get_download_meter(&self, key: PeerKey) -> &DelayMeter {
+        &self.meters[key].download
+    }
+
+    pub fn get_download_rate(&self, key: PeerKey) -> f64 {
+        self.meters[key].download.get_rate(self.worker_bytes_per_s)
+    }
+
+    pub fn is_downlink_busy(&self, now: f64, pace: &Pace, key: PeerKey) -> bool {
+        self.meters[key].download.get_throughput(now, pace.round_s)
+            >= 0.8 * self.get_download_rate(key)
+    }
+
+    /// Returns whether `key` is silent, or its receivers fail to pull from it.
+    pub fn is_suspect(&self, now: f64, key: PeerKey) -> bool {
+        now < self.endpoints[key].suspect_until
+    }
+
+    /// Returns the number of locations that contain both peers.
+    pub fn get_common_depth(&self, left: PeerKey, right: PeerKey) -> usize {
+        let [left, right] = [left, right].map(|key| &self.get_endpoint(key).ancestors);
+        left.iter()
+            .zip(right)
+            .take_while(|(left, right)| left == right)
+            .count()
+    }
+
+    /// Iterates over the shared locations of `key`, each with its depth and the price of bytes that
+    /// enter it although a relay inside has them.
+    pub fn iter_locations(&self, key: PeerKey) -> impl Iterator<Item = (usize, f64)> {
+        let ancestors = (1..).zip(&self.get_endpoint(key).ancestors);
+        ancestors
+            .filter(|&(_, &location)| self.topology.is_shared(location))
+            .map(|(depth, &location)| (depth, self.topology.get_entry_price(location)))
+    }
+
+    /// Returns the highest price of the links of locations from `source` to `receiver`.
+    pub fn get_crossing_price(&self, source: PeerKey, receiver: PeerKey) -> f64 {
+        let links = self
+            .iter_crossings(source, receiver)
+            .filter_map(|crossing| self.topology.find_link(crossing));
+        links.map(|link| link.price).fold(0.0, f64::max)
+    }
+
+    fn iter_crossings(&self, source: PeerKey, receiver: PeerKey) -> impl Iterator<Item = Crossing> {
+        let depth = self.get_common_depth(source, receiver);
+        [(source, Direction::Up), (receiver, Direction::Down)]
+            .into_iter()
+            .flat_map(move |(key, direction)| {
+                let ancestors = self.get_endpoint(key).ancestors[depth..].iter();
+                ancestors.map(move |&location| (location, direction))
+            })
+            .filter(|&(location, _)| self.topology.is_shared(location))
+    }
+
+    /// Returns the time in which the links from `source` to `receiver` drain their backlogs.
+    pub fn get_backlog_s(&self, source: PeerKey, receiver: PeerKey) -> f64 {
+        let links = self
+            .iter_crossings(source, receiver)
+            .filter_map(|crossing| self.topology.find_link(crossing));
+        links
+            .map(Link::get_backlog_s)
+            .fold(self.get_uplink(source).get_backlog_s(), f64::max)
+    }
+
+    /// Adds `byte_count` to the backlogs from `source` to `receiver`, and returns their links.
+    pub fn add_load(
+        &mut self,
+        now: f64,
+        source: PeerKey,
+        receiver: PeerKey,
+        byte_count: u64,
+    ) -> Path {
+        let Some(owner) = self.endpoints.get(source).map(|endpoint| endpoint.owner) else {
+            return Path::default();
+        };
+        if self.endpoints[owner].uplink.backlog_bytes == 0 {
+            self.meters[owner].upload.end_idle_time(now);
+        }
+        self.endpoints[owner].uplink.backlog_bytes += byte_count;
+        let crossings = self.iter_crossings(source, receiver).collect();
+        let path = Path {
+            uplink: owner,
+            crossings,
+        };
+        self.update_crossings(&path, |shared| shared.link.backlog_bytes += byte_count);
+        path
+    }
+
+    pub fn remove_load(&mut self, path: &Path, byte_count: u64, is_completed: bool) {
+        if let Some(endpoint) = self.endpoints.get_mut(path.uplink) {
+            endpoint.uplink.backlog_bytes -= byte_count;
+        }
+        self.update_crossings(path, |shared| {
+            shared.link.backlog_bytes -= byte_count;
+            shared.completed_bytes += if is_completed { byte_count } else { 0 };
+        });
+    }
+
+    /// Records that `byte_count` bytes on `path` are late because of neither of its ends.
+    pub fn record_late_bytes(&mut self, path: &Path, byte_count: u64) {
+        self.update_crossings(path, |shared| shared.late_bytes += byte_count);
+    }
+
+    /// Removes the uplink from `path`, which has `byte_count` bytes of its backlog.
+    pub fn release_uplink(&mut self, path: &mut Path, byte_count: u64) {
+        if let Some(endpoint) = self.endpoints.get_mut(std::mem::take(&mut path.uplink)) {
+            endpoint.uplink.backlog_bytes -= byte_count;
+        }
+    }
+
+    fn update_crossings(&mut self, path: &Path, update: impl Fn(&mut topology::SharedLink)) {
+        for &crossing in &path.crossings {
+            self.topology.find_link_mut(crossing).map(&update);
+        }
+    }
+
+    pub fn set_price(&mut self, key: PeerKey, price: f64) {
+        self.endpoints[key].uplink.price = price;
+    }
+
+    pub fn record_upload(&mut self, now: f64, pace: &Pace, key: PeerKey, load: UploadLoad) {
+        let meters = &mut self.meters[key];
+        meters
+            .upload
+            .record_load(now, load, (3.0 * pace.round_s).max(0.5));
+        if meters.failures.count < SUSPECT_FAILURE_COUNT {
+            self.endpoints[key].suspect_until = 0.0;
+        }
+        self.update_upload_rate(key);
+    }
+
+    pub fn record_download(
+        &mut self,
+        now: f64,
+        pace: &Pace,
+        key: PeerKey,
+        observation: Observation,
+    ) {
+        self.meters[key]
+            .download
+            .update(now, pace.round_s, self.worker_bytes_per_s, observation);
+    }
+
+    pub fn record_failure(&mut self, now: f64, source: PeerKey) {
+        let failures = &mut self.meters[source].failures;
+        failures.record_failure(now);
+        if failures.count >= SUSPECT_FAILURE_COUNT {
+            self.endpoints[source].suspect_until = failures.retry_at;
+        }
+    }
+
+    pub fn record_success(&mut self, source: PeerKey) {
+        if self
+            .meters
+            .get_mut(source)
+            .is_some_and(|meters| std::mem::take(&mut meters.failures).count > 0)
+        {
+            self.endpoints[source].suspect_until = 0.0;
+        }
+    }
+
+    fn update_upload_rate(&mut self, key: PeerKey) {
+        let prior = if self.endpoints[key].is_holder {
+            self.holder_bytes_per_s
+        } else {
+            self.get_download_rate(key)
+        };
+        self.endpoints[key].uplink.bytes_per_s = self.meters[key].upload.get_rate(prior);
+    }
+
+    /// Updates the priors from the incomplete `workers`, whose requests have `mean_bytes`.
+    pub fn update_priors(&mut self, workers: impl Iterator<Item = PeerKey>, mean_bytes: f64) {
+        let peaks = workers.map(|key| self.meters[key].download.peak_bytes_per_s);
+        match pace::get_quantile(peaks.filter(|&rate| rate > 0.0), PRIOR_QUANTILE) {
+            Some(rate) => {
+                // The first samples are too low, so the prior declines gradually.
+                let min_rate = 0.9 * self.worker_bytes_per_s;
+                self.is_measured |= rate >= min_rate;
+                self.worker_bytes_per_s = rate.max(min_rate);
+            }
+            None if self.is_measured => {}
+            None => {
+                self.worker_bytes_per_s = (mean_bytes / ASSUMED_DOWNLOAD_S)
+                    .clamp(ASSUMED_BYTES_PER_S[0], ASSUMED_BYTES_PER_S[1])
+            }
+        }
+        let holders = self
+            .endpoints
+            .iter()
+            .filter(|(_, endpoint)| endpoint.is_holder);
+        let rates = holders.filter_map(|(key, _)| self.meters[key].upload.get_measured_rate());
+        let holder_rate = pace::get_quantile(rates, PRIOR_QUANTILE).unwrap_or(0.0);
+        self.holder_bytes_per_s = holder_rate.max(2.0 * self.worker_bytes_per_s);
+    }
+
+    /// Updates every link, and makes the sources suspect that have work and have not reported for
+    /// `silence_s`. Returns the rate of all uplinks together.
+    pub fn update_links(&mut self, now: f64, pace: &Pace, silence_s: f64) -> f64 {
+        let owners = self
+            .endpoints
+            .iter()
+            .filter(|&(key, endpoint)| endpoint.owner == key);
+        let mut total_bytes_per_s = 0.0;
+        for key in owners.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.update_upload_rate(key);
+            let download_bytes_per_s = self.get_download_rate(key);
+            let endpoint = &mut self.endpoints[key];
+            if endpoint.uplink.backlog_bytes > 0
+                && now - self.meters[key].upload.report_expected_since > silence_s
+            {
+                endpoint.suspect_until = now + 2.0 * silence_s;
+            }
+            total_bytes_per_s += endpoint.uplink.bytes_per_s;
+            self.topology.add_rates(
+                &endpoint.ancestors,
+                [endpoint.uplink.bytes_per_s, download_bytes_per_s],
+            );
+        }
+        self.topology.update_links(now, pace.round_s);
+        total_bytes_per_s
+    }
+}

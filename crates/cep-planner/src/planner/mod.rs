@@ -1,0 +1,200 @@
+//! The planner's interface, and the loop that runs its pending work in bounded steps.
+
+mod membership;
+mod reports;
+mod status;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cep_layout::{PeerId, VersionId};
+use slotmap::SecondaryMap;
+pub use status::RegionDemand;
+
+use crate::dispatch::Dispatcher;
+use crate::flow;
+use crate::peers::PeerKey;
+use crate::routing::Budget;
+use crate::settings::Settings;
+use crate::stages::Stages;
+use crate::state::{Output, State};
+
+/// The interval of the periodic work, unless that is more than half a round or less than 1/16.
+const TICK_S: f64 = 0.1;
+
+/// Plans the transfers of one leader's term.
+///
+/// After a batch of events, and at [`poll_timeout`](Self::poll_timeout), call
+/// [`run_step`](Self::run_step) until it returns `false`, and send every
+/// [`poll_output`](Self::poll_output). Events may be handled between any two steps. Events about an
+/// unknown peer or version are ignored, and equal inputs give equal outputs.
+#[derive(Debug)]
+pub struct Planner {
+    state: State,
+    dispatcher: Dispatcher,
+    stages: Stages,
+    /// The selected bytes that each receiver has reported.
+    held_bytes: SecondaryMap<PeerKey, u64>,
+    index_queue: VecDeque<PeerKey>,
+    flow_queue: VecDeque<VersionId>,
+    next_tick_at: Option<Duration>,
+    /// The requests that have joined since the last tick, and those of them that are not small.
+    joined_count: usize,
+    joined_bulk_count: usize,
+}
+
+impl Planner {
+    /// Returns a planner without versions or peers. `term` fences its assignments.
+    pub fn new(term: u64) -> Self {
+        Self::with_settings(term, Settings::default())
+    }
+
+    /// Returns a planner with another policy than the default.
+    pub fn with_settings(term: u64, settings: Settings) -> Self {
+        Self {
+            state: State::new(term, settings),
+            dispatcher: Dispatcher::default(),
+            stages: Stages::default(),
+            held_bytes: SecondaryMap::new(),
+            index_queue: VecDeque::new(),
+            flow_queue: VecDeque::new(),
+            next_tick_at: None,
+            joined_count: 0,
+            joined_bulk_count: 0,
+        }
+    }
+
+    /// Does a bounded amount of work, and returns whether more is pending.
+    pub fn run_step(&mut self, now: Duration) -> bool {
+        self.state.now = now.as_secs_f64();
+        if self.next_tick_at.is_some_and(|time| time <= now) {
+            self.run_tick(now);
+        }
+        if self.has_orphans() {
+            self.dispatcher.replace_orphans(&mut self.state);
+        } else if let Some(key) = self.index_queue.pop_front() {
+            if self.state.peers.contains(key) {
+                self.state.index.run_step(key);
+                self.queue_receiver(key);
+            }
+        } else {
+            self.run_flow_step();
+            self.index_queue
+                .extend(self.dispatcher.run_step(&mut self.state));
+        }
+        self.dispatcher.has_work() || self.is_indexing() || !self.flow_queue.is_empty()
+    }
+
+    /// Returns the next command and its recipient.
+    pub fn poll_output(&mut self) -> Option<(PeerId, Output)> {
+        self.state.outputs.pop_front()
+    }
+
+    /// Returns the time at which [`run_step`](Self::run_step) has work without any new event.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.next_tick_at
+    }
+
+    /// Returns whether a snapshot is waiting to be indexed.
+    pub fn is_indexing(&self) -> bool {
+        !self.index_queue.is_empty()
+    }
+
+    /// Returns whether assignments of a removed source are waiting to be replaced.
+    pub fn has_orphans(&self) -> bool {
+        self.dispatcher.has_orphans()
+    }
+
+    /// Assigns some of the cells of `peer` that only relays can serve, whatever else it has queued.
+    /// It so receives their bytes before it reports the rest, and before the relays leave.
+    pub fn assign_lost_cells(&mut self, now: Duration, peer: PeerId) {
+        self.state.now = now.as_secs_f64();
+        if let Some(key) = self.find_receiver(peer) {
+            self.dispatcher.assign_lost_cells(&mut self.state, key);
+        }
+    }
+
+    fn find_receiver(&self, peer: PeerId) -> Option<PeerKey> {
+        self.state
+            .peers
+            .find_key(peer)
+            .filter(|&key| self.state.index.get(key).is_some())
+    }
+
+    /// Queues the search of a receiver, and the indexing of further cells if it has too few.
+    fn queue_receiver(&mut self, key: PeerKey) {
+        if self.state.index.needs_step(key) {
+            self.index_queue.push_back(key);
+        }
+        self.dispatcher.queue_receiver(self.state.now, key);
+    }
+
+    /// Records that `key` has started to miss cells. The estimates are updated at once whenever the
+    /// number of requests has doubled.
+    fn record_demand(&mut self, now: Duration, key: PeerKey) {
+        let version = self.state.index[key].version;
+        if !self.state.active_versions.contains(&version) {
+            self.state.active_versions.push(version);
+        }
+        self.joined_count += 1;
+        self.joined_bulk_count += usize::from(!Budget::compute(&self.state, key).is_small);
+        if self.joined_count > self.state.pace.active_count || self.next_tick_at.is_none() {
+            self.next_tick_at = Some(now);
+        }
+    }
+
+    fn run_tick(&mut self, now: Duration) {
+        // Stages are sized for the demand, so they wait until it has stopped growing quickly.
+        let is_stable = 20 * self.joined_bulk_count <= self.state.pace.active_count;
+        (self.joined_count, self.joined_bulk_count) = (0, 0);
+        let state = &mut self.state;
+        state.update_estimates();
+        for id in state.active_versions.clone() {
+            let get_rate = |holder| state.network.get_uplink(holder).bytes_per_s;
+            if state.settings.first_copy_flow
+                && let Some(version) = state.versions.get_mut(&id)
+                && version
+                    .first_copies
+                    .start_solve(state.now, &version.storage, get_rate)
+            {
+                self.flow_queue.push_back(id);
+            }
+            if state.settings.staging && is_stable {
+                self.stages.stage_hot_cells(state, id);
+            }
+        }
+        for key in self.stages.stop_unused(state) {
+            self.dispatcher.remove_peer(state, key);
+        }
+        let is_active = !state.active_versions.is_empty();
+        if is_active {
+            self.dispatcher.queue_periodic_searches(state);
+        }
+        let interval_s = TICK_S
+            .clamp(state.pace.round_s / 16.0, state.pace.round_s / 2.0)
+            .max(TICK_S / 100.0);
+        self.next_tick_at = (is_active || !self.stages.is_empty())
+            .then(|| now + Duration::from_secs_f64(interval_s));
+    }
+
+    fn run_flow_step(&mut self) {
+        let state = &mut self.state;
+        if let Some(id) = self.flow_queue.pop_front()
+            && let Some(version) = state.versions.get_mut(&id)
+        {
+            let inputs = flow::Inputs {
+                version: id,
+                layout: &version.layout,
+                storage: &version.storage,
+                index: &state.index,
+                sampler: &state.sampler,
+            };
+            if version
+                .first_copies
+                .run_step(state.now, state.pace.round_s, &inputs)
+            {
+                self.flow_queue.push_back(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! Applies the reports of receivers and holders.
+
+use std::time::Duration;
+
+use cep_layout::{PeerId, RangeSet};
+use cep_messages::dispatch::{
+    AssignmentId, AssignmentResult, Progress, Shortfall, ShortfallCause, Snapshot, UploadLoad,
+    WorkerReport,
+};
+
+use super::Planner;
+use crate::assignments::{ActiveAssignment, Piece, Pieces};
+use crate::cells::{CellMask, RegionId};
+use crate::dispatch;
+use crate::history::Exclusion;
+use crate::index::Role;
+use crate::network::Observation;
+use crate::peers::PeerKey;
+use crate::routing::{MAX_ASSIGNMENT_COUNT, RECOVERY_BUDGET_ROUNDS, REPLACEMENT_BUDGET_ROUNDS};
+use crate::state::State;
+
+/// The age at which an assignment that a snapshot does not know counts as lost.
+const MAX_TRANSIT_S: f64 = 1.0;
+/// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
+const HOLDER_EXCLUSION_S: f64 = 5.0;
+
+impl Planner {
+    /// Applies a report of a worker or a stage.
+    pub fn handle_report(&mut self, now: Duration, peer: PeerId, report: &WorkerReport) {
+        self.state.now = now.as_secs_f64();
+        let Some(key) = self.find_receiver(peer) else {
+            return;
+        };
+        match report {
+            WorkerReport::Snapshot(snapshot) => {
+                let was_complete = self.state.index[key].missing_cell_count == 0;
+                self.apply_snapshot(key, snapshot);
+                if was_complete && self.state.index[key].missing_cell_count > 0 {
+                    self.record_demand(now, key);
+                }
+            }
+            WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
+            WorkerReport::Progress(progress) => self.apply_progress(key, progress),
+        }
+    }
+
+    /// Applies the upload counters of a holder.
+    pub fn handle_upload_load(&mut self, now: Duration, peer: PeerId, load: UploadLoad) {
+        let state = &mut self.state;
+        state.now = now.as_secs_f64();
+        if let Some((key, _)) = state.peers.find_holder(peer) {
+            state
+                .network
+                .record_upload(state.now, &state.pace, key, load);
+        }
+    }
+
+    fn apply_snapshot(&mut self, key: PeerKey, snapshot: &Snapshot) {
+        let state = &mut self.state;
+        self.held_bytes.insert(key, snapshot.held_bytes);
+        // These leave only now, however long ago they were issued.
+        let unsent_ids = self.dispatcher.outbox.list_unsent(key);
+        self.dispatcher.outbox.flush(state, key);
+        let mut in_transit = state.remove_assignments(key, |_| true);
+        in_transit.retain(|assignment| {
+            Some(assignment.id) > snapshot.last_assignment
+                && (state.now - assignment.issued_at < MAX_TRANSIT_S
+                    || unsent_ids.contains(&assignment.id))
+                && !dispatch::is_orphan(state, assignment)
+        });
+        let layout = &state.versions[&state.index[key].version].layout;
+        if state
+            .index
+            .set_cells(key, layout, &snapshot.missing_cells, &snapshot.held_cells)
+        {
+            self.index_queue.push_back(key);
+        } else {
+            self.dispatcher.queue_receiver(state.now, key);
+        }
+        for active in in_transit {
+            adopt_assignment(
+                state,
+                key,
+                (active.id, active.issued_at),
+                active.get_source(),
+                &dispatch::collect_cells(&active.pieces),
+            );
+        }
+        // Cells of further assignments are assigned again, which moves no byte twice.
+        for assignment in snapshot.assignments.iter().take(3 * MAX_ASSIGNMENT_COUNT) {
+            let source = state
+                .peers
+                .find_key(assignment.source.peer)
+                .filter(|&source| state.peers.get_source(source).is_some());
+            adopt_assignment(
+                state,
+                key,
+                (assignment.id, state.now),
+                source.unwrap_or_default(),
+                &assignment.cells,
+            );
+        }
+        if state.index[key].role == Role::Stage {
+            self.stages.adopt_cells(
+                state,
+                key,
+                &snapshot.missing_cells.union(&snapshot.held_cells),
+            );
+        }
+    }
+
+    fn apply_progress(&mut self, key: PeerKey, progress: &Progress) {
+        let state = &mut self.state;
+        let previous_bytes = self
+            .held_bytes
+            .insert(key, progress.held_bytes)
+            .unwrap_or(0);
+        record_rates(
+            state,
+            key,
+            progress,
+            progress.held_bytes.saturating_sub(previous_bytes),
+        );
+        let completed_masks = collect_masks(state, key, &progress.completed_cells);
+        for &(region, cells) in &completed_masks {
+            state.index.complete_cells(key, region, cells);
+            trim_exclusions(state, key, region);
+        }
+        let results = &progress.ended_assignments;
+        results
+            .iter()
+            .for_each(|result| record_result(state, key, result));
+        let relieved_sources = state
+            .assignments
+            .trim((&mut state.index, &mut state.network), key);
+        let mut ended = state.remove_assignments(key, |assignment| {
+            assignment.pieces.is_empty() || results.iter().any(|result| result.id == assignment.id)
+        });
+        ended.retain(|assignment| !assignment.pieces.is_empty());
+        let mut shortfalls = results.iter().flat_map(|result| &result.shortfalls);
+        let has_failure = shortfalls.any(|shortfall| shortfall.cause == ShortfallCause::Failed);
+        // The report of a failure can arrive between a source's removal and its orphans' replacement.
+        let has_orphan = ended
+            .iter()
+            .any(|assignment| dispatch::is_orphan(state, assignment));
+        let budget_rounds = match (has_orphan, has_failure) {
+            (true, _) => f64::INFINITY,
+            (_, true) => RECOVERY_BUDGET_ROUNDS,
+            _ => REPLACEMENT_BUDGET_ROUNDS,
+        };
+        if !self.dispatcher.reassign(state, key, &ended, budget_rounds) && has_failure {
+            self.stages.stage_unreachable_cells(state, key);
+        }
+        if has_failure || has_orphan {
+            self.dispatcher.outbox.flush(state, key);
+        }
+        self.queue_receiver(key);
+        let gained = self
+            .state
+            .sampler
+            .sample(&completed_masks, 2)
+            .map(|&(region, _)| (key, region));
+        for (source, region) in relieved_sources.into_iter().chain(gained) {
+            self.dispatcher.offer_source(&self.state, source, region);
+        }
+    }
+}
+
+fn collect_masks(state: &State, key: PeerKey, cells: &RangeSet) -> Vec<(RegionId, CellMask)> {
+    state.get_version(key).layout.iter_masks(cells).collect()
+}
+
+/// Records an assignment that `key` has. Its bytes are estimated, which keeps a rebuild short.
+fn adopt_assignment(
+    state: &mut State,
+    key: PeerKey,
+    (id, issued_at): (AssignmentId, f64),
+    source: PeerKey,
+    cells: &RangeSet,
+) {
+    let mut pieces = Pieces::new();
+    for (region, cells) in collect_masks(state, key, cells) {
+        let entry = state.index.get_or_insert_entry(key, region);
+        let (cells, cell_bytes) = (
+            cells & state.index[key].get_entry(entry).missing,
+            state.index[key].shape.cell_bytes as u64 + 1,
+        );
+        pieces.extend((cells != 0).then_some(Piece {
+            entry,
+            region,
+            cells,
+            cell_bytes,
+        }));
+    }
+    if !pieces.is_empty() {
+        let assignment = ActiveAssignment::new(id, pieces, issued_at);
+        state.assignments.insert(
+            (&mut state.index, &mut state.network),
+            state.now,
+            key,
+            assignment,
+            [(source, 1.0)],
+        );
+        state.histories[key].record_connection(source);
+    }
+}
+
+/// Updates the estimates of the links of `key`, which has received `new_bytes` of its selection.
+fn record_rates(state: &mut State, key: PeerKey, progress: &Progress, new_bytes: u64) {
+    let mut assignments = state.assignments[key].assignments.iter();
+    let observation = Observation {
+        byte_count: new_bytes as f64 * state.index[key].shape.overhead_factor,
+        peak_bytes_per_s: Some(progress.download_bytes_per_s as f64),
+        is_late: assignments.any(|assignment| {
+            assignment.is_late_downstream(state.now, &state.pace, &state.network)
+        }),
+    };
+    state
+        .network
+        .record_download(state.now, &state.pace, key, observation);
+    if state.index[key].role != Role::Stage {
+        state
+            .network
+            .record_upload(state.now, &state.pace, key, progress.upload);
+    }
+}
+
+fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
+    let assignment = state.assignments[key]
+        .assignments
+        .iter()
+        .find(|active| active.id == result.id);
+    let has_failed = |shortfall: &Shortfall| shortfall.cause == ShortfallCause::Failed;
+    if let Some(assignment) =
+        assignment.filter(|_| result.source_bytes > 0 && !result.shortfalls.iter().any(has_failed))
+    {
+        let (source, history) = (assignment.get_source(), &mut state.histories[key]);
+        history.retain_failures(|failed| failed != source && state.peers.contains(failed));
+        state.network.record_success(source);
+    }
+    for shortfall in &result.shortfalls {
+        let Some(source) = state.peers.find_key(shortfall.peer) else {
+            continue;
+        };
+        let duration_s = match shortfall.cause {
+            ShortfallCause::Failed => {
+                if state.histories[key].record_failure(state.now, source) {
+                    state.network.record_failure(state.now, source);
+                }
+                continue;
+            }
+            ShortfallCause::Unready => state.pace.round_s.min(HOLDER_EXCLUSION_S),
+            ShortfallCause::Exhausted if state.index.get(source).is_none() => HOLDER_EXCLUSION_S,
+            ShortfallCause::Exhausted => f64::INFINITY,
+        };
+        for (region, cells) in collect_masks(state, key, &shortfall.cells) {
+            state.histories[key].add_exclusion(
+                region,
+                Exclusion {
+                    source,
+                    cells,
+                    until: state.now + duration_s,
+                },
+            );
+            trim_exclusions(state, key, region);
+        }
+    }
+}
+
+fn trim_exclusions(state: &mut State, key: PeerKey, region: RegionId) {
+    let missing = state.index[key]
+        .find_entry(region)
+        .map_or(0, |(_, entry)| entry.missing);
+    state.histories[key].trim_exclusions(state.now, region, missing);
+}

@@ -1,0 +1,146 @@
+//! Views of the planner, for heartbeats, `cep status` and metrics.
+
+use cep_layout::{PeerId, RangeSet, VersionId};
+use cep_messages::admin::{Bottleneck, NodeLoad, RequestProgress};
+
+use super::Planner;
+use crate::cells;
+use crate::peers::PeerKey;
+
+/// The demand for a run of cells.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RegionDemand {
+    /// The largest number of requests that wait for a source of one cell.
+    pub waiting_request_count: u32,
+    /// The largest number of relays that offer one cell.
+    pub relay_count: u32,
+}
+
+fn count_distinct(keys: impl Iterator<Item = PeerKey>) -> u32 {
+    let mut keys: Vec<_> = keys.collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys.len() as u32
+}
+
+impl Planner {
+    /// Returns the missing cells of a receiver of which no attached holder has an intact copy.
+    pub fn get_lost_cells(&self, peer: PeerId) -> RangeSet {
+        let Some(key) = self.find_receiver(peer) else {
+            return RangeSet::new();
+        };
+        let storage = &self.state.get_version(key).storage;
+        let entries = self.state.index[key]
+            .entries
+            .iter()
+            .filter(|entry| entry.missing != 0);
+        cells::collect_cells(entries.map(|entry| {
+            (
+                entry.region,
+                entry.missing & !storage.get_stored_cells(entry.region),
+            )
+        }))
+    }
+
+    /// Returns the progress of a receiver, and what limits it.
+    pub fn get_request_status(&self, peer: PeerId) -> Option<RequestProgress> {
+        let (state, key) = (&self.state, self.find_receiver(peer)?);
+        let account = &state.assignments[key];
+        Some(RequestProgress {
+            held_bytes: self.held_bytes.get(key).copied().unwrap_or(0),
+            assigned_bytes: account.assigned_bytes,
+            source_count: count_distinct(
+                account.assignments.iter().map(|active| active.get_source()),
+            ),
+            download_bytes_per_s: state
+                .network
+                .get_download_meter(key)
+                .get_throughput(state.now, state.pace.round_s)
+                as u64,
+            bottleneck: self.find_bottleneck(key),
+        })
+    }
+
+    /// Returns the load of a live holder.
+    pub fn get_holder_load(&self, peer: PeerId) -> Option<NodeLoad> {
+        let (state, (key, _)) = (&self.state, self.state.peers.find_holder(peer)?);
+        let meter = state.network.find_upload_meter(key)?;
+        let sources = self
+            .stages
+            .iter_stages(key)
+            .filter_map(|stage| stage.peer)
+            .chain([key]);
+        let sources = sources.filter(|&source| state.peers.contains(source));
+        Some(NodeLoad {
+            sent_bytes: meter.load.sent_bytes,
+            assigned_bytes: state.network.get_uplink(key).backlog_bytes,
+            first_copy_bytes: state.get_first_copy_bytes(key),
+            upload_bytes_per_s: meter.get_throughput(state.now) as u64,
+            receiver_count: count_distinct(
+                sources.flat_map(|source| state.assignments[source].children.iter().copied()),
+            ),
+            stage_count: self.stages.iter_stages(key).count() as u32,
+        })
+    }
+
+    /// Splits a version into at most `bucket_count` equal runs of cells, and returns their demand.
+    pub fn get_region_demand(&self, version: VersionId, bucket_count: usize) -> Vec<RegionDemand> {
+        let cell_count = self
+            .state
+            .versions
+            .get(&version)
+            .map_or(0, |version| version.layout.get_cells().end);
+        let bucket_count = cell_count.min(bucket_count as u64);
+        let get_start = |bucket: u64| cell_count * bucket / bucket_count;
+        let demands = (0..bucket_count).map(|bucket| {
+            let masks =
+                cells::iter_masks(std::iter::once(get_start(bucket)..get_start(bucket + 1)));
+            let regions = masks.filter_map(|(id, cells)| {
+                Some((self.state.index.find_region(version, id)?, cells))
+            });
+            regions.fold(RegionDemand::default(), |demand, (region, cells)| {
+                RegionDemand {
+                    waiting_request_count: demand
+                        .waiting_request_count
+                        .max(region.waiters.counts.select_largest(cells).1),
+                    relay_count: demand
+                        .relay_count
+                        .max(region.relays.counts.select_largest(cells).1),
+                }
+            })
+        });
+        demands.collect()
+    }
+
+    fn find_bottleneck(&self, key: PeerKey) -> Bottleneck {
+        let (state, request) = (&self.state, &self.state.index[key]);
+        let has_no_source = |&index: &_| {
+            let entry = request.get_entry(index);
+            let region = state.index.find_region(request.version, entry.region);
+            let offered = region.map_or(0, |region| region.relays.counts.select_positive());
+            entry.get_needed()
+                & !offered
+                & !state
+                    .get_version(key)
+                    .storage
+                    .get_stored_cells(entry.region)
+                != 0
+        };
+        if !request.has_snapshot {
+            Bottleneck::NotReported
+        } else if request.missing_cell_count == 0 {
+            Bottleneck::None
+        } else if state.network.is_downlink_busy(state.now, &state.pace, key) {
+            Bottleneck::DownloadLink
+        } else if request.open_entries.iter().any(has_no_source) {
+            Bottleneck::NoSource
+        } else if state.histories[key]
+            .iter_failed_sources()
+            .any(|source| state.peers.contains(source))
+        {
+            Bottleneck::FailingSources
+        } else {
+            Bottleneck::BusySources
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The admission rule: a receiver takes a route whose cost is below its budget.
+//!
+//! The budget falls with the receiver's *lead*: the time for which its assigned work lasts at the
+//! rate that it needs to finish with the job. At a saturated source all receivers therefore have the
+//! same lead, and shares in proportion to their remaining bytes, whatever their links are.
+
+use crate::index::Role;
+use crate::peers::PeerKey;
+use crate::state::State;
+
+/// The lead up to which the budget falls.
+const MAX_LEAD_ROUNDS: f64 = 4.4;
+/// The budget of a receiver with that lead and much slack, and of one without either.
+const MIN_BUDGET_ROUNDS: f64 = 1.0;
+const MAX_BUDGET_ROUNDS: f64 = 4.5;
+/// The work that any receiver may have at the rate of its link, so that idle sources are used.
+const MIN_WINDOW_ROUNDS: f64 = 2.2;
+/// The limit of an urgency, since a receiver cannot use much more work than its link carries.
+const MAX_URGENCY: f64 = 1.2;
+/// The budget for cells that a source has lacked or delays.
+pub const REPLACEMENT_BUDGET_ROUNDS: f64 = 3.5;
+/// The budget for cells that only relays have, or whose source has failed. Without a limit, the
+/// only remaining source would get every receiver, and serve none.
+pub const RECOVERY_BUDGET_ROUNDS: f64 = 8.0;
+/// The size up to which a request is small.
+const SMALL_REQUEST_BYTES: f64 = 131_072.0;
+/// The limit of the assignments of one receiver.
+pub const MAX_ASSIGNMENT_COUNT: usize = 96;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// The highest admitted cost.
+    pub rounds: f64,
+    /// Whether the receiver takes further work.
+    pub has_window: bool,
+    /// Whether the request passes every queue.
+    pub is_small: bool,
+}
+
+impl Budget {
+    pub fn compute(state: &State, key: PeerKey) -> Self {
+        let (request, account, pace) = (&state.index[key], &state.assignments[key], &state.pace);
+        let rate = state.network.get_download_rate(key);
+        let is_stage = request.role == Role::Stage;
+        let is_small = !is_stage && request.shape.total_bytes <= SMALL_REQUEST_BYTES;
+        // The needed share of its link. At 1 the receiver has no slack.
+        let urgency = match is_stage {
+            true => MAX_URGENCY,
+            false => (request.get_missing_bytes() / rate / pace.time_left_s)
+                .clamp(f64::MIN_POSITIVE, MAX_URGENCY),
+        };
+        let assigned_rounds = account.assigned_bytes as f64 / rate / pace.round_s;
+        let free_share = (1.0 - assigned_rounds / urgency / MAX_LEAD_ROUNDS).max(0.0);
+        // A budget that grows without a bound serves every receiver eventually.
+        let idle_rounds = if account.assignments.is_empty() {
+            (state.now - account.active_at) / pace.round_s
+        } else {
+            0.0
+        };
+        let rounds = MIN_BUDGET_ROUNDS
+            + (MAX_BUDGET_ROUNDS - MIN_BUDGET_ROUNDS) * (4.0 * free_share + urgency) / 5.0
+            + (idle_rounds / MAX_LEAD_ROUNDS - 1.0).max(0.0);
+        Self {
+            rounds: if is_small {
+                RECOVERY_BUDGET_ROUNDS * rounds
+            } else {
+                rounds
+            },
+            has_window: account.assignments.len() < MAX_ASSIGNMENT_COUNT
+                && (is_small || free_share > 0.0 || assigned_rounds < MIN_WINDOW_ROUNDS),
+            is_small,
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! A sample of the bytes that a receiver needs in some cells.
+//!
+//! Every relay is tested against the same points, so unions and differences of selections become
+//! bit operations. A wrong estimate costs time only: the receiver passes on what a source lacks.
+
+use std::ops::Range;
+
+use cep_layout::{Cell, Extent, FileId, LEAF_BYTES, Selection};
+
+use crate::cells::{self, CellMask, RegionId};
+use crate::layout::Layout;
+use crate::sampler::Sampler;
+
+/// A set of points. Each sampled cell has four: two random bytes, and the two sides of a gap.
+pub type Points = u32;
+
+const CELL_COUNT: u32 = Points::BITS / 4;
+/// The points at the ends of runs. They detect the narrow edges that a similar selection lacks.
+const EDGE_POINTS: Points = 0xcccc_cccc;
+
+/// Returns the estimated share of the sampled bytes that `points` represent.
+pub fn get_share(points: Points) -> f64 {
+    let count = 15 * (points & !EDGE_POINTS).count_ones() + (points & EDGE_POINTS).count_ones();
+    f64::from(count) / f64::from(32 * CELL_COUNT)
+}
+
+#[derive(Debug, Default)]
+pub struct Sample {
+    /// The points that lie in the leaves of a subtracted selection, and have therefore arrived.
+    received: Points,
+    /// The mask and the file of each sampled cell, and the offsets of its points.
+    cells: [(CellMask, FileId, [u64; 4]); CELL_COUNT as usize],
+}
+
+impl Sample {
+    /// Samples the bytes of `selection` in the non-empty `cells` that no `subtracted` one selects.
+    pub fn draw(
+        layout: &Layout,
+        sampler: &Sampler,
+        selection: &Selection,
+        subtracted: &[&Selection],
+        (region, cells): (RegionId, CellMask),
+    ) -> Self {
+        let (mut sample, phase) = (Self::default(), sampler.draw_fraction());
+        for (index, slot) in sample.cells.iter_mut().enumerate() {
+            let position = (index as f64 + phase) / f64::from(CELL_COUNT);
+            let skipped_count = (position * f64::from(cells.count_ones())) as u32;
+            let rest = cells & !cells::take_cells(cells, 0, skipped_count);
+            let cell = layout.get_cell(cells::get_first_cell(region, rest));
+            let is_contiguous = cell.count_bytes() == cell.offsets.end - cell.offsets.start;
+            let fraction = sampler.draw_fraction();
+            let offsets = match selection.get_extent(cell.file) {
+                Some(extent) if is_contiguous && subtracted.is_empty() => {
+                    draw_points(extent, &cell.offsets, fraction)
+                }
+                _ => draw_points(
+                    &subtract_selections(&cell, selection, subtracted),
+                    &cell.offsets,
+                    fraction,
+                ),
+            };
+            *slot = (rest & rest.wrapping_neg(), cell.file, offsets);
+        }
+        let received = subtracted.iter().fold(0, |points, other| {
+            points | sample.select_covered(other, !points)
+        });
+        sample.received = if received == Points::MAX { 0 } else { received };
+        sample
+    }
+
+    /// Returns those `points` whose leaf `selection` touches.
+    pub fn select_covered(&self, selection: &Selection, points: Points) -> Points {
+        let (mut covered, mut rest, mut cached) = (0, points & !self.received, None);
+        while rest != 0 {
+            let index = rest.trailing_zeros() as usize;
+            let (_, file, offsets) = self.cells[index / 4];
+            let start = offsets[index % 4] / LEAF_BYTES * LEAF_BYTES;
+            let (_, extent) = *cached.insert(
+                cached
+                    .filter(|&(other, _)| other == file)
+                    .unwrap_or_else(|| (file, selection.get_extent(file))),
+            );
+            covered |= Points::from(
+                extent.is_some_and(|extent| extent.overlaps(&(start..start + LEAF_BYTES))),
+            ) << index;
+            rest &= rest - 1;
+        }
+        covered
+    }
+
+    /// Returns the points that lie in `cells`.
+    pub fn select_within(&self, cells: CellMask) -> Points {
+        let sampled = self.cells.iter().enumerate();
+        sampled.fold(0, |points, (index, &(cell, ..))| {
+            points | (Points::from(cell & cells != 0) * 0xf) << (4 * index)
+        }) & !self.received
+    }
+
+    /// Returns up to `count` of `points` in different cells, to reject a relay with few lookups.
+    pub fn select_probes(points: Points, count: usize) -> Points {
+        let cells = (0..CELL_COUNT).map(|index| points & (0xf << (4 * index)));
+        let first_points = cells.map(|points| points & points.wrapping_neg());
+        first_points.filter(|&point| point != 0).take(count).sum()
+    }
+}
+
+/// Returns the bytes of `selection` in `cell` that no `subtracted` one selects. If none remain, a
+/// relay has lacked bytes that it selects, and all bytes are returned.
+pub fn subtract_selections(
+    cell: &Cell<'_>,
+    selection: &Selection,
+    subtracted: &[&Selection],
+) -> Extent {
+    let selected = cell.select_bytes(selection);
+    let remainder = subtracted
+        .iter()
+        .fold(selected.clone(), |remainder, other| {
+            remainder.subtract_approximately(&cell.select_bytes(other))
+        });
+    if remainder.is_empty() {
+        selected
+    } else {
+        remainder
+    }
+}
+
+/// Returns two bytes of `extent` in `window` from the position `fraction` on, the last byte of the
+/// first one's run, and the first byte of the next run.
+fn draw_points(extent: &Extent, window: &Range<u64>, fraction: f64) -> [u64; 4] {
+    let [start, end] = [window.start, window.end].map(|offset| extent.count_bytes_before(offset));
+    let find_byte = |rank| extent.find_byte_by_rank(rank).unwrap_or(window.start);
+    let [first, second] = [fraction, (fraction + 0.5).fract()]
+        .map(|fraction| find_byte(start + (fraction * (end - start) as f64) as u64));
+    let run_end = extent
+        .find_run(first)
+        .map_or(first + 1, |run| run.end.min(window.end));
+    let next = extent.find_next(run_end).filter(|&next| next < window.end);
+    [
+        first,
+        second,
+        run_end.saturating_sub(1),
+        next.unwrap_or_else(|| find_byte(start)),
+    ]
+}

@@ -1,0 +1,405 @@
+//! Starts and stops stages: caches on holders that relay cells which other holders store.
+//!
+//! A stage adds an idle holder's upload to a hot region, or carries cells to a worker that cannot
+//! reach their holders.
+
+use cep_layout::{RangeSet, Selection, SelectionItem, VersionId};
+use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
+use rustc_hash::FxHashMap;
+
+use crate::cells::{self, CellCounts, CellMask, RegionId};
+use crate::index::{Region, Role};
+use crate::peers::PeerKey;
+use crate::state::{Output, State};
+
+/// The number of times that a holder must be able to send its stage in the remaining time.
+const MIN_SEND_COUNT: f64 = 6.0;
+/// The demand of a region's waiters over their own upload capacity from which they need help.
+const MIN_DEMAND_SHARE: f64 = 0.85;
+/// The number of receivers that each staged copy serves at most.
+const FAN_OUT: u32 = 128;
+const MAX_STAGE_COUNT: usize = 8;
+/// The number of regions that one decision stages at most.
+const MAX_REGION_COUNT: usize = 256;
+/// The time without demand, or without a registration, after which a stage is stopped.
+const UNUSED_TIMEOUT_S: f64 = 3.0;
+
+type Masks = Vec<(RegionId, CellMask)>;
+
+#[derive(Debug)]
+pub struct Stage {
+    pub holder: PeerKey,
+    pub version: VersionId,
+    /// `None` until the stage has registered.
+    pub peer: Option<PeerKey>,
+    id: u64,
+    /// Empty for a stage of an earlier term, until it has reported.
+    cells: Masks,
+    last_used_at: f64,
+}
+
+#[derive(Debug, Default)]
+pub struct Stages {
+    stages: Vec<Stage>,
+    /// The number of stages of each cell.
+    copies: FxHashMap<(VersionId, RegionId), CellCounts>,
+}
+
+/// Removes and returns the last `cell_count` cells of `masks`.
+fn take_slice(masks: &mut Masks, mut cell_count: u64) -> Masks {
+    let mut slice = Masks::new();
+    while let Some((region, cells)) = masks.last_mut().filter(|_| cell_count > 0) {
+        let taken = cells::take_cells(*cells, 0, cell_count.min(u32::MAX.into()) as u32);
+        slice.push((*region, taken));
+        cell_count -= u64::from(taken.count_ones());
+        *cells &= !taken;
+        masks.pop_if(|(_, cells)| *cells == 0);
+    }
+    slice
+}
+
+fn count_cells(masks: &[(RegionId, CellMask)]) -> u64 {
+    masks
+        .iter()
+        .map(|(_, cells)| u64::from(cells.count_ones()))
+        .sum()
+}
+
+/// Returns whether the waiters of `region` cannot supply each other in the remaining time.
+fn needs_upload(state: &State, region: &Region) -> bool {
+    let (mut demand_bytes, mut supply_bytes) = (0.0, 0.0);
+    for waiter in state.sampler.sample(&region.waiters.workers, 16) {
+        let request = &state.index[waiter.key];
+        // A stage has whole cells, which costs more than it gains if few of their bytes are needed.
+        demand_bytes += request.get_missing_bytes() * f64::from(request.shape.density);
+        if request.role != Role::Leaf {
+            supply_bytes +=
+                state.network.get_uplink(waiter.key).bytes_per_s * state.pace.time_left_s;
+        }
+    }
+    demand_bytes > MIN_DEMAND_SHARE * supply_bytes
+}
+
+/// Returns the bytes that `holder` can send in the remaining time beyond its first copies, if it
+/// should get another stage.
+fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
+    let uplink = state.network.get_uplink(holder);
+    let capacity = uplink.bytes_per_s * state.pace.time_left_s;
+    let spare_bytes = capacity - state.get_first_copy_bytes(holder) as f64;
+    let is_idle =
+        uplink.get_backlog_s() < state.pace.round_s && !state.network.is_suspect(state.now, holder);
+    (is_idle && spare_bytes >= capacity / 3.0).then_some(spare_bytes)
+}
+
+impl Stages {
+    pub fn is_empty(&self) -> bool {
+        self.stages.is_empty()
+    }
+
+    pub fn iter_stages(&self, holder: PeerKey) -> impl Iterator<Item = &Stage> {
+        self.stages
+            .iter()
+            .filter(move |stage| stage.holder == holder)
+    }
+
+    /// Splits the hot cells of a version that have too few staged copies among the idle holders.
+    pub fn stage_hot_cells(&mut self, state: &mut State, id: VersionId) {
+        if state.pace.time_left_s < 8.0 * state.pace.round_s {
+            return;
+        }
+        let holders = state.peers.list_holders().into_iter();
+        let holders: Vec<_> = holders
+            .filter_map(|holder| Some((holder, get_spare_bytes(state, holder)?)))
+            .collect();
+        let (hot_cells, copy_count) = if holders.is_empty() {
+            Default::default()
+        } else {
+            self.find_hot_cells(state, id)
+        };
+        let version = &state.versions[&id];
+        if hot_cells.is_empty() {
+            return;
+        }
+        let cell_bytes = (1u64 << version.layout.manifest.cell_shift()) as f64;
+        let hot_count = count_cells(&hot_cells) as f64;
+        let total_spare_bytes: f64 = holders.iter().map(|&(_, bytes)| bytes).sum();
+        let (mut pending, mut fair_count) = (hot_cells.repeat(copy_count as usize), 0.0);
+        for (holder, spare_bytes) in holders {
+            // Rounding the running sum gives the last holders their share too.
+            let previous_count = f64::round(fair_count);
+            fair_count += hot_count * f64::from(copy_count) * spare_bytes / total_spare_bytes;
+            let cell_count = (fair_count.round() - previous_count)
+                .min(hot_count)
+                .min(spare_bytes / MIN_SEND_COUNT / cell_bytes) as u64;
+            let mut slice = take_slice(
+                &mut pending,
+                cell_count.min(self.count_free_cells(state, holder, id)),
+            );
+            let share = state.versions[&id].storage.find_share(holder);
+            for (region, cells) in &mut slice {
+                *cells &= !share.map_or(0, |share| share.get_mask(*region));
+            }
+            self.start_stage(state, holder, id, slice);
+        }
+    }
+
+    fn count_free_cells(&self, state: &State, holder: PeerKey, version: VersionId) -> u64 {
+        let get_shift = |version| state.versions[&version].layout.manifest.cell_shift();
+        let staged_bytes = self
+            .iter_stages(holder)
+            .map(|stage| count_cells(&stage.cells) << get_shift(stage.version));
+        match self.iter_stages(holder).count() {
+            MAX_STAGE_COUNT.. => 0,
+            _ => MAX_STAGED_BYTES.saturating_sub(staged_bytes.sum()) >> get_shift(version),
+        }
+    }
+
+    /// Returns the hot cells with less than half of the staged copies that they should have, and the
+    /// number of copies to add.
+    fn find_hot_cells(&self, state: &State, id: VersionId) -> (Masks, u32) {
+        let (regions, storage) = (state.index.get_regions(id), &state.versions[&id].storage);
+        let scan_count = regions.len().min(32 * MAX_REGION_COUNT);
+        let start = state.sampler.draw_index(regions.len());
+        let mut copy_count = 0;
+        let hot_cells = (0..scan_count)
+            .filter_map(|offset| {
+                let index = (start + offset) % regions.len();
+                let region = regions[index].as_deref()?;
+                let cells = region.waiters.counts.select_at_least(2)
+                    & storage.get_stored_cells(index as RegionId);
+                (cells != 0).then_some((index as RegionId, region, cells))
+            })
+            .take(MAX_REGION_COUNT)
+            .filter_map(|(index, region, cells)| {
+                let waiter_count = region.waiters.counts.select_largest(cells).1;
+                let target = (waiter_count / FAN_OUT).max(if waiter_count < 16 { 1 } else { 2 });
+                let staged = self
+                    .copies
+                    .get(&(id, index))
+                    .map(|counts| counts.select_above((target / 2).saturating_sub(1)));
+                let cells = cells & !staged.unwrap_or(0);
+                (cells != 0 && needs_upload(state, region)).then(|| {
+                    copy_count = copy_count.max(target);
+                    (index, cells)
+                })
+            })
+            .collect();
+        (hot_cells, copy_count)
+    }
+
+    /// Stages the needed cells of the worker `key` whose holders it keeps failing to reach.
+    pub fn stage_unreachable_cells(&mut self, state: &mut State, key: PeerKey) {
+        let (request, version) = (&state.index[key], state.get_version(key));
+        let is_reachable = |peer: PeerKey| state.histories[key].count_failures(peer) < 2;
+        let mut failed_sources = state.histories[key].iter_failed_sources();
+        if request.role == Role::Stage
+            || failed_sources
+                .all(|source| is_reachable(source) || state.index.get(source).is_some())
+        {
+            return;
+        }
+        drop(failed_sources);
+        let is_usable = |stage: &&Stage| {
+            stage.version == request.version
+                && is_reachable(stage.holder)
+                && stage.peer.is_none_or(is_reachable)
+        };
+        let staged = cells::collect_cells(
+            self.stages
+                .iter()
+                .filter(is_usable)
+                .flat_map(|stage| stage.cells.iter().copied()),
+        );
+        let mut masks: Masks = request
+            .open_entries
+            .iter()
+            .map(|&index| {
+                let entry = request.get_entry(index);
+                let reachable = version
+                    .get_replicas(entry.region)
+                    .iter()
+                    .filter(|replica| is_reachable(replica.holder));
+                let cells = entry.get_needed()
+                    & version.storage.get_stored_cells(entry.region)
+                    & !cells::get_mask(&staged, entry.region);
+                (
+                    entry.region,
+                    reachable.fold(cells, |cells, replica| cells & !replica.intact),
+                )
+            })
+            .filter(|&(_, cells)| cells != 0)
+            .take(MAX_REGION_COUNT)
+            .collect();
+        let (id, holders) = (request.version, state.peers.list_holders());
+        let reachable = state
+            .sampler
+            .scan(&holders)
+            .copied()
+            .filter(|&holder| !masks.is_empty() && is_reachable(holder));
+        if let Some(holder) = reachable
+            .take(16)
+            .max_by_key(|&holder| self.count_free_cells(state, holder, id))
+        {
+            let cell_count = self.count_free_cells(state, holder, id).div_ceil(2);
+            self.start_stage(state, holder, id, take_slice(&mut masks, cell_count));
+        }
+    }
+
+    fn start_stage(
+        &mut self,
+        state: &mut State,
+        holder: PeerKey,
+        version: VersionId,
+        masks: Masks,
+    ) {
+        let (cells, layout) = (
+            cells::collect_cells(masks.into_iter()),
+            &state.versions[&version].layout,
+        );
+        let runs = layout
+            .iter_masks(&cells)
+            .flat_map(|(region, cells)| layout.iter_runs(region, cells));
+        let items = runs.map(|run| {
+            SelectionItem::new(
+                run.file,
+                Some(
+                    layout
+                        .manifest
+                        .get_segment_extent(run.segment)
+                        .clip(run.offsets),
+                ),
+            )
+        });
+        // The selection is invalid if the cells have no bytes or too many unrelated strides.
+        let Ok(selection) = Selection::new(items) else {
+            return;
+        };
+        let stage_id =
+            state.term << u32::BITS | state.allocate_sequence_number() & u64::from(u32::MAX);
+        let index = self.get_or_insert_stage(state.now, holder, version, stage_id);
+        self.set_cells(state, index, &cells);
+        state.send(
+            holder,
+            Output::Holder(StageCommand::Start {
+                stage_id,
+                version,
+                selection,
+            }),
+        );
+    }
+
+    fn get_or_insert_stage(
+        &mut self,
+        now: f64,
+        holder: PeerKey,
+        version: VersionId,
+        id: u64,
+    ) -> usize {
+        let found = self
+            .stages
+            .iter()
+            .position(|stage| (stage.holder, stage.version, stage.id) == (holder, version, id));
+        found.unwrap_or_else(|| {
+            self.stages.push(Stage {
+                holder,
+                version,
+                peer: None,
+                id,
+                cells: Masks::new(),
+                last_used_at: now,
+            });
+            self.stages.len() - 1
+        })
+    }
+
+    fn set_cells(&mut self, state: &State, index: usize, cells: &RangeSet) {
+        let stage = &mut self.stages[index];
+        stage.cells = state.versions[&stage.version]
+            .layout
+            .iter_masks(cells)
+            .collect();
+        for &(region, cells) in &stage.cells {
+            self.copies
+                .entry((stage.version, region))
+                .or_default()
+                .add(cells);
+        }
+    }
+
+    /// Records that the receiver `key` has registered for a stage, and returns the one it replaces.
+    pub fn attach(&mut self, state: &State, key: PeerKey, stage_id: u64) -> Option<PeerKey> {
+        let index = self.get_or_insert_stage(
+            state.now,
+            state.network.get_owner(key),
+            state.index[key].version,
+            stage_id,
+        );
+        self.stages[index].last_used_at = state.now;
+        self.stages[index].peer.replace(key)
+    }
+
+    /// Records the cells of a stage that an earlier leader has started.
+    pub fn adopt_cells(&mut self, state: &State, key: PeerKey, cells: &RangeSet) {
+        if let Some(index) = self
+            .stages
+            .iter()
+            .position(|stage| stage.peer == Some(key) && stage.cells.is_empty())
+        {
+            self.set_cells(state, index, cells);
+        }
+    }
+
+    /// Stops the stages whose cells nobody needs, and returns their receivers.
+    pub fn stop_unused(&mut self, state: &mut State) -> Vec<PeerKey> {
+        for stage in &mut self.stages {
+            let has_waiters = |&(region, cells): &(RegionId, CellMask)| {
+                let waiters = state
+                    .index
+                    .find_region(stage.version, region)
+                    .map(|region| &region.waiters);
+                waiters.is_some_and(|waiters| {
+                    !waiters.workers.is_empty() && waiters.counts.select_positive() & cells != 0
+                })
+            };
+            if stage.peer.is_some_and(|peer| {
+                state.peers.contains(peer)
+                    && (!state.assignments[peer].children.is_empty()
+                        || stage.cells.iter().any(has_waiters))
+            }) {
+                stage.last_used_at = state.now;
+            }
+        }
+        let deadline = state.now - UNUSED_TIMEOUT_S;
+        self.stop(state, |stage| stage.last_used_at < deadline)
+    }
+
+    /// Stops the stages that satisfy `predicate`, and returns their receivers.
+    pub fn stop(&mut self, state: &mut State, predicate: impl Fn(&Stage) -> bool) -> Vec<PeerKey> {
+        let stopped = self.remove(predicate);
+        for stage in &stopped {
+            state.send(
+                stage.holder,
+                Output::Holder(StageCommand::Stop { stage_id: stage.id }),
+            );
+        }
+        stopped.iter().filter_map(|stage| stage.peer).collect()
+    }
+
+    /// Removes the stages that satisfy `predicate` without stopping them.
+    pub fn remove(&mut self, predicate: impl Fn(&Stage) -> bool) -> Vec<Stage> {
+        let removed: Vec<_> = self
+            .stages
+            .extract_if(.., |stage| predicate(stage))
+            .collect();
+        for stage in &removed {
+            for &(region, cells) in &stage.cells {
+                let counts = self.copies.entry((stage.version, region)).or_default();
+                counts.subtract(cells);
+                if counts.select_positive() == 0 {
+                    self.copies.remove(&(stage.version, region));
+                }
+            }
+        }
+        removed
+    }
+}

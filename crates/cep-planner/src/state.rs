@@ -1,0 +1,230 @@
+//! Everything that the planner knows in one term, and the commands that it has yet to send.
+
+use std::collections::VecDeque;
+
+use cep_layout::{PeerId, VersionId};
+use cep_messages::dispatch::{StageCommand, WorkerCommand};
+use rustc_hash::FxHashMap;
+use slotmap::SecondaryMap;
+
+use crate::assignments::{ActiveAssignment, Assignments};
+use crate::history::History;
+use crate::index::{DemandIndex, Request, Role};
+use crate::network::{MAX_PRICE, Network};
+use crate::pace::{DownloadTime, Pace};
+use crate::peers::{Peer, PeerKey, Peers};
+use crate::sampler::Sampler;
+use crate::settings::Settings;
+use crate::version::Version;
+
+/// The price of a holder without first copies to send. Requests that arrive later may need it.
+const MIN_HOLDER_PRICE: f64 = 0.5;
+/// The time without a report after which a peer with work is suspect: in seconds and in rounds.
+const SILENCE_S: f64 = 1.5;
+const SILENCE_ROUNDS: f64 = 4.0;
+
+/// A command for one peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    Worker(WorkerCommand),
+    Holder(StageCommand),
+}
+
+#[derive(Debug)]
+pub struct State {
+    pub term: u64,
+    pub settings: Settings,
+    pub now: f64,
+    pub pace: Pace,
+    pub sampler: Sampler,
+    pub peers: Peers,
+    pub versions: FxHashMap<VersionId, Version>,
+    /// The versions with an incomplete request.
+    pub active_versions: Vec<VersionId>,
+    pub index: DemandIndex,
+    pub network: Network,
+    pub assignments: Assignments,
+    pub histories: SecondaryMap<PeerKey, History>,
+    pub outputs: VecDeque<(PeerId, Output)>,
+    /// The source of assignment IDs, ranks and stage IDs.
+    sequence: u64,
+}
+
+impl State {
+    pub fn new(term: u64, settings: Settings) -> Self {
+        Self {
+            term,
+            settings,
+            now: 0.0,
+            pace: Pace::default(),
+            sampler: Sampler::new(term),
+            peers: Peers::default(),
+            versions: FxHashMap::default(),
+            active_versions: Vec::new(),
+            index: DemandIndex::default(),
+            network: Network::default(),
+            assignments: Assignments::default(),
+            histories: SecondaryMap::new(),
+            outputs: VecDeque::new(),
+            sequence: 0,
+        }
+    }
+
+    pub fn allocate_sequence_number(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    pub fn send(&mut self, key: PeerKey, output: Output) {
+        self.outputs
+            .extend(self.peers.get(key).map(|peer| (peer.id, output)));
+    }
+
+    /// Adds a peer whose ID is not in use. A stage uses the links of its `holder`.
+    pub fn add_peer(
+        &mut self,
+        peer: Peer,
+        request: Option<Request>,
+        holder: Option<PeerKey>,
+    ) -> PeerKey {
+        let key = self.peers.insert(peer);
+        self.network
+            .add_peer(self.now, key, holder.unwrap_or(key), peer.node.is_some());
+        self.assignments.add_peer(self.now, key);
+        if let Some(request) = request {
+            self.index.add_request(key, request);
+            self.histories.insert(key, History::default());
+        }
+        key
+    }
+
+    /// Removes a peer that has no stages, and returns the receivers that it was serving.
+    pub fn remove_peer(&mut self, key: PeerKey) -> Vec<PeerKey> {
+        if self.histories.remove(key).is_some() {
+            self.remove_assignments(key, |_| true);
+            self.index.remove_request(key);
+        }
+        if self
+            .peers
+            .remove(key)
+            .is_some_and(|peer| peer.node.is_some())
+        {
+            self.versions
+                .values_mut()
+                .for_each(|version| version.storage.remove_share(key));
+        }
+        self.network.remove_peer(key);
+        self.assignments.remove_peer(key)
+    }
+
+    pub fn remove_assignments(
+        &mut self,
+        key: PeerKey,
+        predicate: impl Fn(&ActiveAssignment) -> bool,
+    ) -> Vec<ActiveAssignment> {
+        self.assignments.remove(
+            (&mut self.index, &mut self.network),
+            self.now,
+            key,
+            predicate,
+        )
+    }
+
+    /// Returns the version that the receiver `key` requests.
+    pub fn get_version(&self, key: PeerKey) -> &Version {
+        &self.versions[&self.index[key].version]
+    }
+
+    /// Returns the bytes of first copies that `holder` has yet to be assigned, in all versions.
+    pub fn get_first_copy_bytes(&self, holder: PeerKey) -> u64 {
+        let versions = self.active_versions.iter().map(|id| &self.versions[id]);
+        versions
+            .map(|version| version.first_copies.get_load(holder))
+            .sum()
+    }
+
+    /// Updates the rates, the job's remaining time, the round and the prices.
+    pub fn update_estimates(&mut self) {
+        let incomplete = || {
+            self.index
+                .iter()
+                .filter(|(_, request)| request.missing_cell_count > 0)
+        };
+        self.active_versions = incomplete().map(|(_, request)| request.version).collect();
+        self.active_versions.sort_unstable();
+        self.active_versions.dedup();
+        let workers: Vec<_> = incomplete()
+            .filter(|(_, request)| request.role != Role::Stage)
+            .map(|(key, request)| (key, request.shape.total_bytes, request.get_missing_bytes()))
+            .collect();
+        let (was_measured, old_round_s) = (self.network.is_measured, self.pace.round_s);
+        if !workers.is_empty() {
+            let mean_bytes =
+                workers.iter().map(|worker| worker.1).sum::<f64>() / workers.len() as f64;
+            self.network
+                .update_priors(workers.iter().map(|worker| worker.0), mean_bytes);
+        }
+        let silence_s = SILENCE_S.max(SILENCE_ROUNDS * old_round_s);
+        self.assignments.attribute_delays(
+            &mut self.network,
+            self.now,
+            &self.pace,
+            self.now - silence_s,
+        );
+        let upload_rate = self.network.update_links(self.now, &self.pace, silence_s);
+
+        let get_first_copy_s = |holder| {
+            (
+                holder,
+                self.get_first_copy_bytes(holder) as f64
+                    / self.network.get_uplink(holder).bytes_per_s,
+            )
+        };
+        let holders: Vec<_> = self
+            .peers
+            .list_holders()
+            .into_iter()
+            .map(get_first_copy_s)
+            .collect();
+        let upload_s = workers.iter().map(|worker| worker.2).sum::<f64>() / upload_rate;
+        let times = workers.iter().map(|&(key, total_bytes, missing_bytes)| {
+            let rate = self.network.get_download_rate(key);
+            DownloadTime {
+                total_s: total_bytes / rate,
+                remaining_s: missing_bytes / rate,
+            }
+        });
+        let source_s = holders
+            .iter()
+            .map(|holder| holder.1)
+            .fold(upload_s, f64::max);
+        self.pace
+            .update(&self.settings, &times.collect::<Vec<_>>(), source_s);
+        for (holder, first_copy_s) in holders {
+            let utilization = (first_copy_s / self.pace.time_left_s).min(1.0);
+            self.network.set_price(
+                holder,
+                MIN_HOLDER_PRICE + (MAX_PRICE - MIN_HOLDER_PRICE) * utilization.powi(2),
+            );
+        }
+        // A worker's pulls wait behind its responses, so relaying over a weak uplink slows its download.
+        for (key, _, missing_bytes) in workers {
+            let rate = self.network.get_download_rate(key);
+            let is_weak = self.network.get_uplink(key).bytes_per_s < rate / 4.0;
+            let is_lagging =
+                missing_bytes / rate > self.pace.mean_remaining_s.midpoint(self.pace.time_left_s);
+            self.network.set_price(
+                key,
+                if is_weak && is_lagging {
+                    MAX_PRICE
+                } else {
+                    0.0
+                },
+            );
+        }
+        if !was_measured {
+            self.assignments
+                .scale_due_times(self.now, self.pace.round_s / old_round_s);
+        }
+    }
+}
