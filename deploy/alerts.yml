@@ -7,16 +7,21 @@ groups:
         for: 1m
         annotations:
           summary: No scheduler leads, so new requests fail with status 4.
+      - alert: CepReplicaUnreachable
+        expr: min by (replica) (cep_replica_reachable) == 0
+        for: 2m
+        annotations:
+          summary: "Scheduler {{ $labels.replica }} is stopped or cut off from another one."
       - alert: CepReplicaRecovering
         expr: cep_is_recovering == 1
         for: 2m
         annotations:
           summary: "{{ $labels.instance }} cannot vote. `cep status` names the replica that it waits for."
       - alert: CepNodeDead
-        expr: cep_node_alive == 0
+        expr: max by (node, id) (cep_node_alive) == 0
         for: 5m
         annotations:
-          summary: "Node {{ $labels.node }} has no lease."
+          summary: "Node {{ $labels.node }} is silent."
       - alert: CepUnavailableBytes
         expr: cep_unavailable_bytes > 0
         for: 1m

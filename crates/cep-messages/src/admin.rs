@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{CellId, Location, NodeId, RangeSet, RequestId, VersionId};
@@ -12,13 +13,17 @@ use crate::revocation::UnixMilliseconds;
 
 /// The most requests in one page of [`AdminCall::ListRequests`].
 pub const MAX_REQUESTS_PER_PAGE: usize = 4096;
-/// The most requests in [`Overview::oldest_requests`].
+/// The most requests in each list of an [`Overview`].
 pub const MAX_OVERVIEW_REQUESTS: usize = 100;
 /// The most versions in [`Overview::versions`], and the most of them that have a map.
 pub const MAX_OVERVIEW_VERSIONS: usize = 1024;
 pub const MAX_VERSION_MAPS: usize = 8;
 /// The most slices in [`VersionStatus::map`].
 pub const MAX_MAP_SLICES: usize = 256;
+/// The most entries in [`VersionStatus::lost_ranges`].
+pub const MAX_OVERVIEW_LOST_RANGES: usize = 16;
+/// The most characters in each field of a [`WorkerOrigin`].
+pub const MAX_ORIGIN_LENGTH: usize = 64;
 /// The most ranges in [`LostCells::cells`].
 pub const MAX_LOST_RANGES_PER_PAGE: usize = 1 << 16;
 /// For this long, a new leader does not conclude that a node without a session is dead.
@@ -43,6 +48,8 @@ pub enum AdminCall {
         name: String,
         time: UnixMilliseconds,
     },
+    /// Tells the leader where the caller's own request runs.
+    SetOrigin(RequestId, WorkerOrigin),
 }
 
 /// The reply to an [`AdminCall`].
@@ -133,6 +140,9 @@ pub struct Overview {
     pub request_counts: Vec<(RequestState, u64)>,
     /// The active requests that were registered first.
     pub oldest_requests: Vec<RequestStatus>,
+    /// The requests that ended last. Only a search lists those that are complete or cancelled.
+    pub ended_requests: Vec<RequestStatus>,
+    pub total_progress: Option<TotalProgress>,
     /// The number of attached workers, including those that only relay.
     pub worker_session_count: Option<u64>,
     /// The failed proofs that receivers have reported to this leader.
@@ -156,21 +166,53 @@ impl Overview {
     }
 }
 
+/// The sum over the active requests whose workers are attached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TotalProgress {
+    pub requested_bytes: u64,
+    pub held_bytes: u64,
+    pub download_bytes_per_s: u64,
+}
+
+impl TotalProgress {
+    /// Returns the time that the missing bytes take at the current rate, unless that is zero.
+    pub fn estimate_remaining_time(&self) -> Option<Duration> {
+        let missing_bytes = self.requested_bytes.saturating_sub(self.held_bytes);
+        let seconds = missing_bytes.checked_div(self.download_bytes_per_s);
+        seconds.map(Duration::from_secs)
+    }
+}
+
+/// Where a worker runs, by its own account.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerOrigin {
+    pub host: String,
+    /// The Slurm job, as `JOB` or `ARRAY_TASK`.
+    pub job_id: Option<String>,
+}
+
 /// A registered holder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub id: NodeId,
     pub name: String,
     pub address: SocketAddr,
-    /// Whether it has a lease.
+    /// Whether it has a lease or, without the leader's knowledge, sends heartbeats.
     pub is_alive: Option<bool>,
     pub load: Option<NodeLoad>,
+    /// The bytes of the cells in which it has found damage or a missing file.
+    pub damaged_bytes: u64,
     /// Known to the leader while the node has a session.
     pub location: Option<Location>,
 }
 
 impl NodeStatus {
-    /// Returns `alive`, `dead`, or `unknown` on a follower and during [`ATTACHMENT_PERIOD`].
+    /// Returns whether the leader is known to have attached the node.
+    pub fn has_session(&self) -> bool {
+        self.location.is_some()
+    }
+
+    /// Returns `alive`, `dead`, or `unknown`, as during [`ATTACHMENT_PERIOD`].
     pub fn describe_liveness(&self) -> &'static str {
         match self.is_alive {
             Some(true) => "alive",
@@ -204,6 +246,15 @@ pub struct VersionStatus {
     pub availability: Option<Availability>,
     /// Consecutive slices of about equal size, in file order. Only the leader has maps.
     pub map: Vec<MapSlice>,
+    /// The first runs of cells without a live copy.
+    pub lost_ranges: Vec<FileRange>,
+}
+
+/// A range of offsets in one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRange {
+    pub file: String,
+    pub offsets: Range<u64>,
 }
 
 /// The bytes of a version that have few copies on live holders.
@@ -241,9 +292,18 @@ pub struct RequestStatus {
     pub progress: Option<RequestProgress>,
     /// Known while the worker of an active request has a session.
     pub location: Option<Location>,
+    /// Known to the replicas that have led while its worker was attached.
+    pub origin: Option<WorkerOrigin>,
 }
 
 impl RequestStatus {
+    /// Returns the worker's host and job, or empty strings.
+    pub fn get_host_and_job(&self) -> (&str, &str) {
+        self.origin.as_ref().map_or(("", ""), |origin| {
+            (&origin.host, origin.job_id.as_deref().unwrap_or(""))
+        })
+    }
+
     /// Returns the share of the requested bytes that the worker holds, from 0 to 100. It is
     /// unknown unless the worker has reported to this leader and is still attached.
     pub fn get_done_percent(&self) -> Option<u64> {

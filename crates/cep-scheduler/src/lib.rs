@@ -83,9 +83,9 @@ async fn serve_http(
     let Some(address) = address else {
         return Ok(());
     };
-    let get_status = move || {
+    let get_status = move |search: String| {
         let sessions = sessions.clone();
-        async move { sessions.get_status().await }
+        async move { sessions.get_status(&search).await }
     };
     let serve = async {
         let listener = cep_transport::bind_listener(address)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{Location, NodeId, RequestId, VersionId};
-use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress};
+use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress, TotalProgress};
 use cep_messages::dispatch::Holdings;
 use cep_messages::session::Subject;
 
@@ -21,6 +21,7 @@ pub struct Observation {
     pub locations: BTreeMap<Subject, Location>,
     /// The waiting requests in each of up to [`MAX_MAP_SLICES`] equal runs of a version's cells.
     pub demand: BTreeMap<VersionId, Vec<u32>>,
+    pub total_progress: TotalProgress,
     pub worker_session_count: u64,
     pub checksum_failure_count: u64,
 }
@@ -73,6 +74,22 @@ impl Leader {
             }
         }
         observation
+    }
+
+    /// Sums the progress of `requests`, each with its requested bytes, that have a session.
+    pub fn sum_progress(&self, requests: &[(RequestId, u64)]) -> TotalProgress {
+        let mut total = TotalProgress::default();
+        for &(request, requested_bytes) in requests {
+            let session = self.get_session(Subject::Request(request));
+            if let Some(progress) =
+                session.and_then(|session| self.planner.get_request_status(session.peer))
+            {
+                total.requested_bytes += requested_bytes;
+                total.held_bytes += progress.held_bytes.min(requested_bytes);
+                total.download_bytes_per_s += progress.download_bytes_per_s;
+            }
+        }
+        total
     }
 
     /// Returns the location of `subject`, if it has a session.

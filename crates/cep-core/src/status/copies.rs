@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cep_layout::{CellId, Manifest, RangeSet};
-use cep_messages::admin::{Availability, MAX_MAP_SLICES, MapSlice};
+use cep_layout::{Cell, CellId, Manifest, RangeSet};
+use cep_messages::admin::{
+    Availability, FileRange, MAX_MAP_SLICES, MAX_OVERVIEW_LOST_RANGES, MapSlice,
+};
 use cep_messages::dispatch::Holdings;
 
 /// Returns the availability of a version and, if `demand` is given, its map.
@@ -68,6 +70,39 @@ pub(super) fn find_lost_cells<'a>(
     RangeSet::from(0..manifest.cell_count().into()).subtract(&intact.collect())
 }
 
+/// Returns the bounds of the first runs of lost cells, split by file.
+pub(super) fn list_lost_ranges<'a>(
+    manifest: &Manifest,
+    holdings: impl Iterator<Item = &'a Holdings>,
+) -> Vec<FileRange> {
+    let mut ranges: Vec<FileRange> = Vec::new();
+    for cells in find_lost_cells(manifest, holdings) {
+        for part in iter_segment_parts(manifest, cells.start as CellId..cells.end as CellId) {
+            let (file, offsets) = (manifest.get_file_name(part.file), part.offsets);
+            if let Some(last) = ranges.last_mut()
+                && (last.file.as_str(), last.offsets.end) == (file, offsets.start)
+            {
+                last.offsets.end = offsets.end;
+            } else if ranges.len() < MAX_OVERVIEW_LOST_RANGES {
+                let file = file.to_owned();
+                ranges.push(FileRange { file, offsets });
+            } else {
+                return ranges;
+            }
+        }
+    }
+    ranges
+}
+
+/// Returns the bytes of the damaged cells of `holdings`. Cells that do not exist are ignored.
+pub(super) fn count_damaged_bytes(manifest: &Manifest, holdings: &Holdings) -> u64 {
+    let runs = holdings
+        .damaged_cells
+        .iter_within(0..manifest.cell_count().into());
+    runs.map(|cells| count_cell_bytes(manifest, cells.start as CellId..cells.end as CellId))
+        .sum()
+}
+
 /// Returns the announced cells without damage. Segments that do not exist are ignored.
 fn list_intact_cells(manifest: &Manifest, holdings: &Holdings) -> RangeSet {
     let get_cells = |segments: Range<u64>| {
@@ -84,13 +119,12 @@ fn list_intact_cells(manifest: &Manifest, holdings: &Holdings) -> RangeSet {
 }
 
 fn count_cell_bytes(manifest: &Manifest, cells: Range<CellId>) -> u64 {
+    let parts = iter_segment_parts(manifest, cells);
+    parts.map(|part| part.count_bytes()).sum()
+}
+
+fn iter_segment_parts(manifest: &Manifest, cells: Range<CellId>) -> impl Iterator<Item = Cell<'_>> {
     let segments =
         manifest.find_cell_segment(cells.start)..=manifest.find_cell_segment(cells.end - 1);
-    segments
-        .map(|segment| {
-            manifest
-                .get_cell_range(segment, cells.clone())
-                .count_bytes()
-        })
-        .sum()
+    segments.map(move |segment| manifest.get_cell_range(segment, cells.clone()))
 }

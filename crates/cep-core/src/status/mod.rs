@@ -4,6 +4,7 @@
 //! copies of every segment are counted: [`OverviewDraft::new`] and [`OverviewDraft::complete`].
 
 mod copies;
+mod requests;
 #[cfg(test)]
 mod tests;
 
@@ -15,31 +16,49 @@ use std::time::Duration;
 use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
-    MAX_OVERVIEW_VERSIONS, MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, RequestStatus,
-    VersionStatus,
+    MAX_OVERVIEW_VERSIONS, MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
 };
 use cep_messages::dispatch::Holdings;
 use cep_messages::session::Subject;
 
 use crate::catalog::SealedVersion;
-use crate::leader::Observation;
+use crate::leader::{Leader, Observation};
 use crate::requests::RequestRecord;
 use crate::state::ClusterState;
+pub use requests::OriginTable;
 
 /// The part of the overview that every replica knows.
 pub struct OverviewDraft {
     overview: Overview,
     /// The record of each entry of `overview.versions`.
     sealed_versions: Vec<SealedVersion>,
+    /// The ID and the requested bytes of every active request.
+    active_requests: Vec<(RequestId, u64)>,
 }
 
 impl OverviewDraft {
-    /// Copies what the overview needs from `state`.
-    pub fn new(state: &ClusterState) -> Self {
+    /// Copies what the overview needs from `state`. Its lists have only the requests that match
+    /// `search`, and then also those that are complete or cancelled.
+    pub fn new(state: &ClusterState, origins: &OriginTable, search: &str) -> Self {
+        let search = search.trim().to_lowercase();
+        let mut ended = Vec::new();
         let mut request_counts = RequestState::ALL.map(|state| (state, 0));
         for record in state.requests.iter_after(None) {
             request_counts[record.state as usize].1 += 1;
+            match record.state {
+                RequestState::Active => {}
+                RequestState::Complete | RequestState::Cancelled if search.is_empty() => {}
+                _ => ended.push(record),
+            }
         }
+        ended.sort_unstable_by_key(|record| Reverse((record.ended_at, record.peer)));
+        let list_matches = |records: Vec<&RequestRecord>| {
+            let matches = records
+                .into_iter()
+                .filter(|record| origins.is_match(record, &search));
+            let rows = matches.map(|record| origins.describe_request(record));
+            rows.take(MAX_OVERVIEW_REQUESTS).collect()
+        };
         let mut active: Vec<_> = state.requests.iter_active().collect();
         active.sort_unstable_by_key(|record| record.peer);
         let nodes = state.nodes.iter().map(|(id, record)| NodeStatus {
@@ -48,30 +67,32 @@ impl OverviewDraft {
             address: record.address,
             is_alive: None,
             load: None,
+            damaged_bytes: 0,
             location: None,
         });
         let mut nodes: Vec<_> = nodes.collect();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
         let (versions, sealed_versions) = select_versions(state, &active);
+        let get_size =
+            |record: &&RequestRecord| (record.registration.request, record.requested_bytes);
+        let active_requests = active.iter().map(get_size).collect();
         let overview = Overview {
             nodes,
             versions,
             request_counts: request_counts.to_vec(),
-            oldest_requests: active
-                .into_iter()
-                .take(MAX_OVERVIEW_REQUESTS)
-                .map(describe_request)
-                .collect(),
+            oldest_requests: list_matches(active),
+            ended_requests: list_matches(ended),
             ..Overview::default()
         };
         Self {
             overview,
             sealed_versions,
+            active_requests,
         }
     }
 
-    /// Returns the requests and the versions that the leader should observe.
-    pub fn list_subjects(&self) -> (Vec<RequestId>, Vec<VersionId>) {
+    /// Returns the function that the leader's thread runs for [`Self::complete`].
+    pub fn prepare_observation(&mut self) -> impl FnOnce(&Leader, Duration) -> Observation + use<> {
         let requests = self
             .overview
             .oldest_requests
@@ -83,7 +104,12 @@ impl OverviewDraft {
             .iter()
             .take(MAX_VERSION_MAPS)
             .map(|version| version.id);
-        (requests.collect(), versions.collect())
+        let (requests, versions): (Vec<_>, Vec<_>) = (requests.collect(), versions.collect());
+        let active_requests = std::mem::take(&mut self.active_requests);
+        move |leader, now| Observation {
+            total_progress: leader.sum_progress(&active_requests),
+            ..leader.observe(now, &requests, &versions)
+        }
     }
 
     /// Adds the leader's knowledge, if any, in time proportional to the segments of the versions.
@@ -92,6 +118,7 @@ impl OverviewDraft {
         let Self {
             mut overview,
             sealed_versions,
+            ..
         } = self;
         let Some(observation) = observation else {
             return overview;
@@ -99,12 +126,22 @@ impl OverviewDraft {
         let is_new_leader = leader_age < ATTACHMENT_PERIOD;
         overview.worker_session_count = Some(observation.worker_session_count);
         overview.checksum_failure_count = Some(observation.checksum_failure_count);
+        overview.total_progress = Some(observation.total_progress);
         let find_location = |subject| observation.locations.get(&subject).cloned();
         for node in &mut overview.nodes {
             node.location = find_location(Subject::Node(node.id));
             let holder = observation.holders.get(&node.id);
             node.is_alive = (holder.is_some() || !is_new_leader).then_some(holder.is_some());
             node.load = holder.and_then(|holder| holder.load);
+            let all_holdings = holder
+                .into_iter()
+                .flat_map(|holder| holder.holdings.values());
+            for holdings in all_holdings.filter(|holdings| !holdings.damaged_cells.is_empty()) {
+                let mut versions = sealed_versions.iter();
+                if let Some(sealed) = versions.find(|sealed| sealed.info.id == holdings.version) {
+                    node.damaged_bytes += copies::count_damaged_bytes(&sealed.manifest, holdings);
+                }
+            }
         }
         for request in &mut overview.oldest_requests {
             request.progress = observation.progress.get(&request.id).copied();
@@ -118,6 +155,10 @@ impl OverviewDraft {
             let demand = observation.demand.get(&version.id).map(Vec::as_slice);
             let (availability, map) = copies::count_copies(&sealed.manifest, holdings, demand);
             (version.availability, version.map) = (Some(availability), map);
+            if availability.unavailable_bytes > 0 {
+                let holdings = iter_holdings(&observation, version.id);
+                version.lost_ranges = copies::list_lost_ranges(&sealed.manifest, holdings);
+            }
         }
         overview
     }
@@ -159,21 +200,6 @@ fn iter_unannounced(
     })
 }
 
-/// Returns the row of `record`, without progress.
-pub fn describe_request(record: &RequestRecord) -> RequestStatus {
-    RequestStatus {
-        id: record.registration.request,
-        owner: record.owner.clone(),
-        version: record.version_name.clone(),
-        state: record.state,
-        requested_bytes: record.requested_bytes,
-        registered_at: record.registered_at,
-        ended_at: record.ended_at,
-        progress: None,
-        location: None,
-    }
-}
-
 /// Returns the versions with the most active requests first, and then the newest.
 fn select_versions(
     state: &ClusterState,
@@ -200,6 +226,7 @@ fn select_versions(
                 active_request_count,
                 availability: None,
                 map: Vec::new(),
+                lost_ranges: Vec::new(),
             };
             (status, sealed.clone())
         })

@@ -17,7 +17,8 @@ fn create_overview_at(live_holdings: Vec<(u64, Holdings)>, leader_age: Duration)
     fixture.register_node(1, 1);
     fixture.register_node(2, 1);
     let observation = create_observation(live_holdings);
-    OverviewDraft::new(&fixture.state).complete(Some(observation), leader_age)
+    OverviewDraft::new(&fixture.state, &OriginTable::default(), "")
+        .complete(Some(observation), leader_age)
 }
 
 fn create_observation(live_holdings: Vec<(u64, Holdings)>) -> Observation {
@@ -49,6 +50,12 @@ fn dead_node_makes_its_only_copies_unavailable() {
         unavailable_bytes: SEGMENT_BYTES,
     };
     assert_eq!(version.availability, Some(expected));
+    let lost_offsets: Vec<_> = version
+        .lost_ranges
+        .iter()
+        .map(|range| (range.offsets.start, range.offsets.end))
+        .collect();
+    assert_eq!(lost_offsets, [(0, SEGMENT_BYTES)]);
     assert_eq!(
         version
             .map
@@ -99,7 +106,8 @@ fn follower_lists_requests_in_order_of_registration_without_liveness() {
         fixture.register(request, 1).unwrap();
     }
     fixture.cancel(None, 8).unwrap();
-    let overview = OverviewDraft::new(&fixture.state).complete(None, Duration::ZERO);
+    let overview = OverviewDraft::new(&fixture.state, &OriginTable::default(), "")
+        .complete(None, Duration::ZERO);
     let requests: Vec<_> = overview
         .oldest_requests
         .iter()
@@ -114,6 +122,30 @@ fn follower_lists_requests_in_order_of_registration_without_liveness() {
         ),
         (None, None)
     );
+}
+
+#[test]
+fn search_finds_requests_beyond_the_first_page_and_only_an_owner_sets_an_origin() {
+    let (mut fixture, mut origins) = (StateFixture::new(), OriginTable::default());
+    for request in 1..=300 {
+        fixture.register(request, 1).unwrap();
+    }
+    fixture.cancel(None, 300).unwrap();
+    let requests = &fixture.state.requests;
+    let owner = &requests.get(RequestId(1)).unwrap().owner;
+    let origin = cep_messages::admin::WorkerOrigin {
+        host: "Rack7".to_owned(),
+        job_id: None,
+    };
+    for (caller, request) in [(owner.as_str(), 250), (owner, 300), ("other", 260)] {
+        origins.insert(requests, caller, RequestId(request), &origin);
+    }
+
+    let overview = OverviewDraft::new(&fixture.state, &origins, " rACK ").overview;
+
+    let lists = [overview.oldest_requests, overview.ended_requests];
+    let ids = lists.map(|rows| rows.iter().map(|row| row.id.0).collect::<Vec<_>>());
+    assert_eq!(ids, [[250], [300]]);
 }
 
 #[test]

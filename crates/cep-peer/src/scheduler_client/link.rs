@@ -23,6 +23,8 @@ use tokio::time::{Instant, timeout};
 const MAX_QUEUED_MESSAGES: usize = 4096;
 /// The ID of every `Register` and `Reattach`, whose replies are ordered with the notices.
 pub(super) const ATTACH_CALL_ID: CallId = 0;
+/// The ID of a call whose reply is dropped.
+pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
 
 type CallResult = Result<Reply, CallError>;
 

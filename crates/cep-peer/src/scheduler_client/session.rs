@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::PeerId;
+use cep_messages::admin::{AdminCall, WorkerOrigin};
 use cep_messages::dispatch::{StageCommand, WorkerCommand};
 use cep_messages::session::{
     Call, CallError, CloseReason, InstanceId, Notice, Outcome, Registration, Reply, Report,
@@ -13,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
 use super::discovery::LeaderLink;
-use super::link::{ATTACH_CALL_ID, SessionInput};
+use super::link::{ATTACH_CALL_ID, SessionInput, UNAWAITED_CALL_ID};
 use super::{MIN_RETRY_DELAY, SchedulerClient, check_call_size, describe_wrong_reply};
 use crate::Error;
 
@@ -143,6 +144,21 @@ async fn commit_outcome(
             .await?;
     }
     Ok(())
+}
+
+/// Returns this host's name, and the job as `squeue` spells it.
+fn get_origin() -> WorkerOrigin {
+    let read_variable = |name| std::env::var(name).ok();
+    let task = read_variable("SLURM_ARRAY_JOB_ID").zip(read_variable("SLURM_ARRAY_TASK_ID"));
+    WorkerOrigin {
+        host: rustix::system::uname()
+            .nodename()
+            .to_string_lossy()
+            .into_owned(),
+        job_id: task
+            .map(|(job, task)| format!("{job}_{task}"))
+            .or_else(|| read_variable("SLURM_JOB_ID")),
+    }
 }
 
 struct SessionTask {
@@ -275,6 +291,12 @@ impl SessionTask {
                 self.subject,
                 incarnation,
             ));
+        }
+        if let Subject::Request(request) = self.subject {
+            leader.link.send(ToScheduler::Call {
+                id: UNAWAITED_CALL_ID,
+                call: Call::Admin(AdminCall::SetOrigin(request, get_origin())),
+            });
         }
         self.emit(SessionEvent::Attached { peer });
         Ok(())

@@ -102,6 +102,16 @@ fn add_replica_metrics(metrics: &mut Metrics, replica: &ReplicaStatus) {
     ] {
         metrics.add_scalar::<Gauge>(name, help, value);
     }
+    metrics.add_family::<Gauge>(
+        "replica_reachable",
+        "Whether another replica has answered this one's latest ping",
+        replica.peers.iter().map(|peer| {
+            (
+                vec![("replica", peer.name.clone())],
+                Some(peer.is_reachable.into()),
+            )
+        }),
+    );
 }
 
 fn add_node_metrics(metrics: &mut Metrics, nodes: &[NodeStatus]) {
@@ -113,7 +123,7 @@ fn add_node_metrics(metrics: &mut Metrics, nodes: &[NodeStatus]) {
     };
     metrics.add_family::<Gauge>(
         "node_alive",
-        "Whether the node has a lease",
+        "Whether the node is alive, as this replica sees it",
         sample(|node| node.is_alive.map(u64::from)),
     );
     metrics.add_family::<Gauge>(

@@ -5,6 +5,8 @@
 mod connections;
 mod metrics;
 mod page;
+mod page_requests;
+mod page_versions;
 #[cfg(test)]
 mod tests;
 
@@ -12,7 +14,7 @@ use std::io;
 use std::net::IpAddr;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
@@ -24,14 +26,23 @@ use tokio::net::TcpListener;
 
 use self::connections::RecentConnections;
 
-/// The page needs no script and no other resource, so the browser is told to load none.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
+/// The page loads only its own script, which fetches the page again.
+const CONTENT_SECURITY_POLICY: &str =
+    "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'";
+const SCRIPT: &str = include_str!("refresh.js");
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Serves `/`, `/metrics` and `/ready` on `listener`, each from a fresh result of `get_status`.
+#[derive(serde::Deserialize)]
+struct Parameters {
+    #[serde(default)]
+    search: String,
+}
+
+/// Serves `/`, `/metrics` and `/ready` on `listener`, each from a fresh result of `get_status` for
+/// the parameter `search`.
 pub async fn serve<F>(
     listener: TcpListener,
-    get_status: impl Fn() -> F + Clone + Send + Sync + 'static,
+    get_status: impl Fn(String) -> F + Clone + Send + Sync + 'static,
 ) -> io::Result<()>
 where
     F: Future<Output = SchedulerStatus> + Send + 'static,
@@ -40,10 +51,14 @@ where
     tracing::info!("status page at http://{address}/");
     let route = |render: fn(&SchedulerStatus) -> Response| {
         let get_status = get_status.clone();
-        get(move || async move { render(&get_status().await) })
+        get(move |Query(Parameters { search })| async move { render(&get_status(search).await) })
     };
     let router = Router::new()
         .route("/", route(respond_with_page))
+        .route(
+            "/refresh.js",
+            get(([(header::CONTENT_TYPE, "text/javascript")], SCRIPT)),
+        )
         .route("/metrics", route(respond_with_metrics))
         .route("/ready", route(respond_with_readiness))
         .layer(middleware::from_fn_with_state(address.ip(), check_host));

@@ -2,7 +2,7 @@
 
 use cep_layout::{NodeId, VersionId};
 use cep_messages::admin::{
-    Availability, MapSlice, NodeStatus, Overview, ReplicaStatus, VersionStatus,
+    Availability, FileRange, MapSlice, NodeStatus, Overview, ReplicaStatus, VersionStatus,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -20,6 +20,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
         address: "127.0.0.1:7100".parse().unwrap(),
         is_alive: is_leader.then_some(false),
         load: None,
+        damaged_bytes: 0,
     };
     let version = VersionStatus {
         id: VersionId(2),
@@ -30,6 +31,10 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
             single_copy_bytes: 5,
             unavailable_bytes: 7,
         }),
+        lost_ranges: vec![FileRange {
+            file: MARKUP_NAME.to_owned(),
+            offsets: 3..10,
+        }],
         map: vec![MapSlice {
             file: MARKUP_NAME.to_owned(),
             byte_count: 900,
@@ -61,7 +66,7 @@ async fn send_request(state: ReplicaState, request_line: &str, host: &str) -> St
     let mut stream = TcpStream::connect(listener.local_addr().unwrap())
         .await
         .unwrap();
-    tokio::spawn(serve(listener, move || async move { build_status(state) }));
+    tokio::spawn(serve(listener, move |_| async move { build_status(state) }));
     let request = format!("{request_line} HTTP/1.0\r\nHost: {host}\r\n\r\n");
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut response = String::new();
@@ -75,27 +80,22 @@ async fn page_escapes_names() {
     assert!(!response.contains("<b>"), "{response}");
     assert_eq!(
         response.matches("&quot;&gt;&lt;b&gt;").count(),
-        3,
+        4,
         "{response}"
     );
 }
 
 #[test]
-fn page_lists_only_the_files_without_a_copy() {
+fn leader_without_an_observation_says_that_its_planner_is_late() {
     let mut status = build_status(ReplicaState::Leader);
-    let slices = [("a", 1), ("<b>", 0), ("<b>", 0), ("c", 2)];
-    let slices = slices.map(|(file, live_replica_count)| MapSlice {
-        file: file.to_owned(),
-        byte_count: 1,
-        live_replica_count,
-        waiting_request_count: 0,
-    });
-    status.overview.versions[0].map = slices.into();
-
-    let page = page::render_page(&status).into_string();
-
-    let expected = "include:</span> <code>&lt;b&gt;</code></p>";
-    assert!(page.contains(expected), "{page}");
+    let has_banner = |status: &_| {
+        page::render_page(status)
+            .into_string()
+            .contains("not answered in time")
+    };
+    assert!(has_banner(&status));
+    status.overview.total_progress = Some(Default::default());
+    assert!(!has_banner(&status));
 }
 
 #[tokio::test]
@@ -149,7 +149,7 @@ async fn other_methods_and_foreign_host_names_are_refused() {
 async fn oldest_idle_connection_is_closed_at_the_limit() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve(listener, || async {
+    tokio::spawn(serve(listener, |_| async {
         build_status(ReplicaState::Leader)
     }));
     let mut streams = Vec::new();

@@ -1,13 +1,16 @@
 //! The operator's calls.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cep_core::status::{OverviewDraft, describe_request, list_lost_cells};
+use cep_core::heartbeats::LEASE_TIMEOUT;
+use cep_core::status::{OverviewDraft, list_lost_cells};
 use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
-    AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, RequestState, RequestStatus,
-    SchedulerStatus,
+    AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, NodeStatus, RequestState,
+    RequestStatus, SchedulerStatus,
 };
+use cep_messages::liveness::LivenessQuery;
 use cep_messages::log::{Command, RequestCommand};
 use cep_messages::session::{CallError, Subject};
 use cep_transport::{Identity, Role};
@@ -19,25 +22,45 @@ use super::{Sessions, propose_request_command};
 const OBSERVATION_TIMEOUT: Duration = Duration::from_millis(600);
 
 impl Sessions {
-    /// Returns this replica's status. It needs no quorum.
-    pub async fn get_status(&self) -> SchedulerStatus {
+    /// Returns this replica's status, with the requests that match `search`. It needs no quorum.
+    pub async fn get_status(&self, search: &str) -> SchedulerStatus {
         let _guard = self.0.status_lock.lock().await;
-        let draft = self.0.raft.read(OverviewDraft::new);
-        let (requests, versions) = draft.list_subjects();
+        let create_draft = |state: &_| OverviewDraft::new(state, &self.0.origins.lock(), search);
+        let mut draft = self.0.raft.read(create_draft);
         let leader_age = self.0.raft.get_role_duration();
-        let observe = self
-            .0
-            .leader
-            .inspect(move |leader, now| leader.observe(now, &requests, &versions));
+        let observe = draft.prepare_observation();
+        let observe = self.0.leader.inspect(|leader, now| observe(leader, now));
         let observation = tokio::time::timeout(OBSERVATION_TIMEOUT, observe)
             .await
             .ok()
             .flatten();
         let overview =
             tokio::task::spawn_blocking(move || draft.complete(observation, leader_age)).await;
-        SchedulerStatus {
-            replica: self.0.raft.get_status(),
-            overview: overview.unwrap_or_default(),
+        let (replica, mut overview) = (self.0.raft.get_status(), overview.unwrap_or_default());
+        // Without a leader, this replica may be the one that is cut off.
+        if overview.total_progress.is_none() && replica.leader.is_some() {
+            self.add_heartbeat_liveness(&mut overview.nodes);
+        }
+        SchedulerStatus { replica, overview }
+    }
+
+    /// Judges `nodes` by the heartbeats that this replica receives.
+    fn add_heartbeat_liveness(&self, nodes: &mut [NodeStatus]) {
+        let query = LivenessQuery {
+            sent_at: Duration::ZERO,
+            watched_nodes: nodes.iter().map(|node| node.id).collect(),
+            failed_nodes: Vec::new(),
+        };
+        let Ok(reply) = self.0.liveness.answer_query(query, &mut Vec::new()) else {
+            return;
+        };
+        let late_nodes: BTreeMap<_, _> = reply.late_nodes.into_iter().collect();
+        for node in nodes {
+            let is_alive = late_nodes
+                .get(&node.id)
+                .is_none_or(|ages| ages.is_some_and(|ages| ages.received < LEASE_TIMEOUT));
+            let is_known = is_alive || reply.healthy_duration >= LEASE_TIMEOUT;
+            node.is_alive = is_known.then_some(is_alive);
         }
     }
 
@@ -48,7 +71,7 @@ impl Sessions {
     ) -> Result<AdminReply, CallError> {
         let is_operator = matches!(identity.role, Role::Publisher | Role::Scheduler);
         match call {
-            AdminCall::GetStatus => Ok(AdminReply::Status(Box::new(self.get_status().await))),
+            AdminCall::GetStatus => Ok(AdminReply::Status(Box::new(self.get_status("").await))),
             AdminCall::ListRequests { after } => {
                 self.list_requests(after).await.map(AdminReply::Requests)
             }
@@ -64,6 +87,15 @@ impl Sessions {
             }
             AdminCall::RevokeCredentials { name, time } => {
                 self.revoke_credentials(identity, name, time).await?;
+                Ok(AdminReply::Done)
+            }
+            AdminCall::SetOrigin(request, origin) => {
+                self.0.raft.read(|state| {
+                    self.0
+                        .origins
+                        .lock()
+                        .insert(&state.requests, &identity.name, request, &origin);
+                });
                 Ok(AdminReply::Done)
             }
             AdminCall::ForgetNode(node) if is_operator => {
@@ -125,11 +157,12 @@ impl Sessions {
     ) -> Result<Vec<RequestStatus>, CallError> {
         self.0.raft.wait_for_read_barrier().await?;
         let mut page: Vec<_> = self.0.raft.read(|state| {
+            let origins = self.0.origins.lock();
             state
                 .requests
                 .iter_after(after)
                 .take(MAX_REQUESTS_PER_PAGE)
-                .map(describe_request)
+                .map(|record| origins.describe_request(record))
                 .collect()
         });
         let page = self.0.leader.inspect(move |leader, now| {

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use cep_core::leader::ConnectionId;
+use cep_core::status::OriginTable;
 use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_transport::{Connection, Endpoint};
 
@@ -38,6 +39,7 @@ struct Shared {
     leader: LeaderHandle,
     liveness: Arc<Liveness>,
     next_connection_id: AtomicU64,
+    origins: parking_lot::Mutex<OriginTable>,
     /// One status is computed at a time.
     status_lock: tokio::sync::Mutex<()>,
 }
@@ -56,6 +58,7 @@ impl Sessions {
             raft,
             endpoint,
             next_connection_id: AtomicU64::new(0),
+            origins: parking_lot::Mutex::default(),
             status_lock: tokio::sync::Mutex::new(()),
         })))
     }

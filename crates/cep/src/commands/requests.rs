@@ -36,6 +36,8 @@ pub fn convert_to_json(request: &RequestStatus) -> Value {
         "registered_at": request.registered_at,
         "ended_at": request.ended_at,
         "location": request.location,
+        "host": request.origin.as_ref().map(|origin| &origin.host),
+        "job_id": request.origin.as_ref().map(|origin| &origin.job_id),
         "held_bytes": request.progress.map(|progress| progress.held_bytes),
         "bytes_per_second": request.progress.map(|progress| progress.download_bytes_per_s),
         "bottleneck": request.progress.map(|progress| progress.bottleneck.to_string()),
@@ -54,15 +56,20 @@ pub fn format_requests(requests: &[RequestStatus]) -> String {
                 }
                 None => progress.bottleneck.to_string(),
             });
+        let (host, job_id) = request.get_host_and_job();
         [
             request.id.to_string(),
             request.owner.clone(),
+            host.to_owned(),
+            job_id.to_owned(),
             request.version.clone(),
             format_bytes(request.requested_bytes),
             request.state.to_string(),
             progress.unwrap_or_default(),
         ]
     };
-    let header = ["REQUEST", "OWNER", "VERSION", "SIZE", "STATE", "PROGRESS"];
+    let header = [
+        "REQUEST", "OWNER", "HOST", "JOB", "VERSION", "SIZE", "STATE", "PROGRESS",
+    ];
     format_table(header, requests.iter().map(convert_to_row))
 }

@@ -55,6 +55,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "location": node.location,
             "is_alive": node.is_alive,
             "load": node.load,
+            "damaged_bytes": node.damaged_bytes,
         })
     });
     let versions = overview.versions.iter().map(|version| {
@@ -64,6 +65,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "active_request_count": version.active_request_count,
             "single_copy_bytes": version.availability.map(|bytes| bytes.single_copy_bytes),
             "unavailable_bytes": version.availability.map(|bytes| bytes.unavailable_bytes),
+            "lost_ranges": version.lost_ranges,
         })
     });
     let request_counts = overview
@@ -76,6 +78,8 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
         "nodes": Value::from_iter(nodes),
         "versions": Value::from_iter(versions),
         "request_counts": Value::from_iter(request_counts),
+        "total_progress": overview.total_progress,
+        "ended_requests": Value::from_iter(overview.ended_requests.iter().map(requests::convert_to_json)),
         "oldest_requests": Value::from_iter(overview.oldest_requests.iter().map(requests::convert_to_json)),
     })
 }

@@ -37,7 +37,7 @@ pub async fn find_unready_reason(topology: &Topology, config: &Config) -> Option
         let has_lease = overview
             .nodes
             .iter()
-            .any(|node| node.address == member.address && node.is_alive == Some(true));
+            .any(|node| node.address == member.address && node.has_session());
         // The lease may be that of a killed predecessor, so the port must be open too.
         if !has_lease
             || tokio::net::TcpStream::connect(member.address)

@@ -22,3 +22,4 @@ mod scheduler_recovery;
 mod selections;
 mod sessions;
 mod source_changes;
+mod status_page;

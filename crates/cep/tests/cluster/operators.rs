@@ -1,12 +1,8 @@
 //! Status, cancellation, removal, credentials, and the HTTP interface.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
-use std::process::Command;
-
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, Invocation, Worker, generate_bytes, wait_for, wait_until};
+use crate::harness::{Cluster, Worker, fetch_page, generate_bytes, wait_for};
 
 const FILE_BYTES: usize = 20_000_000;
 
@@ -18,30 +14,11 @@ fn start_endless_worker(cluster: &Cluster, options: &str) -> (Worker, String) {
     (worker, request_id)
 }
 
-/// Returns the address of the HTTP interface of the leader.
-fn find_http_address(cluster: &Cluster) -> String {
-    let prefix = format!("Status page of {}: http://", cluster.find_leader());
-    let output = cluster.cep("cluster up cluster").expect_success().stdout;
-    let url = output
-        .lines()
-        .find_map(|line| line.strip_prefix(&prefix))
-        .unwrap();
-    url.trim_end_matches('/').to_owned()
-}
-
-fn fetch_page(address: &str, path: &str) -> String {
-    let mut stream = TcpStream::connect(address).unwrap();
-    write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    response
-}
-
 #[test]
 fn status_and_metrics_report_dead_nodes_endangered_bytes_and_slow_requests() {
     let content = generate_bytes(1, FILE_BYTES);
     let cluster = Cluster::start_with_parts(&content, &[0..FILE_BYTES - 7, 1_000..FILE_BYTES]);
-    let address = find_http_address(&cluster);
+    let address = cluster.find_http_address(&cluster.find_leader());
     assert!(fetch_page(&address, "/ready").ends_with("ready\n"));
     assert_eq!(
         cluster.get_status()["versions"][0]["single_copy_bytes"],
@@ -149,73 +126,6 @@ fn removal_of_a_version_ends_its_requests_and_keeps_the_published_files() {
         .cep("get ocean@v1 --output other")
         .expect_failure(2, &["ocean@v1"]);
     assert!(cluster.get_path("parts/0/ocean@v1/a.0").exists());
-}
-
-/// Returns the document that headless Chromium builds from `url`, or `None` without Chromium.
-fn load_in_browser(cluster: &Cluster, url: &str) -> Option<String> {
-    let program = std::env::var_os("CHROMIUM").unwrap_or_else(|| "chromium".into());
-    Command::new(&program).arg("--version").output().ok()?;
-    let mut command = Command::new(program);
-    command.args([
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-    ]);
-    command.args([
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-    ]);
-    // Chromium refuses to use its sandbox as root.
-    command.args(
-        rustix::process::geteuid()
-            .is_root()
-            .then_some("--no-sandbox"),
-    );
-    command.arg(format!(
-        "--user-data-dir={}",
-        cluster.get_path("browser").display()
-    ));
-    command.args(["--dump-dom", url]);
-    Some(Invocation::new(command).expect_success().stdout)
-}
-
-#[test]
-fn browser_shows_the_map_nodes_and_requests_with_names_as_text() {
-    let content = generate_bytes(4, FILE_BYTES);
-    let cluster = Cluster::start(2);
-    for (node_index, part) in [0..FILE_BYTES, 0..FILE_BYTES / 2].into_iter().enumerate() {
-        cluster.publish_part("ocean@v1", "\"><marquee>", node_index, &content, part);
-    }
-    cluster.cep("seal ocean@v1").expect_success();
-    let (_worker, request_id) = start_endless_worker(&cluster, "--output output");
-    let address = find_http_address(&cluster);
-    wait_until("demand on the map", || {
-        fetch_page(&address, "/").contains("(peak 1)")
-    });
-
-    let Some(document) = load_in_browser(&cluster, &format!("http://{address}/")) else {
-        eprintln!("skipped: chromium is not installed");
-        return;
-    };
-
-    let expected = [
-        r#"class="replicas one""#,
-        r#"class="replicas two""#,
-        "<td>node-1</td>",
-        &request_id,
-    ];
-    for fragment in expected {
-        assert!(
-            document.contains(fragment),
-            "{fragment} is not in {document}"
-        );
-    }
-    assert!(
-        document.contains("marquee") && !document.contains("</marquee>"),
-        "{document}"
-    );
 }
 
 #[test]

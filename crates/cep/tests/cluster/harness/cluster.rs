@@ -130,6 +130,14 @@ impl Cluster {
         })
     }
 
+    /// Returns the address of the HTTP interface of the scheduler `name`. Starts missing processes.
+    pub fn find_http_address(&self, name: &str) -> String {
+        let prefix = format!("Status page of {name}: http://");
+        let output = self.cep("cluster up cluster").expect_success().stdout;
+        let url = output.lines().find_map(|line| line.strip_prefix(&prefix));
+        url.unwrap().trim_end_matches('/').to_owned()
+    }
+
     /// Returns the PID of the process `name`, for example `node-0`.
     pub fn get_pid(&self, name: &str) -> Pid {
         let text = fs::read_to_string(self.get_path(format!("cluster/{name}/pid"))).unwrap();

@@ -1,5 +1,6 @@
 //! Starts clusters and commands, and generates data.
 
+mod browser;
 mod cluster;
 mod command;
 mod host;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
+pub use self::browser::{Browser, fetch_page};
 pub use self::cluster::Cluster;
 pub use self::command::{Invocation, Outcome, build_invocation};
 pub use self::host::Host;

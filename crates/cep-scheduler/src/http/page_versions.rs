@@ -1,0 +1,101 @@
+//! The status page's maps of replicas and demand.
+
+use cep_messages::admin::{FileRange, MAX_OVERVIEW_LOST_RANGES, MapSlice, VersionStatus};
+use indicatif::DecimalBytes;
+use maud::{Markup, html};
+
+use super::page::get_percent;
+
+const MAX_FILE_LABELS: usize = 16;
+/// The CSS class and the legend of a slice, indexed by its number of live replicas.
+const REPLICA_LEVELS: [(&str, &str); 4] = [
+    ("none", "no copy"),
+    ("one", "1 copy"),
+    ("two", "2 copies"),
+    ("many", "3 or more"),
+];
+
+pub(super) fn render_version(version: &VersionStatus) -> Markup {
+    html! {
+        h3 {
+            (version.name) " "
+            span.note {
+                (DecimalBytes(version.byte_count)) ", " (version.active_request_count) " active requests"
+                @if let Some(bytes) = version.availability {
+                    ", " (DecimalBytes(bytes.single_copy_bytes)) " with one copy, "
+                    span.alert[bytes.unavailable_bytes > 0] {
+                        (DecimalBytes(bytes.unavailable_bytes)) " with none"
+                    }
+                }
+            }
+        }
+        @if !version.map.is_empty() { (render_map(&version.map)) }
+        (render_lost_ranges(&version.lost_ranges))
+    }
+}
+
+/// Draws one column per slice: its demand as a bar, above its replica count as a color.
+fn render_map(slices: &[MapSlice]) -> Markup {
+    let peak_demand = slices
+        .iter()
+        .map(|slice| slice.waiting_request_count)
+        .max()
+        .unwrap_or(0);
+    let get_class = |slice: &MapSlice| {
+        REPLICA_LEVELS[(slice.live_replica_count as usize).min(REPLICA_LEVELS.len() - 1)].0
+    };
+    html! {
+        div.map role="img" aria-label="Demand and replicas in file order" {
+            @for slice in slices {
+                div.slice style={ "flex-grow:" (slice.byte_count) } title={
+                    (slice.file) ": " (slice.live_replica_count) " live copies, "
+                    (slice.waiting_request_count) " waiting requests"
+                } {
+                    div.demand style={
+                        "height:" (get_percent(slice.waiting_request_count.into(), peak_demand.into()) * 0.7) "%"
+                    } {}
+                    div class={ "replicas " (get_class(slice)) } {}
+                }
+            }
+        }
+        (render_file_labels(slices))
+        p.legend {
+            span.swatch.demand {} "waiting requests (peak " (peak_demand) ")"
+            @for (class, text) in REPLICA_LEVELS { span class={ "swatch " (class) } {} (text) }
+        }
+    }
+}
+
+/// Names the files below their columns, if there are few enough to be readable.
+fn render_file_labels(slices: &[MapSlice]) -> Markup {
+    let files: Vec<_> = slices
+        .chunk_by(|left, right| left.file == right.file)
+        .collect();
+    html! {
+        @if files.len() <= MAX_FILE_LABELS {
+            div.files {
+                @for file in files {
+                    span style={ "flex-grow:" (file.iter().map(|slice| slice.byte_count).sum::<u64>()) } {
+                        (file[0].file)
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_lost_ranges(ranges: &[FileRange]) -> Markup {
+    html! {
+        @if !ranges.is_empty() {
+            p.lost {
+                span.alert { "No live copy:" }
+                @for FileRange { file, offsets } in ranges {
+                    " " code { (file) } " bytes " (offsets.start) "–" (offsets.end) ";"
+                }
+                @if ranges.len() == MAX_OVERVIEW_LOST_RANGES {
+                    " " code { "cep get --dry-run" } " lists all."
+                }
+            }
+        }
+    }
+}
