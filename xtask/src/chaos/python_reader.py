@@ -1,7 +1,7 @@
 """Serves the chaos checker's reads with one long-lived client, whose caches outlive the faults.
 
 Each line of standard input is a request. Its answer has the form of the last line of
-`cep get --json`, and logged stalls precede it. The argument is the path of the configuration.
+`cep get --json`, and logged warnings precede it. The argument is the path of the configuration.
 """
 
 import json
@@ -16,14 +16,16 @@ import cep
 from cep.filesystem import CepFileSystem
 
 
-class StallPrinter(logging.Handler):
-    """Prints each logged stall as a `stalled` event."""
+class WarningPrinter(logging.Handler):
+    """Prints each logged stall or report as an event."""
 
     def emit(self, record: logging.LogRecord) -> None:
         message = record.getMessage()
         print(message, file=sys.stderr)
         if "stalled" in message:
             print(json.dumps({"event": "stalled", "reason": message, "nodes": []}), flush=True)
+        elif "unavailable" in message:
+            print(json.dumps({"event": "logged_report"}), flush=True)
 
 
 def write_output(client: cep.Client, filesystem: CepFileSystem, request: dict[str, Any]) -> None:
@@ -68,7 +70,7 @@ def answer_request(
 
 
 def main() -> None:
-    logging.getLogger("cep").addHandler(StallPrinter())
+    logging.getLogger("cep").addHandler(WarningPrinter())
     client, filesystem = cep.Client(sys.argv[1]), CepFileSystem(config=sys.argv[1])
     for line in sys.stdin:
         print(json.dumps(answer_request(client, filesystem, json.loads(line))), flush=True)

@@ -56,16 +56,20 @@ impl StallCheck<'_> {
         let sources = std::cell::LazyCell::new(|| Sources::new(self.history, self.request));
         let mut excluded = faults.list_pauses(&request.host);
         if self.attempt.client != Client::CommandLine {
-            // A call of the Python package does not show its progress, or that it waits.
+            // A call of the Python package does not show its progress.
             let losses = sources.by_holder.values().flat_map(|source| &source.losses);
-            let is_excused =
-                |loss: &&Loss| loss.severity <= Severity::Overload || request.waits_for_holders;
+            let is_excused = |loss: &&Loss| loss.severity <= Severity::Overload;
             excluded.extend(losses.filter(is_excused).map(|loss| loss.interval.clone()));
         }
         let (mut durable_bytes, mut open_report) = (0, Ranges::new());
         for (time_s, line) in &self.attempt.lines {
-            if line.event.as_deref() == Some("unavailable") {
-                open_report = self.history.locate_entries(request, &line.unavailable);
+            match line.event.as_deref() {
+                Some("unavailable") => {
+                    open_report = self.history.locate_entries(request, &line.unavailable)
+                }
+                // Python's log does not list the ranges.
+                Some("logged_report") => open_report = self.request.requested.clone(),
+                _ => {}
             }
             if line.durable_bytes > Some(durable_bytes)
                 || !matches!(line.event.as_deref(), Some("progress" | "stalled"))

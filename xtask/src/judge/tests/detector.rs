@@ -265,3 +265,19 @@ fn rerun_of_an_acknowledged_request_needs_no_quorum() {
         .add_fault(2.5, 2.5, "r", json!("state_damaged"))
         .assert_violations(&[]);
 }
+
+#[test]
+fn waiting_python_read_must_log_its_report() {
+    let mut scenario = Scenario::new();
+    scenario
+        .set_request_flag("waits_for_holders")
+        .add_fault(0.0, 59.0, "h1", json!("down"))
+        .start_python_read(1.0)
+        .add_stalled_event(26.0)
+        .add_stalled_event(46.0)
+        .complete(60.0)
+        .assert_violations(&[BoundedSilence]);
+    scenario
+        .add_line(21.0, json!({"event": "logged_report"}))
+        .assert_violations(&[]);
+}
