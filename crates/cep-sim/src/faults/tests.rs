@@ -4,6 +4,8 @@ use super::*;
 
 /// The seeds of every test run. `cargo xtask sim` runs more.
 const SEEDS: std::ops::Range<u64> = 0..300;
+/// The seeds of each overload scenario.
+const OVERLOAD_SEEDS: std::ops::Range<u64> = 0..8;
 
 fn run_seed(seed: u64, bug: Option<InjectedBug>) -> Result<Counts, Violation> {
     run_simulation(Options {
@@ -47,6 +49,25 @@ fn fixed_seeds_keep_every_promise_and_reach_every_mechanism() {
             reached.contains(&counter),
             "no seed in {SEEDS:?} reaches {counter:?}"
         );
+    }
+}
+
+#[test]
+fn every_request_completes_under_overload() {
+    for (name, overload) in Overload::ALL {
+        for seed in OVERLOAD_SEEDS {
+            let options = Options {
+                seed,
+                overload: Some(overload),
+                ..Options::default()
+            };
+            let counts =
+                run_simulation(options).unwrap_or_else(|violation| panic!("{name}: {violation}"));
+            assert!(
+                counts[&Counter::Completions] >= 32,
+                "{name}, seed {seed}: {counts:?}"
+            );
+        }
     }
 }
 
