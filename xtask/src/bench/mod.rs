@@ -4,6 +4,7 @@ mod cluster;
 mod metadata;
 mod overload;
 mod publish;
+mod requests;
 mod roofline;
 mod schedule;
 mod serve;
@@ -20,6 +21,8 @@ pub enum Benchmark {
     Serve,
     /// Time the attachment of thousands of sessions, and their move to a new leader.
     Sessions(sessions::Arguments),
+    /// Offer short scheduled requests at a fixed rate, and measure their latency.
+    Requests(requests::Arguments),
     /// Measure the CPU cost of each stage of the receive path.
     Roofline(roofline::Arguments),
     /// Run the planner on testbed workloads in a model of link rates.
@@ -35,6 +38,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
         Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
+        Benchmark::Requests(arguments) => requests::run_benchmark(&arguments),
         Benchmark::Overload(arguments) => overload::run_benchmark(&arguments),
         Benchmark::Serve => serve::run_benchmark(),
         Benchmark::Roofline(arguments) => roofline::run_benchmark(&arguments),

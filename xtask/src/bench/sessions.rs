@@ -164,7 +164,7 @@ async fn measure_idle_cost(cluster: &Cluster, leader: &str, session_count: usize
     Ok(())
 }
 
-async fn find_leader(config: &Config) -> Result<String> {
+pub(super) async fn find_leader(config: &Config) -> Result<String> {
     get_cluster_status(config)
         .await?
         .leader
