@@ -61,12 +61,6 @@ impl ClusterState {
         }
     }
 
-    /// Returns how many incarnations were cancelled, abandoned or forgotten. When it changes, the
-    /// leader looks for sessions to close.
-    pub fn count_revocations(&self) -> u64 {
-        self.requests.revocation_count() + self.nodes.removal_count()
-    }
-
     fn apply_request(
         &mut self,
         log_index: u64,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub const NODE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The kernel ends a connection whose segments, the SYN included, are unacknowledged for this long.
 pub const PATH_TIMEOUT: Duration = Duration::from_secs(8);
-/// The limit of the nodes that one connection watches.
+/// The limit of the nodes that one receiver watches.
 pub const MAX_WATCHED_NODE_COUNT: usize = 1 << 16;
 
 /// From a holder to a replica, which answers with its clock.

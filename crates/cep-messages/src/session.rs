@@ -1,6 +1,6 @@
 //! Messages on the connection between a peer or command and a scheduler replica.
 //!
-//! One connection multiplexes any number of calls and at most one session. A replica sends
+//! One connection multiplexes calls and sessions. A replica sends
 //! [`FromScheduler::Leadership`] when the connection opens and whenever that changes, so a client
 //! that stays connected to a follower learns of a new leader without polling.
 
@@ -21,8 +21,13 @@ use crate::revocation::Revocations;
 
 /// The largest frame on a session connection.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
-/// The most calls that a replica executes for one connection; further ones wait.
-pub const MAX_CONCURRENT_CALLS: usize = 64;
+/// A replica executes calls of at most this total [`Call::get_weight`] for one connection. Further
+/// ones wait.
+pub const MAX_CALL_WEIGHT: usize = 1024;
+/// A replica refuses further attachments on one connection until a session closes.
+pub const MAX_SESSIONS_PER_CONNECTION: usize = 4096;
+/// Either end closes a connection with this many unsent messages.
+pub const MAX_QUEUED_MESSAGES: usize = 8 * MAX_SESSIONS_PER_CONNECTION;
 /// A client sends to the leader, and the leader to a worker's session, at least this often.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// Both ends of a connection to a replica that is not serving send at least this often.
@@ -32,18 +37,25 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Matches a reply to its call on one connection.
 pub type CallId = u64;
+/// Names a session on one connection: the ID of the calls that attach it. A series of liveness
+/// queries has a key too. A client never uses a key again after [`ToScheduler::Close`].
+pub type SessionKey = CallId;
+/// The key of the heartbeats of a connection.
+pub const NO_SESSION: SessionKey = 0;
 
 /// A message from a peer or command to a scheduler.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToScheduler {
     /// Answered by exactly one [`FromScheduler::Reply`] with the same `id`.
     Call { id: CallId, call: Call },
-    /// Input of the session. Every message, also a call, renews the lease.
-    Report(Report),
+    /// Input of a session. Every message, also a call, renews the leases of all sessions.
+    Report(SessionKey, Report),
     /// Needs no session, and any replica accepts it.
     NodeHeartbeat(NodeHeartbeat),
     /// Any replica answers it with a [`FromScheduler::Liveness`].
-    QueryLiveness(LivenessQuery),
+    QueryLiveness(SessionKey, LivenessQuery),
+    /// Ends a session, or a series of liveness queries.
+    Close(SessionKey),
 }
 
 /// A message from a scheduler to a peer or command.
@@ -55,9 +67,9 @@ pub enum FromScheduler {
         id: CallId,
         result: Result<Reply, CallError>,
     },
-    /// Output of the session.
-    Notice(Notice),
-    Liveness(LivenessReply),
+    /// Output of a session.
+    Notice(SessionKey, Notice),
+    Liveness(SessionKey, LivenessReply),
     /// Answers a [`ToScheduler::NodeHeartbeat`].
     Clock(Duration),
     /// Every revocation that the replica knows, on connecting and at each change.
@@ -105,6 +117,17 @@ pub enum Call {
 }
 
 impl Call {
+    /// Returns the call's share of [`MAX_CALL_WEIGHT`]. Calls with large replies have more.
+    pub fn get_weight(&self) -> u32 {
+        match self {
+            Self::Register { .. }
+            | Self::Reattach { .. }
+            | Self::Finish { .. }
+            | Self::Admin(AdminCall::SetOrigin(..)) => 1,
+            Self::Catalog(_) | Self::Admin(_) => 16,
+        }
+    }
+
     /// Returns the subject of the session that this call attaches, if it attaches one.
     pub fn get_attached_subject(&self) -> Option<Subject> {
         match self {
@@ -243,8 +266,8 @@ pub enum Report {
     Heartbeat,
     /// From a worker or a stage.
     Worker(WorkerReport),
-    /// A worker or a stage has received a block that failed verification. It is only counted.
-    ChecksumFailure,
+    /// A worker or a stage has received this many blocks that failed verification.
+    ChecksumFailures(u64),
     Holder(HolderReport),
 }
 
@@ -272,7 +295,7 @@ pub enum Notice {
 pub enum CloseReason {
     /// The peer was silent for too long. It may reattach.
     LeaseExpired,
-    /// Another connection or incarnation has the session, or the incarnation has ended.
+    /// Another session or incarnation has the subject, or the incarnation has ended.
     Superseded,
     /// The request was cancelled.
     Cancelled,

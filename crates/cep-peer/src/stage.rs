@@ -30,7 +30,7 @@ pub(crate) struct Stages {
 }
 
 struct StageContext {
-    /// The holder's client. Each stage has a sibling of it.
+    /// The holder's client, whose connections the stages share.
     client: SchedulerClient,
     server: RangeServer,
     download_limit: Option<u64>,
@@ -92,7 +92,7 @@ impl StageContext {
         version: VersionId,
         selection: Selection,
     ) -> Result<(), Error> {
-        let client = self.client.start_sibling();
+        let client = self.client.clone();
         let selection = Arc::new(selection);
         let records = catalog::fetch_records(&client, version, &selection).await?;
         let query = ResolvedQuery::new(selection.clone(), records, OutputForm::Packed)?;

@@ -1,4 +1,4 @@
-//! Attaching a session to a connection. It reads the replicated state and never writes it.
+//! Attaching a session. It reads the replicated state and never writes it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use cep_messages::session::{
     CallError, CloseReason, Registration, Reply, StageRegistration, Subject, WorkerRegistration,
 };
 
-use super::{ConnectionId, HolderSession, Leader, Session, SessionKind};
+use super::{HolderSession, Leader, Session, SessionId, SessionKind};
 use crate::nodes::NodeRecord;
 use crate::state::ClusterState;
 
@@ -68,22 +68,22 @@ impl Attachment {
 }
 
 impl Leader {
-    /// Attaches a session to `connection` for the credential named `caller`.
+    /// Attaches the session `session_id` for the credential named `caller`.
     ///
-    /// It replaces the connection's session and the subject's. The driver sends the result after
+    /// It replaces any session of that ID or subject. The driver sends the result after
     /// the outputs that are queued now, and before any later one.
     pub fn handle_attach(
         &mut self,
         now: Duration,
         state: &ClusterState,
-        connection: ConnectionId,
+        session_id: SessionId,
         caller: &str,
         attachment: Attachment,
     ) -> Result<Reply, CallError> {
         self.synchronize(now, state);
         match attachment {
             Attachment::Worker(worker) => {
-                self.attach_worker(now, state, connection, caller, worker)
+                self.attach_worker(now, state, session_id, caller, worker)
             }
             Attachment::Holder {
                 node,
@@ -97,7 +97,7 @@ impl Leader {
                 };
                 self.insert_session(
                     now,
-                    connection,
+                    session_id,
                     Subject::Node(node),
                     peer,
                     SessionKind::Holder(holder),
@@ -105,10 +105,10 @@ impl Leader {
                 );
                 self.planner.add_holder(now, peer, node, address);
                 self.planner
-                    .set_location(peer, &self.sessions[&connection].location);
+                    .set_location(peer, &self.sessions[&session_id].location);
                 Ok(Reply::Acknowledged { peer })
             }
-            Attachment::Stage(stage) => self.attach_stage(now, state, connection, caller, stage),
+            Attachment::Stage(stage) => self.attach_stage(now, state, session_id, caller, stage),
         }
     }
 
@@ -116,7 +116,7 @@ impl Leader {
         &mut self,
         now: Duration,
         state: &ClusterState,
-        connection: ConnectionId,
+        session_id: SessionId,
         caller: &str,
         attachment: WorkerAttachment,
     ) -> Result<Reply, CallError> {
@@ -141,7 +141,7 @@ impl Leader {
         let kind = create_receiver(state, worker.version)?;
         self.insert_session(
             now,
-            connection,
+            session_id,
             Subject::Request(request),
             peer,
             kind,
@@ -150,7 +150,7 @@ impl Leader {
         self.planner
             .add_worker(now, peer, worker.address, worker.version, worker.selection);
         self.planner
-            .set_location(peer, &self.sessions[&connection].location);
+            .set_location(peer, &self.sessions[&session_id].location);
         Ok(Reply::Acknowledged { peer })
     }
 
@@ -158,7 +158,7 @@ impl Leader {
         &mut self,
         now: Duration,
         state: &ClusterState,
-        connection: ConnectionId,
+        session_id: SessionId,
         caller: &str,
         stage: StageRegistration,
     ) -> Result<Reply, CallError> {
@@ -172,7 +172,7 @@ impl Leader {
         let holder_session = self
             .by_peer
             .get(&holder)
-            .map(|connection| &self.sessions[connection]);
+            .map(|session_id| &self.sessions[session_id]);
         let holder_session =
             holder_session.map(|session| (session.subject, session.location.clone()));
         let Some((Subject::Node(node), location)) = holder_session else {
@@ -192,7 +192,7 @@ impl Leader {
         }
         self.insert_session(
             now,
-            connection,
+            session_id,
             Subject::Stage { holder, stage_id },
             peer,
             kind,
@@ -206,7 +206,7 @@ impl Leader {
     fn insert_session(
         &mut self,
         now: Duration,
-        connection: ConnectionId,
+        session_id: SessionId,
         subject: Subject,
         peer: PeerId,
         kind: SessionKind,
@@ -214,11 +214,12 @@ impl Leader {
     ) {
         // Commands for the replaced session must not reach the new one.
         self.collect_planner_outputs();
-        self.handle_disconnect(now, connection);
+        self.handle_disconnect(now, session_id);
         if let Some(&previous) = self.by_subject.get(&subject) {
             self.close_session(now, previous, CloseReason::Superseded);
         }
         if let Subject::Request(request) = subject {
+            self.worker_session_count += 1;
             self.detached.handle_attachment(request);
         }
         let is_receiver = matches!(kind, SessionKind::Receiver { .. });
@@ -230,29 +231,12 @@ impl Leader {
             has_lost_cells: false,
             timer: now,
         };
-        self.sessions.insert(connection, session);
-        self.by_subject.insert(subject, connection);
-        self.by_peer.insert(peer, connection);
+        self.sessions.insert(session_id, session);
+        self.by_subject.insert(subject, session_id);
+        self.by_peer.insert(peer, session_id);
         if is_receiver {
-            self.schedule_lost_cells(now, connection);
+            self.schedule_lost_cells(now, session_id);
         }
-    }
-}
-
-/// Returns why the replicated state no longer permits `session`, if so.
-pub(super) fn find_revocation(state: &ClusterState, session: &Session) -> Option<CloseReason> {
-    match session.subject {
-        Subject::Request(request) => match state.requests.get(request)?.state {
-            RequestState::Cancelled => Some(CloseReason::Cancelled),
-            RequestState::Abandoned => Some(CloseReason::Superseded),
-            _ => None,
-        },
-        Subject::Node(node) => state
-            .nodes
-            .get(node)
-            .is_none()
-            .then_some(CloseReason::Superseded),
-        Subject::Stage { .. } => None,
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cep_messages::dispatch::WorkerCommand;
 use cep_messages::session::{HEARTBEAT_INTERVAL, Notice};
 
-use super::{ConnectionId, Leader, Output, SessionKind};
+use super::{Leader, Output, SessionId, SessionKind};
 
 /// Timers are rounded up to a multiple of this, so that one wakeup serves many sessions.
 const TIMER_RESOLUTION_MS: u64 = 50;
@@ -13,25 +13,25 @@ const TIMER_RESOLUTION_MS: u64 = 50;
 const MAX_TIMERS_PER_STEP: usize = 128;
 
 impl Leader {
-    /// Schedules the next list for the receiver on `connection`.
-    pub(super) fn schedule_lost_cells(&mut self, now: Duration, connection: ConnectionId) {
+    /// Schedules the next list for the receiver `session_id`.
+    pub(super) fn schedule_lost_cells(&mut self, now: Duration, session_id: SessionId) {
         let time_ms = (now + HEARTBEAT_INTERVAL).as_millis() as u64;
         let time = Duration::from_millis(time_ms.next_multiple_of(TIMER_RESOLUTION_MS));
-        if let Some(session) = self.sessions.get_mut(&connection) {
+        if let Some(session) = self.sessions.get_mut(&session_id) {
             session.timer = time;
-            self.timers.push_back((time, connection));
+            self.timers.push_back((time, session_id));
         }
     }
 
     /// Sends the lists that are due. Returns whether more are.
     pub(super) fn send_lost_cells(&mut self, now: Duration) -> bool {
         for _ in 0..MAX_TIMERS_PER_STEP {
-            let Some((time, connection)) = self.timers.pop_front_if(|(time, _)| *time <= now)
+            let Some((time, session_id)) = self.timers.pop_front_if(|(time, _)| *time <= now)
             else {
                 return false;
             };
             // The session may have ended, or have been replaced by one with another timer.
-            let session = self.sessions.get_mut(&connection);
+            let session = self.sessions.get_mut(&session_id);
             let Some(session) = session.filter(|session| session.timer == time) else {
                 continue;
             };
@@ -50,9 +50,9 @@ impl Leader {
                     self.planner.assign_lost_cells(now, session.peer);
                 }
                 let notice = Notice::Worker(WorkerCommand::LostCells(cells));
-                self.outputs.push_back(Output::Notice(connection, notice));
+                self.outputs.push_back(Output::Notice(session_id, notice));
             }
-            self.schedule_lost_cells(now, connection);
+            self.schedule_lost_cells(now, session_id);
         }
         true
     }

@@ -1,14 +1,16 @@
 //! The volatile state of the leader of one term: sessions and the planner.
 //!
 //! Nothing here is replicated. A new leader starts empty and learns about a peer when the peer
-//! attaches and reports. For each batch of events the driver calls [`Leader::synchronize`], the
+//! attaches and reports. For each batch from the [`Inbox`] the driver calls [`Leader::synchronize`], the
 //! `handle_*` methods, and [`Leader::run_step`] as often as a [`StepBudget`] allows. It drains
 //! [`Leader::poll_output`] after each step.
 
 mod abandonment;
 mod attach;
+mod inbox;
 mod lost_cells;
 mod observation;
+mod revocation;
 mod step_budget;
 #[cfg(test)]
 mod tests;
@@ -29,6 +31,7 @@ pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
 pub use attach::Attachment;
 pub use cep_planner::Settings as PlannerSettings;
+pub use inbox::{Inbox, Input};
 pub use observation::{HolderObservation, Observation};
 pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
 
@@ -37,15 +40,15 @@ use crate::state::ClusterState;
 /// The leader asks for a step at least this often, for the search for abandoned requests.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Identifies a connection of the driver. Never reused.
+/// The driver's name for a session. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
+pub struct SessionId(pub u64);
 
 /// An effect that the driver must carry out.
 #[derive(Debug)]
 pub enum Output {
-    /// Send in order with the connection's other messages, or else close the connection.
-    Notice(ConnectionId, Notice),
+    /// Send in order with the session's other messages, or else close the session.
+    Notice(SessionId, Notice),
     /// Append to the log. A lost proposal is repeated later.
     Propose(RequestCommand),
 }
@@ -79,18 +82,20 @@ struct HolderSession {
 /// The leader of one term. It must not be created twice for a term, or assignment IDs would repeat.
 pub struct Leader {
     planner: Planner,
-    sessions: FxHashMap<ConnectionId, Session>,
-    by_subject: BTreeMap<Subject, ConnectionId>,
-    by_peer: FxHashMap<PeerId, ConnectionId>,
+    sessions: FxHashMap<SessionId, Session>,
+    by_subject: BTreeMap<Subject, SessionId>,
+    by_peer: FxHashMap<PeerId, SessionId>,
     /// When each receiver gets its next list of lost cells, in ascending order of time.
-    timers: VecDeque<(Duration, ConnectionId)>,
+    timers: VecDeque<(Duration, SessionId)>,
     last_step: Duration,
     detached: DetachedRequests,
     /// The versions that the planner has. Every receiver's session refers to one.
     versions: BTreeMap<VersionId, Arc<Placement>>,
     /// The counters of the replicated state at the last synchronization.
     catalog_generation: Option<u64>,
-    revocation_count: u64,
+    request_revocation_count: u64,
+    node_removal_count: u64,
+    worker_session_count: u64,
     checksum_failure_count: u64,
     outputs: VecDeque<Output>,
 }
@@ -113,7 +118,9 @@ impl Leader {
             detached: DetachedRequests::new(now),
             versions: BTreeMap::new(),
             catalog_generation: None,
-            revocation_count: 0,
+            request_revocation_count: 0,
+            node_removal_count: 0,
+            worker_session_count: 0,
             checksum_failure_count: 0,
             outputs: VecDeque::new(),
         }
@@ -125,22 +132,19 @@ impl Leader {
         if self.catalog_generation.replace(generation) != Some(generation) {
             self.synchronize_versions(now, state);
         }
-        if self.revocation_count != state.count_revocations() {
-            self.revocation_count = state.count_revocations();
-            self.close_sessions(now, |session| attach::find_revocation(state, session));
-        }
+        self.close_revoked_sessions(now, state);
         let is_attached = |request| self.by_subject.contains_key(&Subject::Request(request));
         if let Some(command) = self.detached.sweep(now, &state.requests, is_attached) {
             self.outputs.push_back(Output::Propose(command));
         }
     }
 
-    /// Handles a message of the session on `connection`.
+    /// Handles a message of the session `session_id`.
     ///
     /// A report that does not fit the kind of session is ignored. The kind was authorized at
     /// attachment, so a worker cannot announce holdings.
-    pub fn handle_report(&mut self, now: Duration, connection: ConnectionId, report: Report) {
-        let Some(session) = self.sessions.get_mut(&connection) else {
+    pub fn handle_report(&mut self, now: Duration, session_id: SessionId, report: Report) {
+        let Some(session) = self.sessions.get_mut(&session_id) else {
             return;
         };
         match (report, &mut session.kind) {
@@ -150,8 +154,8 @@ impl Leader {
                     self.planner.handle_report(now, session.peer, &report);
                 }
             }
-            (Report::ChecksumFailure, SessionKind::Receiver { .. }) => {
-                self.checksum_failure_count += 1;
+            (Report::ChecksumFailures(count), SessionKind::Receiver { .. }) => {
+                self.checksum_failure_count = self.checksum_failure_count.saturating_add(count);
             }
             (Report::Holder(HolderReport::Holdings(holdings)), SessionKind::Holder(holder))
                 if self.versions.contains_key(&holdings.version) =>
@@ -166,31 +170,24 @@ impl Leader {
         }
     }
 
-    /// Replaces the peer of a closed connection as a source, ahead of that connection's queued
-    /// reports. The session lasts until [`Self::handle_disconnect`], so those are still counted.
-    pub fn handle_early_disconnect(&mut self, now: Duration, connection: ConnectionId) {
-        if let Some(session) = self.sessions.get(&connection) {
-            self.planner.remove_peer(now, session.peer);
-        }
-    }
-
-    /// Removes the session of a connection that has closed.
-    pub fn handle_disconnect(&mut self, now: Duration, connection: ConnectionId) {
-        let Some(session) = self.sessions.remove(&connection) else {
+    /// Removes a session that its peer has closed, or whose connection has.
+    pub fn handle_disconnect(&mut self, now: Duration, session_id: SessionId) {
+        let Some(session) = self.sessions.remove(&session_id) else {
             return;
         };
         self.by_subject.remove(&session.subject);
         self.by_peer.remove(&session.peer);
         self.planner.remove_peer(now, session.peer);
         if let Subject::Request(request) = session.subject {
+            self.worker_session_count -= 1;
             self.detached.handle_detachment(now, request);
         }
     }
 
-    /// Closes the session of a connection that the driver has found to be silent.
-    pub fn handle_lease_expiry(&mut self, now: Duration, connection: ConnectionId) {
-        if self.sessions.contains_key(&connection) {
-            self.close_session(now, connection, CloseReason::LeaseExpired);
+    /// Closes a session that the driver has found to be silent.
+    pub fn handle_lease_expiry(&mut self, now: Duration, session_id: SessionId) {
+        if self.sessions.contains_key(&session_id) {
+            self.close_session(now, session_id, CloseReason::LeaseExpired);
         }
     }
 
@@ -226,6 +223,7 @@ impl Leader {
         let timeouts = [
             self.timers.front().map(|&(time, _)| time),
             self.planner.poll_timeout(),
+            self.detached.is_sweeping().then_some(self.last_step),
         ];
         timeouts
             .into_iter()
@@ -239,16 +237,16 @@ impl Leader {
                 cep_planner::Output::Worker(command) => Notice::Worker(command),
                 cep_planner::Output::Holder(command) => Notice::Holder(command),
             };
-            if let Some(&connection) = self.by_peer.get(&peer) {
-                self.outputs.push_back(Output::Notice(connection, notice));
+            if let Some(&session_id) = self.by_peer.get(&peer) {
+                self.outputs.push_back(Output::Notice(session_id, notice));
             }
         }
     }
 
-    fn close_session(&mut self, now: Duration, connection: ConnectionId, reason: CloseReason) {
-        self.handle_disconnect(now, connection);
+    fn close_session(&mut self, now: Duration, session_id: SessionId, reason: CloseReason) {
+        self.handle_disconnect(now, session_id);
         self.outputs
-            .push_back(Output::Notice(connection, Notice::Closed(reason)));
+            .push_back(Output::Notice(session_id, Notice::Closed(reason)));
     }
 
     /// Closes each session for which `find_reason` returns a reason.
@@ -260,16 +258,23 @@ impl Leader {
         let closures: Vec<_> = self
             .by_subject
             .values()
-            .filter_map(|connection| Some((*connection, find_reason(&self.sessions[connection])?)))
+            .filter_map(|session_id| Some((*session_id, find_reason(&self.sessions[session_id])?)))
             .collect();
-        for (connection, reason) in closures {
-            self.close_session(now, connection, reason);
+        for (session_id, reason) in closures {
+            self.close_session(now, session_id, reason);
         }
+    }
+
+    fn iter_holder_sessions(&self) -> impl Iterator<Item = &Session> {
+        let nodes = Subject::Node(NodeId(0))..=Subject::Node(NodeId(u64::MAX));
+        self.by_subject
+            .range(nodes)
+            .map(|(_, id)| &self.sessions[id])
     }
 
     fn get_session(&self, subject: Subject) -> Option<&Session> {
         self.by_subject
             .get(&subject)
-            .map(|connection| &self.sessions[connection])
+            .map(|session_id| &self.sessions[session_id])
     }
 }

@@ -57,20 +57,17 @@ impl Leader {
                 .collect(),
             locations: self.collect_locations(requests),
             demand: versions.iter().map(get_demand).collect(),
+            worker_session_count: self.worker_session_count,
             checksum_failure_count: self.checksum_failure_count,
             ..Observation::default()
         };
-        for session in self.sessions.values() {
-            match (&session.kind, session.subject) {
-                (SessionKind::Holder(holder), _) => {
-                    let load = self.planner.get_holder_load(session.peer);
-                    let holdings = holder.holdings.clone();
-                    observation
-                        .holders
-                        .insert(holder.node, HolderObservation { load, holdings });
-                }
-                (_, Subject::Request(_)) => observation.worker_session_count += 1,
-                _ => {}
+        for session in self.iter_holder_sessions() {
+            if let SessionKind::Holder(holder) = &session.kind {
+                let load = self.planner.get_holder_load(session.peer);
+                let holdings = holder.holdings.clone();
+                observation
+                    .holders
+                    .insert(holder.node, HolderObservation { load, holdings });
             }
         }
         observation
@@ -98,14 +95,10 @@ impl Leader {
     }
 
     fn collect_locations(&self, requests: &[RequestId]) -> BTreeMap<Subject, Location> {
-        let holders = self
-            .sessions
-            .values()
-            .filter(|session| matches!(session.subject, Subject::Node(_)));
         let workers = requests
             .iter()
             .filter_map(|&request| self.get_session(Subject::Request(request)));
-        holders
+        self.iter_holder_sessions()
             .chain(workers)
             .map(|session| (session.subject, session.location.clone()))
             .collect()

@@ -12,7 +12,7 @@ use crate::state_fixture::{
 };
 
 const STEP: Duration = Duration::from_millis(100);
-const WORKER: ConnectionId = ConnectionId(7);
+const WORKER: SessionId = SessionId(7);
 
 /// Returns the attachment of request 7 with the selection `extent`.
 fn create_worker_attachment(peer: PeerId, extent: Extent) -> Attachment {
@@ -20,12 +20,12 @@ fn create_worker_attachment(peer: PeerId, extent: Extent) -> Attachment {
     Attachment::from_incarnation(peer, registration, Location::default()).unwrap()
 }
 
-/// A leader with holders 1 and 2 and request 7, each on the connection of its number.
+/// A leader with holders 1 and 2 and request 7, each with the session ID of its number.
 struct Scenario {
     fixture: StateFixture,
     leader: Leader,
     now: Duration,
-    notices: Vec<(ConnectionId, Notice)>,
+    notices: Vec<(SessionId, Notice)>,
     worker_peer: PeerId,
 }
 
@@ -42,7 +42,7 @@ impl Scenario {
         for node in [1, 2] {
             let peer = scenario.fixture.register_node(node, 1);
             scenario
-                .attach(ConnectionId(node), OWNER, Subject::Node(NodeId(node)), peer)
+                .attach(SessionId(node), OWNER, Subject::Node(NodeId(node)), peer)
                 .unwrap();
             scenario.report_holder(node, HolderReport::Holdings(create_holdings(node)));
         }
@@ -52,7 +52,7 @@ impl Scenario {
 
     fn attach(
         &mut self,
-        connection: ConnectionId,
+        session_id: SessionId,
         caller: &str,
         subject: Subject,
         peer: PeerId,
@@ -69,15 +69,15 @@ impl Scenario {
         self.leader.handle_attach(
             self.now,
             &self.fixture.state,
-            connection,
+            session_id,
             caller,
             attachment,
         )
     }
 
-    fn attach_worker(&mut self, connection: ConnectionId) -> Result<Reply, CallError> {
+    fn attach_worker(&mut self, session_id: SessionId) -> Result<Reply, CallError> {
         let reply = self.attach(
-            connection,
+            session_id,
             OWNER,
             Subject::Request(RequestId(7)),
             self.worker_peer,
@@ -95,7 +95,7 @@ impl Scenario {
         };
         self.leader.handle_report(
             self.now,
-            connection,
+            session_id,
             Report::Worker(WorkerReport::Snapshot(snapshot)),
         );
         Ok(reply)
@@ -103,7 +103,7 @@ impl Scenario {
 
     fn report_holder(&mut self, node: u64, report: HolderReport) {
         self.leader
-            .handle_report(self.now, ConnectionId(node), Report::Holder(report));
+            .handle_report(self.now, SessionId(node), Report::Holder(report));
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -114,16 +114,16 @@ impl Scenario {
             while self.leader.run_step(self.now) {}
             while let Some(output) = self.leader.poll_output() {
                 match output {
-                    Output::Notice(connection, notice) => self.notices.push((connection, notice)),
+                    Output::Notice(session_id, notice) => self.notices.push((session_id, notice)),
                     Output::Propose(command) => drop(self.fixture.apply_request(command).unwrap()),
                 }
             }
         }
     }
 
-    fn list_closures(&self) -> Vec<(ConnectionId, CloseReason)> {
-        let get_closure = |(connection, notice): &(_, Notice)| match notice {
-            Notice::Closed(reason) => Some((*connection, *reason)),
+    fn list_closures(&self) -> Vec<(SessionId, CloseReason)> {
+        let get_closure = |(session_id, notice): &(_, Notice)| match notice {
+            Notice::Closed(reason) => Some((*session_id, *reason)),
             _ => None,
         };
         self.notices.iter().filter_map(get_closure).collect()
@@ -157,26 +157,26 @@ fn cells_are_lost_when_their_holders_have_no_session() {
     assert_eq!(scenario.wait_for_lost_cells(), Some(false));
     scenario
         .leader
-        .handle_lease_expiry(scenario.now, ConnectionId(2));
+        .handle_lease_expiry(scenario.now, SessionId(2));
     assert_eq!(scenario.list_live_holders(), [NodeId(1)]);
     scenario
         .leader
-        .handle_disconnect(scenario.now, ConnectionId(1));
+        .handle_disconnect(scenario.now, SessionId(1));
     assert_eq!(scenario.wait_for_lost_cells(), Some(true));
     assert_eq!(
         scenario.list_closures(),
-        [(ConnectionId(2), CloseReason::LeaseExpired)]
+        [(SessionId(2), CloseReason::LeaseExpired)]
     );
 }
 
 #[test]
-fn early_disconnect_revokes_assignments_and_keeps_the_queued_reports() {
+fn disconnect_revokes_assignments_and_keeps_the_checksum_failures() {
     let mut scenario = Scenario::new();
     scenario.run_for(STEP);
     scenario.notices.clear();
     for node in [1, 2] {
         let leader = &mut scenario.leader;
-        leader.handle_early_disconnect(scenario.now, ConnectionId(node));
+        leader.handle_disconnect(scenario.now, SessionId(node));
         scenario.report_holder(node, HolderReport::Holdings(create_holdings(node)));
     }
     assert!(scenario.leader.has_orphans());
@@ -195,8 +195,7 @@ fn early_disconnect_revokes_assignments_and_keeps_the_queued_reports() {
     assert_eq!(commands.collect::<Vec<_>>(), [(true, false)]);
 
     let (leader, now) = (&mut scenario.leader, scenario.now);
-    leader.handle_early_disconnect(now, WORKER);
-    leader.handle_report(now, WORKER, Report::ChecksumFailure);
+    leader.handle_report(now, WORKER, Report::ChecksumFailures(1));
     leader.handle_disconnect(now, WORKER);
     let observation = leader.observe(now, &[], &[]);
     assert_eq!(observation.checksum_failure_count, 1);
@@ -204,12 +203,10 @@ fn early_disconnect_revokes_assignments_and_keeps_the_queued_reports() {
 }
 
 #[test]
-fn early_disconnect_of_a_superseded_connection_keeps_the_new_session() {
+fn disconnect_of_a_superseded_session_keeps_the_new_one() {
     let mut scenario = Scenario::new();
-    scenario.attach_worker(ConnectionId(8)).unwrap();
-    scenario
-        .leader
-        .handle_early_disconnect(scenario.now, WORKER);
+    scenario.attach_worker(SessionId(8)).unwrap();
+    scenario.leader.handle_disconnect(scenario.now, WORKER);
     scenario.run_for(STEP);
     let progress = scenario.leader.get_progress(scenario.now, RequestId(7));
     assert!(progress.assigned_bytes > 0, "{progress:?}");
@@ -229,9 +226,9 @@ fn leader_without_a_quorum_sends_nothing_after_closing_its_sessions() {
 }
 
 #[test]
-fn second_connection_supersedes_the_first() {
+fn second_session_supersedes_the_first() {
     let mut scenario = Scenario::new();
-    scenario.attach_worker(ConnectionId(8)).unwrap();
+    scenario.attach_worker(SessionId(8)).unwrap();
     scenario.leader.handle_disconnect(scenario.now, WORKER);
     scenario.run_for(STEP);
     assert_eq!(
@@ -255,9 +252,9 @@ fn attachment_requires_the_owner_and_the_current_incarnation() {
         (Subject::Request(RequestId(7)), scenario.worker_peer),
         (Subject::Node(NodeId(1)), node_peer),
     ] {
-        let result = scenario.attach(ConnectionId(9), "bob", subject, peer);
+        let result = scenario.attach(SessionId(9), "bob", subject, peer);
         assert!(matches!(result, Err(CallError::Denied(_))), "{result:?}");
-        let result = scenario.attach(ConnectionId(9), OWNER, subject, PeerId(peer.0 - 1));
+        let result = scenario.attach(SessionId(9), OWNER, subject, PeerId(peer.0 - 1));
         assert!(matches!(result, Err(CallError::NotFound(_))), "{result:?}");
     }
     scenario.run_for(STEP);
@@ -293,7 +290,7 @@ fn holder_that_is_forgotten_while_attached_must_register_again() {
     scenario.run_for(STEP);
     assert_eq!(
         scenario.list_closures(),
-        [(ConnectionId(2), CloseReason::Superseded)]
+        [(SessionId(2), CloseReason::Superseded)]
     );
 }
 
@@ -338,6 +335,63 @@ fn only_a_request_without_a_session_is_abandoned() {
         scenario.fixture.get_request_state(7),
         Some(RequestState::Active)
     );
+}
+
+#[test]
+fn sweep_of_several_calls_abandons_every_detached_request() {
+    let mut scenario = Scenario::new();
+    for request in 8..2000 {
+        scenario.fixture.register(request, 1).unwrap();
+    }
+    scenario.run_for(ABANDON_TIMEOUT + Duration::from_secs(30));
+    let requests = &scenario.fixture.state.requests;
+    assert_eq!(requests.count_state(RequestState::Abandoned), 1992);
+    assert_eq!(scenario.list_closures(), []);
+}
+
+#[test]
+fn cancellation_is_noticed_with_and_without_the_list_of_revocations() {
+    for is_restored in [false, true] {
+        let mut scenario = Scenario::new();
+        let (owner, request) = (None, RequestId(7));
+        let fixture = &mut scenario.fixture;
+        fixture
+            .apply_request(RequestCommand::Cancel { owner, request })
+            .unwrap();
+        if is_restored {
+            fixture.state = cep_messages::decode(&cep_messages::encode(&fixture.state)).unwrap();
+        }
+        scenario.run_for(STEP);
+        assert_eq!(scenario.list_closures(), [(WORKER, CloseReason::Cancelled)]);
+    }
+}
+
+#[test]
+fn aggregates_follow_the_records_and_survive_a_snapshot() {
+    let mut fixture = Scenario::new().fixture;
+    for request in [9, 3, 5] {
+        fixture.register(request, 1).unwrap();
+    }
+    for request in [9, 3].map(RequestId) {
+        let owner = None;
+        fixture
+            .apply_request(RequestCommand::Cancel { owner, request })
+            .unwrap();
+    }
+    fixture.register(9, 2).unwrap();
+    let restored: ClusterState =
+        cep_messages::decode(&cep_messages::encode(&fixture.state)).unwrap();
+    for requests in [&fixture.state.requests, &restored.requests] {
+        let active: Vec<_> = requests
+            .iter_active()
+            .map(|record| &record.registration)
+            .collect();
+        let ids: Vec<_> = active.iter().map(|stored| stored.request.0).collect();
+        assert_eq!(ids, [7, 5, 9]);
+        assert_eq!(requests.count_active(active[0].version), 3);
+        assert_eq!(requests.count_state(RequestState::Active), 3);
+        assert_eq!(requests.count_state(RequestState::Cancelled), 1);
+    }
 }
 
 #[test]

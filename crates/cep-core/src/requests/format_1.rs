@@ -1,6 +1,7 @@
 //! The request table as snapshots of format 1 have it: with the selection of every request.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use cep_layout::{PeerId, RequestId};
 use cep_messages::admin::RequestState;
@@ -45,13 +46,15 @@ fn decode_registration<'de, D: Deserializer<'de>>(
 impl From<RequestTableV1> for RequestTable {
     fn from(table: RequestTableV1) -> Self {
         let records = table.records.into_iter();
+        let records = records.map(|(id, record)| (id, Arc::new(RequestRecord::from(record))));
         Self {
-            records: records.map(|(id, record)| (id, record.into())).collect(),
+            records: records.collect::<BTreeMap<_, _>>().into(),
             ended: table.ended,
             total_selection_bytes: table.total_selection_bytes,
             active_selection_bytes: table.active_selection_bytes,
             time: table.time,
             revocation_count: table.revocation_count,
+            recent_revocations: VecDeque::new(),
         }
     }
 }

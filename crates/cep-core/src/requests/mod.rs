@@ -6,17 +6,19 @@
 //! their space is needed. Active records are never dropped.
 
 pub(crate) mod format_1;
+mod records;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::{BTreeSet, VecDeque};
 
 use cep_layout::{PeerId, RequestId, Selection, VersionId};
 use cep_messages::admin::RequestState;
 use cep_messages::log::{StoredRegistration, UnixSeconds};
 use cep_messages::session::{CallError, InstanceId, Outcome};
 use serde::{Deserialize, Serialize};
+
+use records::Records;
 
 /// The most records, active or ended.
 pub const MAX_REQUESTS: usize = 100_000;
@@ -27,6 +29,9 @@ pub const MAX_SELECTION_BYTES: u64 = 8 << 20;
 pub const MAX_TOTAL_SELECTION_BYTES: u64 = 1 << 30;
 /// How long the record of an ended request is kept.
 pub const RETENTION_SECONDS: u64 = 24 * 60 * 60;
+
+/// The most revocations that [`RequestTable::iter_revoked_since`] returns.
+const MAX_RECENT_REVOCATIONS: usize = 16_384;
 
 /// The latest incarnation of a request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,7 +80,7 @@ impl RequestRecord {
 /// Every active request, and the recently ended ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RequestTable {
-    records: BTreeMap<RequestId, RequestRecord>,
+    records: Records,
     /// The ended records, oldest first.
     ended: BTreeSet<(UnixSeconds, RequestId)>,
     /// The sums of `selection_bytes` over all records, and over the active ones.
@@ -84,6 +89,9 @@ pub struct RequestTable {
     /// The time in the latest command.
     time: UnixSeconds,
     revocation_count: u64,
+    /// The requests of the latest revocations, oldest first.
+    #[serde(skip)]
+    recent_revocations: VecDeque<RequestId>,
 }
 
 impl RequestTable {
@@ -92,24 +100,50 @@ impl RequestTable {
         self.revocation_count
     }
 
+    /// Returns the requests of the revocations after the first `count`, unless some of them are too
+    /// old or precede the snapshot.
+    pub(crate) fn iter_revoked_since(&self, count: u64) -> Option<impl Iterator<Item = RequestId>> {
+        let new_count = self.revocation_count.checked_sub(count)? as usize;
+        let start = self.recent_revocations.len().checked_sub(new_count)?;
+        Some(self.recent_revocations.range(start..).copied())
+    }
+
     /// Returns the record of `request`.
     pub fn get(&self, request: RequestId) -> Option<&RequestRecord> {
-        self.records.get(&request)
+        self.records.get(request)
     }
 
     /// Iterates in ID order over the records with an ID above `after`.
     pub fn iter_after(&self, after: Option<RequestId>) -> impl Iterator<Item = &RequestRecord> {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.records
-            .range((start, Bound::Unbounded))
-            .map(|(_, record)| record)
+        self.records.iter_after(after)
     }
 
-    /// Iterates in ID order over the active records.
+    /// Iterates over the active records, oldest incarnation first.
     pub fn iter_active(&self) -> impl Iterator<Item = &RequestRecord> {
-        self.records
-            .values()
-            .filter(|record| record.state == RequestState::Active)
+        self.iter_active_from(PeerId(0))
+    }
+
+    /// Like [`Self::iter_active`], without the incarnations before `start`.
+    pub fn iter_active_from(&self, start: PeerId) -> impl Iterator<Item = &RequestRecord> {
+        self.records.iter_state(RequestState::Active, start)
+    }
+
+    /// Iterates over the records in `state`, in the order of their ends and then of their incarnations.
+    pub fn iter_state(
+        &self,
+        state: RequestState,
+    ) -> impl DoubleEndedIterator<Item = &RequestRecord> {
+        self.records.iter_state(state, PeerId(0))
+    }
+
+    /// Returns the number of records in `state`.
+    pub fn count_state(&self, state: RequestState) -> u64 {
+        self.records.count_state(state)
+    }
+
+    /// Returns the number of active records of `version`.
+    pub fn count_active(&self, version: VersionId) -> u64 {
+        self.records.count_active(version)
     }
 
     /// Sets the time of the following changes, and drops the records whose retention has passed.
@@ -136,7 +170,7 @@ impl RequestTable {
         requested_bytes: u64,
     ) -> Result<PeerId, CallError> {
         let request = registration.request;
-        if let Some(record) = self.records.get(&request) {
+        if let Some(record) = self.records.get(request) {
             record.check_owner(&owner)?;
             record.check_registration(&registration)?;
             if record.instance == instance && record.state != RequestState::Abandoned {
@@ -164,7 +198,7 @@ impl RequestTable {
             ended_at: None,
             instance,
         };
-        self.records.insert(request, record);
+        self.records.insert(record);
         self.evict_ended();
         Ok(peer)
     }
@@ -177,7 +211,7 @@ impl RequestTable {
         peer: PeerId,
         outcome: Outcome,
     ) -> Result<(), CallError> {
-        let Some(record) = self.records.get(&request) else {
+        let Some(record) = self.records.get(request) else {
             return Ok(());
         };
         record.check_owner(caller)?;
@@ -265,23 +299,25 @@ impl RequestTable {
     }
 
     fn end(&mut self, request: RequestId, state: RequestState) {
-        let Some(record) = self.records.get_mut(&request) else {
-            return;
-        };
-        record.state = state;
-        self.revocation_count += u64::from(matches!(
-            state,
-            RequestState::Cancelled | RequestState::Abandoned
-        ));
-        if record.ended_at.is_none() {
-            record.ended_at = Some(self.time);
-            self.active_selection_bytes -= record.registration.selection_bytes;
-            self.ended.insert((self.time, request));
+        self.records.update(request, |record| {
+            record.state = state;
+            if record.ended_at.is_none() {
+                record.ended_at = Some(self.time);
+                self.active_selection_bytes -= record.registration.selection_bytes;
+                self.ended.insert((self.time, request));
+            }
+        });
+        if matches!(state, RequestState::Cancelled | RequestState::Abandoned) {
+            self.revocation_count += 1;
+            if self.recent_revocations.len() == MAX_RECENT_REVOCATIONS {
+                self.recent_revocations.pop_front();
+            }
+            self.recent_revocations.push_back(request);
         }
     }
 
     fn remove(&mut self, request: RequestId) {
-        let Some(record) = self.records.remove(&request) else {
+        let Some(record) = self.records.remove(request) else {
             return;
         };
         self.total_selection_bytes -= record.registration.selection_bytes;

@@ -9,7 +9,7 @@ use cep_messages::log::{CommandResult, RequestCommand};
 use cep_messages::session::{HolderReport, Notice, Registration, Report};
 
 use super::*;
-use crate::leader::{Attachment, ConnectionId, Leader, Output};
+use crate::leader::{Attachment, Leader, Output, SessionId};
 use crate::state::ClusterState;
 use crate::state_fixture::{
     OWNER, StateFixture, VERSION, WHOLE_FILE, create_holdings, create_worker_registration,
@@ -248,12 +248,12 @@ fn nothing_keeps_the_selection_of_a_disconnected_worker() {
     let mut leader = Leader::new(now, 1);
     for (connection, attachment, report) in [
         (
-            ConnectionId(1),
+            SessionId(1),
             holder,
             Report::Holder(HolderReport::Holdings(create_holdings(1))),
         ),
         (
-            ConnectionId(7),
+            SessionId(7),
             worker,
             Report::Worker(WorkerReport::Snapshot(snapshot)),
         ),
@@ -273,7 +273,7 @@ fn nothing_keeps_the_selection_of_a_disconnected_worker() {
     };
     assert!(std::iter::from_fn(|| leader.poll_output()).any(is_assignment));
 
-    leader.handle_disconnect(now, ConnectionId(7));
+    leader.handle_disconnect(now, SessionId(7));
     while leader.run_step(now) {}
     assert_eq!(selection.strong_count(), 0);
 }

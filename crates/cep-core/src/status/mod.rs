@@ -9,7 +9,6 @@ mod requests;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,16 +40,19 @@ impl OverviewDraft {
     /// `search`, and then also those that are complete or cancelled.
     pub fn new(state: &ClusterState, origins: &OriginTable, search: &str) -> Self {
         let search = search.trim().to_lowercase();
-        let mut ended = Vec::new();
-        let mut request_counts = RequestState::ALL.map(|state| (state, 0));
-        for record in state.requests.iter_after(None) {
-            request_counts[record.state as usize].1 += 1;
-            match record.state {
-                RequestState::Active => {}
-                RequestState::Complete | RequestState::Cancelled if search.is_empty() => {}
-                _ => ended.push(record),
-            }
-        }
+        let request_counts = RequestState::ALL.map(|kind| (kind, state.requests.count_state(kind)));
+        let is_listed = |kind: &RequestState| match kind {
+            RequestState::Active => false,
+            RequestState::Complete | RequestState::Cancelled => !search.is_empty(),
+            _ => true,
+        };
+        let list_latest = |kind| {
+            let records = state.requests.iter_state(kind).rev();
+            let matches = records.filter(|record| origins.is_match(record, &search));
+            matches.take(MAX_OVERVIEW_REQUESTS)
+        };
+        let listed_states = RequestState::ALL.into_iter().filter(is_listed);
+        let mut ended: Vec<_> = listed_states.flat_map(list_latest).collect();
         ended.sort_unstable_by_key(|record| Reverse((record.ended_at, record.peer)));
         let list_matches = |records: Vec<&RequestRecord>| {
             let matches = records
@@ -59,8 +61,7 @@ impl OverviewDraft {
             let rows = matches.map(|record| origins.describe_request(record));
             rows.take(MAX_OVERVIEW_REQUESTS).collect()
         };
-        let mut active: Vec<_> = state.requests.iter_active().collect();
-        active.sort_unstable_by_key(|record| record.peer);
+        let active: Vec<_> = state.requests.iter_active().collect();
         let nodes = state.nodes.iter().map(|(id, record)| NodeStatus {
             id,
             name: record.name.clone(),
@@ -72,7 +73,7 @@ impl OverviewDraft {
         });
         let mut nodes: Vec<_> = nodes.collect();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
-        let (versions, sealed_versions) = select_versions(state, &active);
+        let (versions, sealed_versions) = select_versions(state);
         let get_size =
             |record: &&RequestRecord| (record.registration.request, record.requested_bytes);
         let active_requests = active.iter().map(get_size).collect();
@@ -201,18 +202,11 @@ fn iter_unannounced(
 }
 
 /// Returns the versions with the most active requests first, and then the newest.
-fn select_versions(
-    state: &ClusterState,
-    active: &[&RequestRecord],
-) -> (Vec<VersionStatus>, Vec<SealedVersion>) {
-    let mut counts = BTreeMap::new();
-    for record in active {
-        *counts.entry(record.registration.version).or_insert(0) += 1;
-    }
+fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersion>) {
     let mut versions: Vec<_> = state
         .catalog
         .iter_sealed()
-        .map(|sealed| (counts.get(&sealed.info.id).copied().unwrap_or(0), sealed))
+        .map(|sealed| (state.requests.count_active(sealed.info.id), sealed))
         .collect();
     versions.sort_unstable_by_key(|(count, sealed)| Reverse((*count, sealed.info.id)));
     versions

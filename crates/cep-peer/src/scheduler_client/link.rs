@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_messages::liveness::{LivenessQuery, LivenessReply};
+use cep_messages::liveness::LivenessReply;
 use cep_messages::session::{
     Call, CallError, CallId, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership,
-    MAX_CONCURRENT_CALLS, MAX_FRAME_BYTES, Notice, Reply, Report, STANDBY_HEARTBEAT_INTERVAL,
-    ToScheduler,
+    MAX_CALL_WEIGHT, MAX_FRAME_BYTES, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
+    STANDBY_HEARTBEAT_INTERVAL, SessionKey, ToScheduler,
 };
 use cep_transport::{
     Connection, Endpoint, Error, FrameReader, Service, read_unless_idle, write_with_heartbeats,
@@ -19,19 +19,34 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
-/// A link with this many unsent messages closes.
-const MAX_QUEUED_MESSAGES: usize = 4096;
-/// The ID of every `Register` and `Reattach`, whose replies are ordered with the notices.
-pub(super) const ATTACH_CALL_ID: CallId = 0;
 /// The ID of a call whose reply is dropped.
 pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
 
 type CallResult = Result<Reply, CallError>;
 
-/// What a link delivers to the session, in the order of arrival.
+/// What a link delivers to a session, in the order of arrival.
 pub(super) enum SessionInput {
     AttachReply(CallResult),
     Notice(Notice),
+}
+
+/// The recipient of the messages with one key.
+pub(super) enum Route {
+    Session(mpsc::UnboundedSender<SessionInput>),
+    Liveness(mpsc::UnboundedSender<LivenessReply>),
+}
+
+/// A key on a link. Dropping it makes the replica release the key's state.
+pub(super) struct Channel {
+    pub link: Arc<Link>,
+    pub key: SessionKey,
+}
+
+impl Drop for Channel {
+    fn drop(&mut self) {
+        self.link.routes.lock().remove(&self.key);
+        self.link.send(ToScheduler::Close(self.key));
+    }
 }
 
 /// The sending side of a connection, and the routing of what arrives on it.
@@ -43,9 +58,7 @@ pub(super) struct Link {
     next_call_id: AtomicU64,
     /// `None` once the connection has closed.
     pending_calls: Mutex<Option<FxHashMap<CallId, oneshot::Sender<CallResult>>>>,
-    session: Mutex<Option<mpsc::UnboundedSender<SessionInput>>>,
-    /// The receiver of the liveness replies, and the number of nodes that the replica watches for it.
-    watcher: Mutex<Option<(mpsc::UnboundedSender<LivenessReply>, usize)>>,
+    routes: Mutex<FxHashMap<SessionKey, Route>>,
     is_serving: AtomicBool,
     last_received: Mutex<Instant>,
 }
@@ -68,7 +81,7 @@ impl Link {
 
     /// Executes `call` once. A closed connection is [`CallError::Retry`].
     pub(super) async fn call(&self, call: Call) -> CallResult {
-        let _slot = self.call_slots.acquire().await;
+        let _slot = self.call_slots.acquire_many(call.get_weight()).await;
         let id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
         let (sender, receiver) = oneshot::channel();
         self.pending_calls
@@ -84,30 +97,14 @@ impl Link {
         receiver.await.unwrap_or_else(describe_closure)
     }
 
-    /// Routes the session's input to the returned receiver from now on.
-    pub(super) fn subscribe(&self) -> mpsc::UnboundedReceiver<SessionInput> {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        *self.session.lock() = Some(sender);
-        receiver
-    }
-
-    /// Sends `query` without the watched nodes that an earlier one has carried.
-    pub(super) fn query_liveness(
-        &self,
-        query: &LivenessQuery,
-        replies: &mpsc::UnboundedSender<LivenessReply>,
-    ) {
-        let watcher = (replies.clone(), query.watched_nodes.len());
-        let sent_count = self
-            .watcher
-            .lock()
-            .replace(watcher)
-            .map_or(0, |(_, count)| count);
-        self.send(ToScheduler::QueryLiveness(LivenessQuery {
-            sent_at: query.sent_at,
-            watched_nodes: query.watched_nodes[sent_count..].to_vec(),
-            failed_nodes: query.failed_nodes.clone(),
-        }));
+    /// Allocates a key whose messages go to `route`.
+    pub(super) fn open_channel(self: &Arc<Self>, route: Route) -> Channel {
+        let (link, key) = (
+            self.clone(),
+            self.next_call_id.fetch_add(1, Ordering::Relaxed),
+        );
+        self.routes.lock().insert(key, route);
+        Channel { link, key }
     }
 
     fn get_heartbeat_interval(&self) -> Duration {
@@ -134,37 +131,37 @@ impl Link {
                         .store(leadership.is_serving, Ordering::Relaxed);
                     report_leadership(self, leadership);
                 }
-                FromScheduler::Reply {
-                    id: ATTACH_CALL_ID,
-                    result,
-                } => {
-                    self.deliver(SessionInput::AttachReply(result));
-                }
                 FromScheduler::Reply { id, result } => {
                     let caller = self
                         .pending_calls
                         .lock()
                         .as_mut()
                         .and_then(|calls| calls.remove(&id));
-                    // The caller may have been cancelled.
-                    caller.map(|caller| caller.send(result));
+                    match caller {
+                        // The caller may have been cancelled.
+                        Some(caller) => drop(caller.send(result)),
+                        None => self.deliver(id, SessionInput::AttachReply(result)),
+                    }
                 }
-                FromScheduler::Liveness(reply) => {
-                    let watcher = self.watcher.lock();
-                    watcher.as_ref().map(|(replies, _)| replies.send(reply));
+                FromScheduler::Liveness(key, reply) => {
+                    if let Some(Route::Liveness(replies)) = self.routes.lock().get(&key) {
+                        let _ = replies.send(reply);
+                    }
                 }
                 FromScheduler::Revocations(revocations) => endpoint.add_revocations(&revocations),
-                FromScheduler::Notice(Notice::Heartbeat) | FromScheduler::Clock(_) => {}
-                FromScheduler::Notice(notice) => self.deliver(SessionInput::Notice(notice)),
+                FromScheduler::Notice(key, notice) => {
+                    self.deliver(key, SessionInput::Notice(notice))
+                }
+                FromScheduler::Clock(_) => {}
             }
         }
     }
 
-    fn deliver(&self, input: SessionInput) {
-        self.session
-            .lock()
-            .as_ref()
-            .map(|session| session.send(input));
+    /// Drops the input of a session that has closed, and heartbeats.
+    fn deliver(&self, key: SessionKey, input: SessionInput) {
+        if let Some(Route::Session(inputs)) = self.routes.lock().get(&key) {
+            let _ = inputs.send(input);
+        }
     }
 }
 
@@ -190,15 +187,14 @@ pub(super) async fn run_link(
         local_ip: connection.local_address.ip(),
         queue,
         overflow: Notify::new(),
-        call_slots: Semaphore::new(MAX_CONCURRENT_CALLS / 2),
-        next_call_id: AtomicU64::new(ATTACH_CALL_ID + 1),
+        call_slots: Semaphore::new(MAX_CALL_WEIGHT / 2),
+        next_call_id: AtomicU64::new(NO_SESSION + 1),
         pending_calls: Mutex::new(Some(FxHashMap::default())),
-        session: Mutex::new(None),
-        watcher: Mutex::new(None),
+        routes: Mutex::default(),
         is_serving: AtomicBool::new(true),
         last_received: Mutex::new(Instant::now()),
     });
-    let heartbeat = ToScheduler::Report(Report::Heartbeat);
+    let heartbeat = ToScheduler::Report(NO_SESSION, Report::Heartbeat);
     let get_interval = || link.get_heartbeat_interval();
     let result = tokio::select! {
         result = link.read_messages(endpoint, &mut connection.reader, report_leadership) => result,

@@ -14,22 +14,51 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::SchedulerClient;
 use super::addresses::ReplicaAddresses;
+use super::link::{Channel, Route};
 
 /// The lowest rate of a replica's clock relative to this one.
 const MIN_CLOCK_RATE: f64 = 0.999;
 
-impl SchedulerClient {
-    /// Sends `query` to each replica that has a connection. A client has at most one caller.
-    pub(crate) fn query_liveness(
-        &self,
-        query: &LivenessQuery,
-        replies: &mpsc::UnboundedSender<LivenessReply>,
-    ) {
-        for link in &self.view.borrow().links {
-            link.query_liveness(query, replies);
+/// The liveness queries of one receiver.
+pub(crate) struct LivenessWatcher {
+    client: SchedulerClient,
+    /// The channel to each replica, and the number of nodes that the replica watches for it.
+    watches: Vec<(Channel, usize)>,
+    sender: mpsc::UnboundedSender<LivenessReply>,
+    pub replies: mpsc::UnboundedReceiver<LivenessReply>,
+}
+
+impl LivenessWatcher {
+    pub fn new(client: SchedulerClient) -> Self {
+        let (sender, replies) = mpsc::unbounded_channel();
+        Self {
+            client,
+            watches: Vec::new(),
+            sender,
+            replies,
         }
     }
 
+    /// Sends `query` to each replica that has a connection, without the watched nodes that an
+    /// earlier query has carried there.
+    pub fn send_query(&mut self, query: &LivenessQuery) {
+        let mut previous = std::mem::take(&mut self.watches);
+        for link in &self.client.view.borrow().links {
+            let mut existing = previous.extract_if(.., |(open, _)| Arc::ptr_eq(&open.link, link));
+            let open = || (link.open_channel(Route::Liveness(self.sender.clone())), 0);
+            let (channel, sent_count) = existing.next().unwrap_or_else(open);
+            let increment = LivenessQuery {
+                sent_at: query.sent_at,
+                watched_nodes: query.watched_nodes[sent_count..].to_vec(),
+                failed_nodes: query.failed_nodes.clone(),
+            };
+            link.send(ToScheduler::QueryLiveness(channel.key, increment));
+            self.watches.push((channel, query.watched_nodes.len()));
+        }
+    }
+}
+
+impl SchedulerClient {
     pub(crate) fn get_replicas(&self) -> Arc<ReplicaAddresses> {
         self.addresses.clone()
     }

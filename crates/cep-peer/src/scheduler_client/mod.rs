@@ -1,4 +1,4 @@
-//! The client of the scheduler replicas: calls with retries, and a session that survives failover.
+//! The client of the scheduler replicas: calls with retries, and sessions that survive failover.
 //!
 //! A background task ([`discovery`]) keeps a [`link`] to the leader, as the [`locator`] directs.
 //! Calls and the [`session`] wait for that link and start again when it is replaced.
@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 use addresses::ReplicaAddresses;
 pub use admin::{ClusterStatus, ReplicaEntry, get_cluster_status};
 use discovery::{LeaderLink, LeaderView};
+pub(crate) use liveness::LivenessWatcher;
 pub use session::{Session, SessionEnd, SessionEvent};
 
 use crate::{Error, ErrorKind};
@@ -77,19 +78,7 @@ impl SchedulerClient {
 
     /// Like [`Self::new`], with an `endpoint` that was already built from `config`.
     pub fn with_endpoint(config: &Config, endpoint: Endpoint) -> Self {
-        Self::start(Arc::new(ReplicaAddresses::new(
-            endpoint,
-            config.schedulers.clone(),
-        )))
-    }
-
-    /// Returns a client with connections and a session of its own, which shares what this one
-    /// learns about the addresses of replaced replicas.
-    pub(crate) fn start_sibling(&self) -> Self {
-        Self::start(self.addresses.clone())
-    }
-
-    fn start(addresses: Arc<ReplicaAddresses>) -> Self {
+        let addresses = Arc::new(ReplicaAddresses::new(endpoint, config.schedulers.clone()));
         Self {
             view: discovery::start_discovery(addresses.clone()),
             addresses,
@@ -164,7 +153,7 @@ impl SchedulerClient {
             .local_ip())
     }
 
-    /// Opens the session of this client and its clones. There can be only one at a time.
+    /// Opens a session. All sessions of this client and its clones share their connections.
     pub fn open_session(&self, registration: Registration) -> Session {
         Session::open(self.clone(), registration)
     }

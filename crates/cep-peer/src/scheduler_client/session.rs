@@ -8,13 +8,13 @@ use cep_messages::admin::{AdminCall, WorkerOrigin};
 use cep_messages::dispatch::{StageCommand, WorkerCommand};
 use cep_messages::session::{
     Call, CallError, CloseReason, InstanceId, Notice, Outcome, Registration, Reply, Report,
-    Subject, ToScheduler,
+    SessionKey, Subject, ToScheduler,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
 use super::discovery::LeaderLink;
-use super::link::{ATTACH_CALL_ID, SessionInput, UNAWAITED_CALL_ID};
+use super::link::{Channel, Link, Route, SessionInput, UNAWAITED_CALL_ID};
 use super::{MIN_RETRY_DELAY, SchedulerClient, check_call_size, describe_wrong_reply};
 use crate::Error;
 
@@ -54,14 +54,17 @@ struct Incarnation {
     outcome: Option<Outcome>,
 }
 
-/// A session with whichever replica leads. The leader notices its end when the client is dropped.
+/// The link to the leader of an attached session, and the session's key on it.
+type Attached = Option<(Arc<Link>, SessionKey)>;
+
+/// A session with whichever replica leads. Dropping it ends the session.
 pub struct Session {
     client: SchedulerClient,
     subject: Subject,
     incarnation: watch::Sender<Incarnation>,
     /// Each event comes with the link that is attached after it.
-    events: mpsc::UnboundedReceiver<(SessionEvent, Option<Arc<LeaderLink>>)>,
-    leader: Option<Arc<LeaderLink>>,
+    events: mpsc::UnboundedReceiver<(SessionEvent, Attached)>,
+    leader: Attached,
     task: JoinHandle<()>,
 }
 
@@ -102,8 +105,8 @@ impl Session {
 
     /// Sends `report` if the events returned so far leave the session attached.
     pub fn send(&self, report: Report) {
-        if let Some(leader) = &self.leader {
-            leader.link.send(ToScheduler::Report(report));
+        if let Some((link, key)) = &self.leader {
+            link.send(ToScheduler::Report(*key, report));
         }
     }
 
@@ -169,8 +172,8 @@ struct SessionTask {
     /// Whether the incarnation is believed to be in the log.
     can_reattach: bool,
     incarnation: watch::Sender<Incarnation>,
-    events: mpsc::UnboundedSender<(SessionEvent, Option<Arc<LeaderLink>>)>,
-    attached: Option<Arc<LeaderLink>>,
+    events: mpsc::UnboundedSender<(SessionEvent, Attached)>,
+    attached: Attached,
 }
 
 impl SessionTask {
@@ -206,14 +209,14 @@ impl SessionTask {
 
     /// Attaches to `leader`, and again whenever it closes the session.
     async fn follow_leader(&mut self, leader: &Arc<LeaderLink>) -> Result<(), SessionEnd> {
-        let mut inputs = leader.link.subscribe();
+        let (sender, mut inputs) = mpsc::unbounded_channel();
+        let channel = leader.link.open_channel(Route::Session(sender));
         let mut retry_delay = MIN_RETRY_DELAY;
-        self.request_attachment(leader);
+        self.request_attachment(&channel);
         while let Some(input) = inputs.recv().await {
             match (input, self.attached.is_some()) {
-                // Also while attached: a delayed call has reset the leader's view of this peer.
                 (SessionInput::AttachReply(Ok(reply)), _) => {
-                    self.handle_attach_reply(leader, reply)?;
+                    self.handle_attach_reply(&channel, reply)?;
                 }
                 (SessionInput::AttachReply(Err(error)), false) => {
                     match error {
@@ -224,7 +227,7 @@ impl SessionTask {
                         CallError::NotFound(_) => return Err(SessionEnd::VersionRemoved),
                         error => return Err(SessionEnd::Rejected(error.into())),
                     }
-                    self.request_attachment(leader);
+                    self.request_attachment(&channel);
                 }
                 (SessionInput::Notice(Notice::Worker(command)), true) => {
                     self.emit(SessionEvent::Worker(command));
@@ -234,15 +237,13 @@ impl SessionTask {
                 }
                 (SessionInput::Notice(Notice::Closed(reason)), true) => {
                     self.handle_closure(reason).await?;
-                    self.request_attachment(leader);
+                    self.request_attachment(&channel);
                 }
-                // Left over from an earlier attachment on this link.
+                // Left over from an earlier attachment.
                 _ => {}
             }
         }
-        Err(SessionEnd::Rejected(Error::other(
-            "another session was opened on the same scheduler client",
-        )))
+        unreachable!("the link keeps the sender for as long as `channel` exists")
     }
 
     fn build_attach_call(&self) -> Call {
@@ -261,25 +262,21 @@ impl SessionTask {
         }
     }
 
-    fn request_attachment(&self, leader: &LeaderLink) {
-        leader.link.send(ToScheduler::Call {
-            id: ATTACH_CALL_ID,
+    fn request_attachment(&self, channel: &Channel) {
+        channel.link.send(ToScheduler::Call {
+            id: channel.key,
             call: self.build_attach_call(),
         });
     }
 
-    fn handle_attach_reply(
-        &mut self,
-        leader: &Arc<LeaderLink>,
-        reply: Reply,
-    ) -> Result<(), SessionEnd> {
+    fn handle_attach_reply(&mut self, channel: &Channel, reply: Reply) -> Result<(), SessionEnd> {
         let peer = match reply {
             Reply::Acknowledged { peer } => peer,
             Reply::Cancelled => return Err(SessionEnd::Cancelled),
             _ => return Err(SessionEnd::Rejected(describe_wrong_reply("registration"))),
         };
         self.can_reattach = !matches!(self.subject, Subject::Stage { .. });
-        self.attached = Some(leader.clone());
+        self.attached = Some((channel.link.clone(), channel.key));
         let is_new = self
             .incarnation
             .send_if_modified(|incarnation| incarnation.peer.replace(peer) != Some(peer));
@@ -293,7 +290,7 @@ impl SessionTask {
             ));
         }
         if let Subject::Request(request) = self.subject {
-            leader.link.send(ToScheduler::Call {
+            channel.link.send(ToScheduler::Call {
                 id: UNAWAITED_CALL_ID,
                 call: Call::Admin(AdminCall::SetOrigin(request, get_origin())),
             });

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use cep_layout::{PeerId, Selection};
 use cep_messages::catalog::RecordPage;
-use cep_messages::liveness::LivenessReply;
 use cep_messages::session::{Registration, Report};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::{Holders, ResolvedQuery};
 use crate::pull::{Receiver, ReceiverEvent};
+use crate::scheduler_client::LivenessWatcher;
 use crate::server::RangeServer;
 use crate::{Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
 
@@ -36,8 +36,7 @@ pub(crate) struct Attachment {
     server: Option<RangeServer>,
     selection: Arc<Selection>,
     refresh: JoinSet<Option<RecordPage>>,
-    liveness_sender: mpsc::UnboundedSender<LivenessReply>,
-    liveness_replies: mpsc::UnboundedReceiver<LivenessReply>,
+    liveness: LivenessWatcher,
 }
 
 impl Attachment {
@@ -51,7 +50,7 @@ impl Attachment {
         receiver.update(|worker, _| {
             worker.set_holders(query.layout.segments(), query.holders.iter_addresses());
         });
-        let (liveness_sender, liveness_replies) = mpsc::unbounded_channel();
+        let liveness = LivenessWatcher::new(client.clone());
         Self {
             receiver,
             session: client.open_session(registration),
@@ -61,8 +60,7 @@ impl Attachment {
             selection: query.layout.selection().clone(),
             holders: query.holders.clone(),
             refresh: JoinSet::new(),
-            liveness_sender,
-            liveness_replies,
+            liveness,
         }
     }
 
@@ -73,7 +71,7 @@ impl Attachment {
                 biased;
                 Some(event) = self.events.recv() => self.handle_receiver_event(event),
                 event = self.session.next_event() => self.handle_session_event(event),
-                Some(reply) = self.liveness_replies.recv() => {
+                Some(reply) = self.liveness.replies.recv() => {
                     self.receiver.update(|worker, now| worker.handle_liveness(now, &reply));
                     None
                 }
@@ -100,10 +98,8 @@ impl Attachment {
     fn handle_receiver_event(&mut self, event: ReceiverEvent) -> Option<AttachmentEvent> {
         match event {
             ReceiverEvent::Report(report) => self.session.send(Report::Worker(report)),
-            ReceiverEvent::ChecksumFailure => self.session.send(Report::ChecksumFailure),
-            ReceiverEvent::QueryLiveness(query) => {
-                self.client.query_liveness(&query, &self.liveness_sender);
-            }
+            ReceiverEvent::ChecksumFailure => self.session.send(Report::ChecksumFailures(1)),
+            ReceiverEvent::QueryLiveness(query) => self.liveness.send_query(&query),
             ReceiverEvent::RefreshHolders => self.refresh_holders(),
             ReceiverEvent::AnnounceUnavailable => return Some(AttachmentEvent::UnavailableChanged),
             ReceiverEvent::Wake => return Some(AttachmentEvent::Advanced),

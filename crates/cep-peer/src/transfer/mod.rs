@@ -87,7 +87,7 @@ impl Transfer {
         request: GetRequest,
         prior_wait: PriorWait,
     ) -> Self {
-        Self::spawn(Ok(client.start_sibling()), request, prior_wait)
+        Self::spawn(Ok(client.clone()), request, prior_wait)
     }
 
     fn spawn(

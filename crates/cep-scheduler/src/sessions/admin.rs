@@ -51,9 +51,7 @@ impl Sessions {
             watched_nodes: nodes.iter().map(|node| node.id).collect(),
             failed_nodes: Vec::new(),
         };
-        let Ok(reply) = self.0.liveness.answer_query(query, &mut Vec::new()) else {
-            return;
-        };
+        let reply = self.0.liveness.answer_query(&query);
         let late_nodes: BTreeMap<_, _> = reply.late_nodes.into_iter().collect();
         for node in nodes {
             let is_alive = late_nodes

@@ -7,20 +7,21 @@ use cep_core::requests::check_selection_size;
 use cep_core::state::ClusterState;
 use cep_layout::{Location, Selection, VersionId};
 use cep_messages::log::{Applied, Command, RequestCommand};
-use cep_messages::session::{Call, CallError, CallId, InstanceId, Registration, Reply, Subject};
+use cep_messages::session::{Call, CallError, InstanceId, Registration, Reply, Subject};
 use cep_transport::{Identity, Role};
 
 use super::connection::Client;
-use super::leader_thread::{Event, describe_not_serving};
+use super::leader_thread::describe_not_serving;
+use super::table::SessionRoute;
 use super::{Sessions, propose_request_command};
 
 impl Sessions {
     /// Executes `call`. Returns no reply for an attachment, which the leader thread answers in
-    /// order with the notices of the session.
+    /// order with the notices of the session `route`.
     pub(super) async fn execute_call(
         &self,
-        client: &Arc<Client>,
-        id: CallId,
+        client: &Client,
+        route: Option<Arc<SessionRoute>>,
         call: Call,
     ) -> Result<Option<Reply>, CallError> {
         let identity = &client.identity;
@@ -67,14 +68,8 @@ impl Sessions {
                 )));
             }
         };
-        self.0
-            .leader
-            .send(Event::Attach {
-                client: client.clone(),
-                id,
-                attachment,
-            })
-            .await;
+        let route = route.expect("a call that attaches a session has its route");
+        self.0.leader.attach(route, attachment);
         Ok(None)
     }
 

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
-use cep_core::leader::ConnectionId;
 use cep_layout::NodeId;
 use cep_messages::revocation::Revocations;
 use cep_messages::session::{
-    FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CONCURRENT_CALLS,
-    MAX_FRAME_BYTES, Notice, Report, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
+    FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CALL_WEIGHT, MAX_FRAME_BYTES,
+    MAX_QUEUED_MESSAGES, NO_SESSION, Notice, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
 };
 use cep_transport::{
     Connection, Error, FrameReader, Identity, Role, read_unless_idle, write_with_heartbeats,
@@ -20,10 +19,9 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::Sessions;
-use super::leader_thread::Event;
+use super::liveness::Watches;
+use super::table::SessionTable;
 
-/// A connection with this many unsent messages is closed.
-const MAX_QUEUED_MESSAGES: usize = 4096;
 /// Longer than the interval of a worker's list of lost cells, which then replaces the heartbeat.
 const LEADER_HEARTBEAT_INTERVAL: Duration =
     HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
@@ -39,7 +37,6 @@ struct Outgoing {
 
 /// The identity and the sending side of a connection.
 pub(super) struct Client {
-    pub id: ConnectionId,
     pub identity: Identity,
     pub address: SocketAddr,
     queue: mpsc::Sender<Outgoing>,
@@ -50,10 +47,6 @@ impl Client {
     /// Queues `message` without waiting. A full queue closes the connection.
     pub(super) fn send(&self, message: FromScheduler) {
         self.send_with_slot(message, None);
-    }
-
-    pub(super) fn is_closed(&self) -> bool {
-        self.queue.is_closed()
     }
 
     fn send_with_slot(&self, message: FromScheduler, slot: Option<OwnedSemaphorePermit>) {
@@ -70,10 +63,9 @@ impl Client {
     }
 }
 
-/// Runs a connection until it fails, and then ends its calls and its session.
+/// Runs a connection until it fails, and then ends its calls and its sessions.
 pub(super) async fn serve_connection(
     sessions: &Sessions,
-    id: ConnectionId,
     connection: Connection,
 ) -> Result<(), Error> {
     let Connection {
@@ -87,7 +79,6 @@ pub(super) async fn serve_connection(
     writer.set_max_frame_bytes(MAX_FRAME_BYTES);
     let (queue, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
     let client = Arc::new(Client {
-        id,
         identity,
         address,
         queue,
@@ -101,24 +92,17 @@ pub(super) async fn serve_connection(
             STANDBY_HEARTBEAT_INTERVAL
         }
     };
-    let heartbeat = FromScheduler::Notice(Notice::Heartbeat);
-    let mut has_session = false;
-    let result = tokio::select! {
+    let heartbeat = FromScheduler::Notice(NO_SESSION, Notice::Heartbeat);
+    tokio::select! {
         biased;
         () = announce_leadership(&client, leadership.clone()) => Ok(()),
         () = announce_revocations(&client, sessions.0.endpoint.watch_revocations()) => Ok(()),
         result = write_with_heartbeats(&mut writer, &mut outgoing, heartbeat, get_interval) => result,
-        result = read_messages(sessions, &client, &mut reader, &mut has_session) => result,
+        result = read_messages(sessions, &client, &mut reader) => result,
         () = client.overflow.notified() => {
             Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
         }
-    };
-    // The leader thread ignores a later attachment of a closed client.
-    drop((outgoing, reader, writer));
-    if has_session {
-        sessions.0.leader.disconnect(id).await;
     }
-    result
 }
 
 async fn announce_leadership(client: &Client, mut leadership: watch::Receiver<Leadership>) {
@@ -140,67 +124,64 @@ async fn announce_revocations(client: &Client, mut revocations: watch::Receiver<
     }
 }
 
-/// Forwards reports, answers queries and starts calls. Sets `has_session` once a session may have
-/// been attached.
+/// Forwards reports, answers queries and starts calls.
 async fn read_messages(
     sessions: &Sessions,
     client: &Arc<Client>,
     reader: &mut FrameReader,
-    has_session: &mut bool,
 ) -> Result<(), Error> {
-    let call_slots = Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS));
-    let mut calls = JoinSet::new();
-    let (liveness, mut watched_nodes, mut node) = (&sessions.0.liveness, Vec::new(), None);
+    let call_slots = Arc::new(Semaphore::new(MAX_CALL_WEIGHT));
+    let (mut calls, mut table) = (JoinSet::new(), SessionTable::new(sessions));
+    let (liveness, mut watches, mut node) = (&sessions.0.liveness, Watches::default(), None);
     loop {
-        let (id, call) =
-            match read_within_lease(sessions, client, reader, *has_session, node).await? {
-                ToScheduler::Call { id, call } => (id, call),
-                ToScheduler::Report(report) => {
-                    if *has_session && !matches!(report, Report::Heartbeat) {
-                        let event = Event::Report(client.id, report);
-                        sessions.0.leader.send(event).await;
+        match read_within_lease(sessions, client, reader, &table, node).await? {
+            ToScheduler::Call { id, call } => {
+                let subject = call.get_attached_subject();
+                if let Some(Subject::Node(attached)) = subject {
+                    node = Some(attached);
+                }
+                let route = subject.map(|_| table.open_session(client, id)).transpose();
+                while calls.try_join_next().is_some() {}
+                let slot = call_slots.clone().acquire_many_owned(call.get_weight());
+                let (slot, sessions, client) = (slot.await.ok(), sessions.clone(), client.clone());
+                calls.spawn(async move {
+                    let result = async { sessions.execute_call(&client, route?, call).await };
+                    if let Some(result) = result.await.transpose() {
+                        client.send_with_slot(FromScheduler::Reply { id, result }, slot);
                     }
-                    continue;
-                }
-                ToScheduler::NodeHeartbeat(heartbeat) => {
-                    // One connection adds at most one entry to the table.
-                    if client.identity.role == Role::Node
-                        && *node.get_or_insert(heartbeat.node) == heartbeat.node
-                    {
-                        client.send(FromScheduler::Clock(liveness.handle_heartbeat(heartbeat)));
-                    }
-                    continue;
-                }
-                ToScheduler::QueryLiveness(query) => {
-                    let reply = liveness.answer_query(query, &mut watched_nodes)?;
-                    client.send(FromScheduler::Liveness(reply));
-                    continue;
-                }
-            };
-        if let Some(Subject::Node(attached)) = call.get_attached_subject() {
-            node = Some(attached);
-        }
-        *has_session |= call.get_attached_subject().is_some();
-        while calls.try_join_next().is_some() {}
-        let slot = call_slots.clone().acquire_owned().await.ok();
-        let (sessions, client) = (sessions.clone(), client.clone());
-        calls.spawn(async move {
-            if let Some(result) = sessions.execute_call(&client, id, call).await.transpose() {
-                client.send_with_slot(FromScheduler::Reply { id, result }, slot);
+                });
             }
-        });
+            ToScheduler::Report(key, report) => table.forward_report(key, report),
+            ToScheduler::NodeHeartbeat(heartbeat) => {
+                // One connection adds at most one entry to the table.
+                if client.identity.role == Role::Node
+                    && *node.get_or_insert(heartbeat.node) == heartbeat.node
+                {
+                    client.send(FromScheduler::Clock(liveness.handle_heartbeat(heartbeat)));
+                }
+            }
+            ToScheduler::QueryLiveness(key, query) => {
+                let reply = liveness.answer_query(&watches.complete_query(key, query)?);
+                client.send(FromScheduler::Liveness(key, reply));
+            }
+            ToScheduler::Close(key) => {
+                table.close_session(key);
+                watches.remove_watch(key);
+            }
+        }
     }
 }
 
-/// Reads one message. Meanwhile ends the lease of a silent session, which is that of the holder
-/// `node` if one is given. Fails after [`IDLE_TIMEOUT`] without a byte.
+/// Reads one message. Meanwhile ends the leases of a silent connection, which is that of the
+/// holder `node` if one is given. Fails after [`IDLE_TIMEOUT`] without a byte.
 async fn read_within_lease(
     sessions: &Sessions,
     client: &Client,
     reader: &mut FrameReader,
-    mut has_lease: bool,
+    table: &SessionTable<'_>,
     node: Option<NodeId>,
 ) -> Result<ToScheduler, Error> {
+    let mut has_lease = !table.is_empty();
     for _ in 0..IDLE_TIMEOUT.as_secs() / LEASE_TIMEOUT.as_secs() {
         if let Some(result) = read_unless_idle(reader, LEASE_TIMEOUT).await {
             return result;
@@ -217,7 +198,7 @@ async fn read_within_lease(
                 identity.role,
                 identity.name
             );
-            sessions.0.leader.send(Event::LeaseExpiry(client.id)).await;
+            table.expire_leases();
             has_lease = false;
         }
     }

@@ -1,57 +1,55 @@
 //! The thread that owns the [`Leader`]. It handles events in batches, and plans after each.
 //!
-//! It never waits in order to fill a batch: batches grow only while it is busy. A closed connection
-//! bypasses the queued events, so that a backlog of reports does not delay a reassignment.
+//! It never waits in order to fill a batch: batches grow only while it is busy. Urgent input is
+//! read before every step, so that a backlog of reports does not delay a reassignment.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::leader::{
-    Attachment, ConnectionId, Leader, MAX_BATCH_EVENTS, Output, PlannerSettings, StepBudget,
+    Attachment, Inbox, Input, Leader, Output, PlannerSettings, SessionId, StepBudget,
 };
-use cep_messages::session::{CallError, CallId, FromScheduler, Leadership, Report};
+use cep_messages::session::{CallError, FromScheduler, Leadership};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use super::connection::Client;
 use super::propose_request_command;
+use super::table::SessionRoute;
 use crate::raft::RaftHandle;
 
-/// Connections stop reading while this many events wait.
-const MAX_QUEUED_EVENTS: usize = 16_384;
+/// Further callers of [`LeaderHandle::inspect`] wait while this many are queued.
+const MAX_QUEUED_INSPECTIONS: usize = 64;
 
+/// Dropped without being called unless this replica is serving.
 type Inspection = Box<dyn FnOnce(&Leader, Duration) + Send>;
 
-/// Input of the leader thread.
-pub(super) enum Event {
-    Attach {
-        client: Arc<Client>,
-        id: CallId,
-        attachment: Attachment,
-    },
-    Report(ConnectionId, Report),
-    /// The connection has been silent for too long.
-    LeaseExpiry(ConnectionId),
-    Disconnect(ConnectionId),
-    /// Dropped without being called unless this replica is serving.
-    Inspect(Inspection),
+type AttachRequest = Box<(Arc<SessionRoute>, Attachment)>;
+
+#[derive(Default)]
+struct SharedInbox {
+    inbox: Mutex<Inbox<AttachRequest>>,
+    has_input: Notify,
 }
 
 /// The sending side of the thread's queues.
 pub(super) struct LeaderHandle {
-    events: mpsc::Sender<Event>,
-    /// Has at most one item for each queued or waiting [`Event::Disconnect`].
-    closed_connections: mpsc::UnboundedSender<ConnectionId>,
+    shared: Arc<SharedInbox>,
+    inspections: mpsc::Sender<Inspection>,
 }
 
 impl LeaderHandle {
     /// Starts the thread. It ends when the handle is dropped or Raft stops.
     pub(super) fn start(raft: RaftHandle, settings: PlannerSettings) -> io::Result<Self> {
-        let (sender, events) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let (closed_sender, closed_connections) = mpsc::unbounded_channel();
+        let (sender, inspections) = mpsc::channel(MAX_QUEUED_INSPECTIONS);
+        let shared = Arc::new(SharedInbox::default());
+        let handle = Self {
+            shared: shared.clone(),
+            inspections: sender,
+        };
         let replica_runtime = runtime::Handle::current();
         let thread_runtime = runtime::Builder::new_current_thread()
             .enable_time()
@@ -66,27 +64,26 @@ impl LeaderHandle {
                     origin: Instant::now(),
                     leader: None,
                     is_serving: false,
-                    clients: FxHashMap::default(),
-                    closed_connections,
+                    routes: FxHashMap::default(),
+                    shared,
+                    batch: Vec::new(),
                 };
-                thread_runtime.block_on(thread.run(events));
+                thread_runtime.block_on(thread.run(inspections));
             })?;
-        Ok(Self {
-            events: sender,
-            closed_connections: closed_sender,
-        })
+        Ok(handle)
     }
 
-    /// Queues `event`, waiting while the queue is full.
-    pub(super) async fn send(&self, event: Event) {
-        // If the thread has ended, the replica is stopping.
-        let _ = self.events.send(event).await;
+    /// Merges `input` into the mailbox of `session`.
+    pub(super) fn send(&self, session: SessionId, input: Input<AttachRequest>) {
+        self.shared.inbox.lock().push(session, input);
+        self.shared.has_input.notify_one();
     }
 
-    /// Ends the session of `connection`: as a source at once, and entirely after its queued events.
-    pub(super) async fn disconnect(&self, connection: ConnectionId) {
-        let _ = self.closed_connections.send(connection);
-        self.send(Event::Disconnect(connection)).await;
+    /// Asks for the attachment of the session `route`, to which the thread sends the reply.
+    pub(super) fn attach(&self, route: Arc<SessionRoute>, attachment: Attachment) {
+        let (session, is_holder) = (route.id, matches!(attachment, Attachment::Holder { .. }));
+        let request = Box::new((route, attachment));
+        self.send(session, Input::Attach { request, is_holder });
     }
 
     /// Calls `function` with the leader and its clock. Returns `None` unless this replica is serving.
@@ -96,12 +93,12 @@ impl LeaderHandle {
     ) -> Option<T> {
         let (sender, receiver) = oneshot::channel();
         let inspection = move |leader: &Leader, now| drop(sender.send(function(leader, now)));
-        self.send(Event::Inspect(Box::new(inspection))).await;
+        self.inspections.send(Box::new(inspection)).await.ok()?;
         receiver.await.ok()
     }
 
     pub(super) async fn wait_for_exit(&self) {
-        self.events.closed().await;
+        self.inspections.closed().await;
     }
 }
 
@@ -117,28 +114,39 @@ struct LeaderThread {
     /// The term and its leader, which outlasts a temporary loss of the quorum.
     leader: Option<(u64, Leader)>,
     is_serving: bool,
-    /// The open connections that have asked for a session.
-    clients: FxHashMap<ConnectionId, Arc<Client>>,
-    /// Read before each step. The [`Event::Disconnect`] of the same connection wakes the thread.
-    closed_connections: mpsc::UnboundedReceiver<ConnectionId>,
+    /// The open sessions that have asked for an attachment.
+    routes: FxHashMap<SessionId, Arc<SessionRoute>>,
+    shared: Arc<SharedInbox>,
+    /// Empty between calls of [`Self::handle_batch`].
+    batch: Vec<(SessionId, Input<AttachRequest>)>,
 }
 
 impl LeaderThread {
-    async fn run(mut self, mut events: mpsc::Receiver<Event>) {
+    async fn run(mut self, mut inspections: mpsc::Receiver<Inspection>) {
         let mut leadership = self.raft.watch_leadership();
         let mut applied_index = self.raft.watch_applied_index();
-        let mut batch = Vec::with_capacity(MAX_BATCH_EVENTS);
+        let mut pending_inspections = Vec::<Inspection>::new();
         loop {
             let current = leadership.borrow_and_update().clone();
             self.follow_leadership(&current);
-            let has_pending_work = self.run_batch(&mut batch);
+            self.shared.inbox.lock().take_batch(&mut self.batch);
+            let budget = StepBudget::new(self.batch.len());
+            self.handle_batch();
+            let now = self.origin.elapsed();
+            for inspection in pending_inspections.drain(..) {
+                if let Some(leader) = self.get_serving_leader() {
+                    inspection(leader, now);
+                }
+            }
+            let has_pending_work = self.run_steps(budget) || !self.shared.inbox.lock().is_empty();
             let timeout = self
                 .get_serving_leader()
                 .map(|leader| leader.poll_timeout());
             let is_running = tokio::select! {
                 biased;
-                event_count = events.recv_many(&mut batch, MAX_BATCH_EVENTS) => event_count > 0,
+                count = inspections.recv_many(&mut pending_inspections, MAX_QUEUED_INSPECTIONS) => count > 0,
                 () = std::future::ready(()), if has_pending_work => true,
+                () = self.shared.has_input.notified() => true,
                 result = leadership.changed() => result.is_ok(),
                 result = applied_index.changed(), if self.is_serving => result.is_ok(),
                 () = sleep_until(self.origin + timeout.unwrap_or_default()), if self.is_serving => true,
@@ -181,29 +189,27 @@ impl LeaderThread {
         }
     }
 
-    /// Handles and clears `batch`, and runs its steps. Returns whether more work is pending.
-    fn run_batch(&mut self, batch: &mut Vec<Event>) -> bool {
+    fn handle_batch(&mut self) {
         let now = self.origin.elapsed();
-        // After the dequeue, so that the leader has every version that an event can refer to.
+        // After the dequeue, so that the leader has every version that an input can refer to.
         if let Some((_, leader)) = self.leader.as_mut().filter(|_| self.is_serving) {
             self.raft.read(|state| leader.synchronize(now, state));
         }
-        let budget = StepBudget::new(batch.len());
-        for event in batch.drain(..) {
-            self.handle_event(now, event);
+        let mut batch = std::mem::take(&mut self.batch);
+        for (session, input) in batch.drain(..) {
+            self.handle_input(now, session, input);
         }
-        self.run_steps(budget)
+        self.batch = batch;
     }
 
     /// Runs the steps of `budget`, and sends each one's outputs. Returns whether more work is pending.
     fn run_steps(&mut self, mut budget: StepBudget) -> bool {
-        let now = self.origin.elapsed();
         loop {
-            while let Ok(connection) = self.closed_connections.try_recv() {
-                if let Some(leader) = self.get_serving_leader() {
-                    leader.handle_early_disconnect(now, connection);
-                }
+            self.shared.inbox.lock().take_urgent(&mut self.batch);
+            if !self.batch.is_empty() {
+                self.handle_batch();
             }
+            let now = self.origin.elapsed();
             let Some(leader) = self.get_serving_leader() else {
                 return false;
             };
@@ -218,46 +224,35 @@ impl LeaderThread {
         }
     }
 
-    fn handle_event(&mut self, now: Duration, event: Event) {
+    fn handle_input(&mut self, now: Duration, session: SessionId, input: Input<AttachRequest>) {
         let leader = self
             .leader
             .as_mut()
             .filter(|_| self.is_serving)
             .map(|(_, leader)| leader);
-        match (event, leader) {
-            (Event::Attach { client, .. }, _) if client.is_closed() => {}
-            (
-                Event::Attach {
-                    client,
-                    id,
-                    attachment,
-                },
-                leader,
-            ) => {
+        match (input, leader) {
+            (Input::Attach { request, .. }, _) if request.0.is_closed() => {}
+            (Input::Attach { request, .. }, leader) => {
+                let (route, attachment) = *request;
                 let result = leader.ok_or_else(describe_not_serving).and_then(|leader| {
-                    let caller = &client.identity.name;
-                    self.raft.read(|state| {
-                        leader.handle_attach(now, state, client.id, caller, attachment)
-                    })
+                    let caller = &route.client.identity.name;
+                    self.raft
+                        .read(|state| leader.handle_attach(now, state, session, caller, attachment))
                 });
                 self.flush_outputs();
-                client.send(FromScheduler::Reply { id, result });
-                self.clients.insert(client.id, client);
+                let id = route.key;
+                route.client.send(FromScheduler::Reply { id, result });
+                self.routes.insert(session, route);
             }
-            (Event::Disconnect(connection), leader) => {
-                self.clients.remove(&connection);
+            (Input::Close, leader) => {
+                self.routes.remove(&session);
                 if let Some(leader) = leader {
-                    leader.handle_disconnect(now, connection);
+                    leader.handle_disconnect(now, session);
                 }
             }
-            (Event::Report(connection, report), Some(leader)) => {
-                leader.handle_report(now, connection, report);
-            }
-            (Event::LeaseExpiry(connection), Some(leader)) => {
-                leader.handle_lease_expiry(now, connection);
-            }
-            (Event::Inspect(inspection), Some(leader)) => inspection(leader, now),
-            (Event::Report(..) | Event::LeaseExpiry(_) | Event::Inspect(_), None) => {}
+            (Input::Report(report), Some(leader)) => leader.handle_report(now, session, report),
+            (Input::LeaseExpiry, Some(leader)) => leader.handle_lease_expiry(now, session),
+            (Input::Report(_) | Input::LeaseExpiry, None) => {}
         }
     }
 
@@ -268,9 +263,9 @@ impl LeaderThread {
             .and_then(|(_, leader)| leader.poll_output())
         {
             match output {
-                Output::Notice(connection, notice) => {
-                    if let Some(client) = self.clients.get(&connection) {
-                        client.send(FromScheduler::Notice(notice));
+                Output::Notice(session, notice) => {
+                    if let Some(route) = self.routes.get(&session) {
+                        route.client.send(FromScheduler::Notice(route.key, notice));
                     }
                 }
                 Output::Propose(command) => {

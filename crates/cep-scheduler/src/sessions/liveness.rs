@@ -1,5 +1,6 @@
 //! Shares this replica's [`HeartbeatTable`] between its connections.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +10,14 @@ use cep_layout::NodeId;
 use cep_messages::liveness::{
     LivenessQuery, LivenessReply, MAX_WATCHED_NODE_COUNT, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
 };
+use cep_messages::session::SessionKey;
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
+
+/// The limit of the watched nodes of all receivers of one connection.
+const MAX_TOTAL_NODE_COUNT: usize = 64 * MAX_WATCHED_NODE_COUNT;
+/// The memory of a watch without its nodes, counted in nodes.
+const WATCH_OVERHEAD_COUNT: usize = 8;
 
 pub(super) struct Liveness {
     origin: Instant,
@@ -47,23 +54,41 @@ impl Liveness {
             .is_lease_expired(self.origin.elapsed(), node)
     }
 
-    /// Answers `query`, whose `watched_nodes` extend those of its connection's earlier queries.
-    pub fn answer_query(
-        &self,
+    pub fn answer_query(&self, query: &LivenessQuery) -> LivenessReply {
+        self.table.read().answer_query(self.origin.elapsed(), query)
+    }
+}
+
+/// The nodes that the receivers of one connection watch.
+#[derive(Default)]
+pub(super) struct Watches {
+    nodes: HashMap<SessionKey, Vec<NodeId>>,
+    total_node_count: usize,
+}
+
+impl Watches {
+    /// Prepends the `watched_nodes` of the earlier queries of `key` to those of `query`.
+    pub fn complete_query(
+        &mut self,
+        key: SessionKey,
         mut query: LivenessQuery,
-        watched_nodes: &mut Vec<NodeId>,
-    ) -> io::Result<LivenessReply> {
-        watched_nodes.append(&mut query.watched_nodes);
-        let node_count = watched_nodes.len().max(query.failed_nodes.len());
-        if node_count > MAX_WATCHED_NODE_COUNT {
+    ) -> io::Result<LivenessQuery> {
+        self.total_node_count += query.watched_nodes.len();
+        let nodes = self.nodes.entry(key).or_default();
+        nodes.append(&mut query.watched_nodes);
+        query.watched_nodes.clone_from(nodes);
+        let node_count = nodes.len().max(query.failed_nodes.len());
+        let total_count = self.total_node_count + WATCH_OVERHEAD_COUNT * self.nodes.len();
+        if node_count > MAX_WATCHED_NODE_COUNT || total_count > MAX_TOTAL_NODE_COUNT {
             return Err(io::Error::other(format!(
-                "a query for {node_count} nodes exceeds the limit of {MAX_WATCHED_NODE_COUNT}"
+                "a query watches {node_count} nodes and its connection {total_count}; the limits \
+                 are {MAX_WATCHED_NODE_COUNT} and {MAX_TOTAL_NODE_COUNT}"
             )));
         }
-        query.watched_nodes.clone_from(watched_nodes);
-        Ok(self
-            .table
-            .read()
-            .answer_query(self.origin.elapsed(), &query))
+        Ok(query)
+    }
+
+    pub fn remove_watch(&mut self, key: SessionKey) {
+        self.total_node_count -= self.nodes.remove(&key).map_or(0, |nodes| nodes.len());
     }
 }

@@ -1,8 +1,8 @@
 //! The driver of client connections and of the [`cep_core::leader::Leader`].
 //!
 //! Each [`connection`] is a task of the replica's runtime, which does its TLS, encoding and
-//! [`calls`]. One [`leader_thread`] owns the leader and the planner. Connections wait for capacity in
-//! its event queue, but it never waits for a connection: one whose queue is full is closed. The
+//! [`calls`]. One [`leader_thread`] owns the leader and the planner. Connections merge their input into
+//! its inbox, and it never waits for a connection: one whose queue is full is closed. The
 //! [`liveness`] of peers is measured by the connections, outside that thread.
 
 mod admin;
@@ -11,13 +11,13 @@ mod connection;
 mod leader_thread;
 mod liveness;
 mod revocation;
+mod table;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::SystemTime;
 
-use cep_core::leader::ConnectionId;
 use cep_core::status::OriginTable;
 use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_transport::{Connection, Endpoint};
@@ -38,7 +38,7 @@ struct Shared {
     catalog: CatalogService,
     leader: LeaderHandle,
     liveness: Arc<Liveness>,
-    next_connection_id: AtomicU64,
+    next_session_id: AtomicU64,
     origins: parking_lot::Mutex<OriginTable>,
     /// One status is computed at a time.
     status_lock: tokio::sync::Mutex<()>,
@@ -57,7 +57,7 @@ impl Sessions {
             liveness: Liveness::start(),
             raft,
             endpoint,
-            next_connection_id: AtomicU64::new(0),
+            next_session_id: AtomicU64::new(0),
             origins: parking_lot::Mutex::default(),
             status_lock: tokio::sync::Mutex::new(()),
         })))
@@ -66,8 +66,7 @@ impl Sessions {
     /// Serves one connection until it closes.
     pub async fn serve(self, connection: Connection) {
         let address = connection.peer_address;
-        let id = ConnectionId(self.0.next_connection_id.fetch_add(1, Ordering::Relaxed));
-        if let Err(error) = connection::serve_connection(&self, id, connection).await {
+        if let Err(error) = connection::serve_connection(&self, connection).await {
             tracing::debug!("connection from {address} ended: {error}");
         }
     }

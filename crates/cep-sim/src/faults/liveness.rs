@@ -11,7 +11,7 @@ use cep_core::worker::PathError;
 use cep_layout::NodeId;
 use cep_messages::liveness::{LivenessQuery, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat};
 use cep_messages::pull::ProbeReply;
-use cep_messages::session::{FromScheduler, ToScheduler};
+use cep_messages::session::{FromScheduler, NO_SESSION, ToScheduler};
 
 use super::host::find_host;
 use super::network::{ConnectionId, Message, ProcessId, Timer};
@@ -70,8 +70,9 @@ impl World {
             ToScheduler::NodeHeartbeat(heartbeat) => {
                 replica.heartbeats.handle_heartbeat(now, heartbeat)
             }
-            ToScheduler::QueryLiveness(query) => {
-                let reply = FromScheduler::Liveness(replica.heartbeats.answer_query(now, &query));
+            ToScheduler::QueryLiveness(key, query) => {
+                let reply =
+                    FromScheduler::Liveness(key, replica.heartbeats.answer_query(now, &query));
                 self.network
                     .send(connection, process, Message::FromScheduler(reply));
             }
@@ -98,7 +99,7 @@ impl World {
     }
 
     pub fn query_liveness(&mut self, process: ProcessId, query: LivenessQuery) {
-        self.send_to_replicas(process, &ToScheduler::QueryLiveness(query));
+        self.send_to_replicas(process, &ToScheduler::QueryLiveness(NO_SESSION, query));
     }
 
     fn send_to_replicas(&mut self, process: ProcessId, message: &ToScheduler) {

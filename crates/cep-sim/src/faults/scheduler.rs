@@ -22,6 +22,7 @@ use rand::rngs::SmallRng;
 use super::dataset::Dataset;
 use super::network::{ConnectionId, Event, Message, ProcessId, Timer};
 use super::schedule::LeaderFault;
+use super::session::ATTACH_CALL_ID;
 use super::world::World;
 use super::{Counter, InjectedBug};
 
@@ -214,7 +215,7 @@ impl World {
         connection: ConnectionId,
         message: Message,
     ) {
-        let (now, id) = (self.network.now, leader::ConnectionId(connection as u64));
+        let (now, id) = (self.network.now, leader::SessionId(connection as u64));
         let process = self.cluster.terms[term_index].process;
         let message = match message {
             Message::ToScheduler(message) => {
@@ -239,7 +240,7 @@ impl World {
                     Message::FromScheduler(FromScheduler::Reply { id, result }),
                 );
             }
-            Message::ToScheduler(ToScheduler::Report(report)) => {
+            Message::ToScheduler(ToScheduler::Report(_, report)) => {
                 term.leader.handle_report(now, id, report);
             }
             _ => term.leader.handle_disconnect(now, id),
@@ -251,7 +252,7 @@ impl World {
 
     pub fn expire_leases(&mut self, term_index: usize) {
         for connection in self.tick_replica(self.cluster.terms[term_index].process) {
-            let id = leader::ConnectionId(connection as u64);
+            let id = leader::SessionId(connection as u64);
             self.cluster.terms[term_index]
                 .leader
                 .handle_lease_expiry(self.network.now, id);
@@ -370,7 +371,7 @@ impl World {
         term.leader.handle_attach(
             self.network.now,
             state,
-            leader::ConnectionId(connection as u64),
+            leader::SessionId(connection as u64),
             OWNER,
             attachment,
         )
@@ -384,7 +385,7 @@ impl World {
                     self.network.send(
                         connection.0 as ConnectionId,
                         process,
-                        Message::FromScheduler(FromScheduler::Notice(notice)),
+                        Message::FromScheduler(FromScheduler::Notice(ATTACH_CALL_ID, notice)),
                     );
                 }
                 Output::Propose(command) => {

@@ -11,8 +11,9 @@ use cep_messages::session::{
 use super::network::{ConnectionId, Message, ProcessId, Timer};
 use super::world::World;
 
-const ATTACH_CALL_ID: CallId = 0;
-const FINISH_CALL_ID: CallId = 1;
+/// Also the key of the session. A simulated connection has only one.
+pub const ATTACH_CALL_ID: CallId = 1;
+const FINISH_CALL_ID: CallId = 2;
 /// The delay before a new connection after a failure or a refusal.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -55,7 +56,10 @@ impl World {
             self.request_attachment(process);
         }
         if self.network.now >= self.sessions[&process].sent_at + HEARTBEAT_INTERVAL {
-            self.send_to_leader(process, ToScheduler::Report(Report::Heartbeat));
+            self.send_to_leader(
+                process,
+                ToScheduler::Report(ATTACH_CALL_ID, Report::Heartbeat),
+            );
         }
         self.network.set_timer(
             process,
@@ -67,7 +71,7 @@ impl World {
     /// Sends `report` if the session is attached.
     pub fn send_report(&mut self, process: ProcessId, report: Report) {
         if self.sessions[&process].is_attached {
-            self.send_to_leader(process, ToScheduler::Report(report));
+            self.send_to_leader(process, ToScheduler::Report(ATTACH_CALL_ID, report));
         }
     }
 
@@ -80,19 +84,19 @@ impl World {
         let session = self.get_session(process);
         match message {
             FromScheduler::Reply { result, .. } => self.handle_reply(process, result),
-            FromScheduler::Notice(Notice::Worker(command)) if session.is_attached => {
+            FromScheduler::Notice(_, Notice::Worker(command)) if session.is_attached => {
                 self.handle_worker_command(process, command);
             }
-            FromScheduler::Notice(Notice::Holder(command)) if session.is_attached => {
+            FromScheduler::Notice(_, Notice::Holder(command)) if session.is_attached => {
                 self.handle_stage_command(process, command);
             }
-            FromScheduler::Notice(Notice::Closed(CloseReason::Cancelled)) => {
+            FromScheduler::Notice(_, Notice::Closed(CloseReason::Cancelled)) => {
                 self.handle_cancellation(process);
             }
-            FromScheduler::Notice(Notice::Closed(CloseReason::VersionRemoved)) => {
+            FromScheduler::Notice(_, Notice::Closed(CloseReason::VersionRemoved)) => {
                 self.handle_version_removal(process);
             }
-            FromScheduler::Notice(Notice::Closed(_)) if session.is_attached => {
+            FromScheduler::Notice(_, Notice::Closed(_)) if session.is_attached => {
                 self.detach_session(process);
                 self.request_attachment(process);
             }

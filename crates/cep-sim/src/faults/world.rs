@@ -197,7 +197,7 @@ impl World {
             (message, Some(term_index)) => {
                 self.handle_scheduler_input(term_index, connection, message);
             }
-            (Message::FromScheduler(FromScheduler::Liveness(reply)), _) => {
+            (Message::FromScheduler(FromScheduler::Liveness(_, reply)), _) => {
                 let now = self.network.now;
                 self.get_receiver(process)
                     .worker

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cep_core::leader::{
-    self, Attachment, ConnectionId, Leader, MAX_BATCH_EVENTS, PlannerSettings, StepBudget,
+    self, Attachment, Inbox, Input, Leader, PlannerSettings, SessionId, StepBudget,
 };
 use cep_core::state::ClusterState;
 use cep_layout::{Location, PeerId};
@@ -22,9 +22,11 @@ const MIN_STEP_TIME: Duration = Duration::from_micros(10);
 /// The name in every credential.
 const OWNER: &str = "model";
 
+type AttachRequest = Box<(Registration, Location)>;
+
 /// A message of a session to the leader.
 pub enum SessionInput {
-    Register(Box<(Registration, Location)>),
+    Register(AttachRequest),
     Report(Report),
     Close,
     /// The driver has found the session to be silent.
@@ -85,9 +87,7 @@ pub struct Scheduler {
     term: u64,
     /// Absent during an election.
     leader: Option<Leader>,
-    inbox: VecDeque<(usize, SessionInput)>,
-    /// The closed sessions, which the leader learns of before its next step.
-    closures: Vec<usize>,
+    inbox: Inbox<AttachRequest>,
     /// The rest of the last batch's steps.
     budget: Option<StepBudget>,
     has_work: bool,
@@ -106,8 +106,7 @@ impl Scheduler {
             log_index: dataset.log_index,
             term: 0,
             leader: None,
-            inbox: VecDeque::new(),
-            closures: Vec::new(),
+            inbox: Inbox::default(),
             budget: None,
             has_work: false,
             busy_until: Duration::ZERO,
@@ -129,16 +128,21 @@ impl Scheduler {
 
     pub fn kill_leader(&mut self) {
         (self.leader, self.budget) = (None, None);
-        self.inbox.clear();
-        self.closures.clear();
+        self.inbox = Inbox::default();
     }
 
     /// Queues a message for the current leader.
     pub fn push_input(&mut self, session: usize, input: SessionInput) {
-        if matches!(input, SessionInput::Close) {
-            self.closures.push(session);
-        }
-        self.inbox.push_back((session, input));
+        let input = match input {
+            SessionInput::Register(request) => Input::Attach {
+                is_holder: matches!(request.0, Registration::Holder(_)),
+                request,
+            },
+            SessionInput::Report(report) => Input::Report(report),
+            SessionInput::Close => Input::Close,
+            SessionInput::LeaseExpiry => Input::LeaseExpiry,
+        };
+        self.inbox.push(SessionId(session as u64), input);
     }
 
     /// Returns whether the leader has unread messages or unfinished work.
@@ -167,13 +171,16 @@ impl Scheduler {
             return;
         };
         self.busy_until = self.busy_until.max(now) + MIN_STEP_TIME;
-        for session in std::mem::take(&mut self.closures) {
-            self.measure_call("handle_early_disconnect", |_, now| {
-                leader.handle_early_disconnect(now, ConnectionId(session as u64));
-            });
+        let mut batch = Vec::new();
+        self.inbox.take_urgent(&mut batch);
+        let mut budget = self.budget.take().unwrap_or_else(|| {
+            self.inbox.take_batch(&mut batch);
+            self.measure_call("synchronize", |state, now| leader.synchronize(now, state));
+            StepBudget::new(batch.len())
+        });
+        for (session, input) in batch {
+            self.handle_input(&mut leader, session, input);
         }
-        let budget = self.budget.take();
-        let mut budget = budget.unwrap_or_else(|| self.apply_batch(&mut leader));
         if budget.take_step(leader.has_orphans()) {
             self.has_work = self.measure_call("run_step", |_, now| leader.run_step(now));
             self.budget = self.has_work.then_some(budget);
@@ -182,30 +189,29 @@ impl Scheduler {
         self.leader = Some(leader);
     }
 
-    fn apply_batch(&mut self, leader: &mut Leader) -> StepBudget {
-        self.measure_call("synchronize", |state, now| leader.synchronize(now, state));
-        let batch_length = self.inbox.len().min(MAX_BATCH_EVENTS);
-        for (session, input) in self.inbox.drain(..batch_length).collect::<Vec<_>>() {
-            let connection = ConnectionId(session as u64);
-            match input {
-                SessionInput::Register(arguments) => self.attach(leader, session, *arguments),
-                SessionInput::Close => self.measure_call("handle_disconnect", |_, now| {
-                    leader.handle_disconnect(now, connection);
-                }),
-                SessionInput::LeaseExpiry => self.measure_call("handle_lease_expiry", |_, now| {
-                    leader.handle_lease_expiry(now, connection);
-                }),
-                SessionInput::Report(report) => {
-                    self.usage.report_count += u64::from(matches!(report, Report::Worker(_)));
-                    let name = match report {
-                        Report::Worker(WorkerReport::Snapshot(_)) => "handle_report (snapshot)",
-                        _ => "handle_report",
-                    };
-                    self.measure_call(name, |_, now| leader.handle_report(now, connection, report));
-                }
+    fn handle_input(
+        &mut self,
+        leader: &mut Leader,
+        session: SessionId,
+        input: Input<AttachRequest>,
+    ) {
+        match input {
+            Input::Attach { request, .. } => self.attach(leader, session.0 as usize, *request),
+            Input::Close => self.measure_call("handle_disconnect", |_, now| {
+                leader.handle_disconnect(now, session);
+            }),
+            Input::LeaseExpiry => self.measure_call("handle_lease_expiry", |_, now| {
+                leader.handle_lease_expiry(now, session);
+            }),
+            Input::Report(report) => {
+                self.usage.report_count += u64::from(matches!(report, Report::Worker(_)));
+                let name = match report {
+                    Report::Worker(WorkerReport::Snapshot(_)) => "handle_report (snapshot)",
+                    _ => "handle_report",
+                };
+                self.measure_call(name, |_, now| leader.handle_report(now, session, report));
             }
         }
-        StepBudget::new(batch_length)
     }
 
     fn attach(
@@ -214,11 +220,11 @@ impl Scheduler {
         session: usize,
         (registration, location): (Registration, Location),
     ) {
-        let connection = ConnectionId(session as u64);
+        let session_id = SessionId(session as u64);
         let reply = self.commit_registration(session, registration, location);
         let reply = reply.and_then(|attachment| {
             self.measure_call("handle_attach", |state, now| {
-                leader.handle_attach(now, state, connection, OWNER, attachment)
+                leader.handle_attach(now, state, session_id, OWNER, attachment)
             })
         });
         self.collect_outputs(leader);
@@ -264,7 +270,7 @@ impl Scheduler {
 
     fn collect_outputs(&mut self, leader: &mut Leader) {
         while let Some(output) = leader.poll_output() {
-            let leader::Output::Notice(ConnectionId(session), notice) = output else {
+            let leader::Output::Notice(SessionId(session), notice) = output else {
                 continue;
             };
             if let Notice::Worker(WorkerCommand::Assign { assignments, .. }) = &notice {

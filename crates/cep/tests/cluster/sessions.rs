@@ -5,11 +5,11 @@ use std::sync::Arc;
 use cep_layout::{
     Location, NodeId, PeerId, RequestId, Selection, SelectionItem, VersionId, VersionName,
 };
-use cep_messages::admin::{AdminCall, RequestState};
+use cep_messages::admin::{AdminCall, AdminReply, RequestState};
 use cep_messages::catalog::{CatalogCall, PublishRequest, SealOptions};
 use cep_messages::publication::{PublicationId, TaskId, TaskOutput};
 use cep_messages::session::{
-    Call, HolderRegistration, InstanceId, MAX_FRAME_BYTES, Outcome, Registration,
+    Call, HolderRegistration, InstanceId, MAX_FRAME_BYTES, Outcome, Registration, Reply,
     StageRegistration, ToScheduler, WorkerRegistration,
 };
 use cep_peer::{ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
@@ -281,6 +281,54 @@ async fn session_keeps_its_incarnation_when_the_leader_is_paused_or_killed() {
         fixture.list_request_states().await,
         [RequestState::Complete]
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sessions_of_one_client_fail_over_together_and_end_separately() {
+    let fixture = Fixture::start().await;
+    let client = fixture.create_client(Role::Reader, "alice");
+    let open_session = |request| {
+        let mut registration = fixture.create_registration(FILE_BYTES);
+        if let Registration::Worker(worker) = &mut registration {
+            worker.request = RequestId(request);
+        }
+        client.open_session(registration)
+    };
+    let mut sessions: Vec<_> = (0..1500).map(open_session).collect();
+    let mut peers = Vec::new();
+    for session in &mut sessions {
+        peers.push(wait_for_attachment(session).await.unwrap());
+    }
+    fixture.cluster.kill(&fixture.cluster.find_leader());
+    for (session, peer) in sessions.iter_mut().zip(peers) {
+        assert_eq!(wait_for_attachment(session).await.unwrap(), peer);
+    }
+    assert_eq!(
+        fixture.list_request_states().await,
+        [RequestState::Active; 1500]
+    );
+    client.cancel_request(RequestId(0)).await.unwrap();
+    assert!(matches!(
+        wait_for_end(&mut sessions[0]).await,
+        SessionEnd::Cancelled
+    ));
+    sessions.truncate(10);
+    let wait_for_closures = async {
+        loop {
+            let reply = client
+                .call(Call::Admin(AdminCall::GetStatus))
+                .await
+                .unwrap();
+            if let Reply::Admin(AdminReply::Status(status)) = reply
+                && status.overview.worker_session_count == Some(9)
+            {
+                return;
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_closures)
+        .await
+        .unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

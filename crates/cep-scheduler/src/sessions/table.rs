@@ -1,0 +1,98 @@
+//! The sessions of one connection.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use cep_core::leader::{Input, SessionId};
+use cep_messages::session::{CallError, MAX_SESSIONS_PER_CONNECTION, Report, SessionKey};
+
+use super::Sessions;
+use super::connection::Client;
+
+/// Where the output of a session goes.
+pub(super) struct SessionRoute {
+    pub id: SessionId,
+    pub client: Arc<Client>,
+    pub key: SessionKey,
+    is_closed: AtomicBool,
+}
+
+impl SessionRoute {
+    /// A session can close while its registration is being committed, and must then not attach.
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::SeqCst)
+    }
+}
+
+/// The sessions that have asked for an attachment. Dropping it closes them.
+pub(super) struct SessionTable<'a> {
+    sessions: &'a Sessions,
+    routes: HashMap<SessionKey, Arc<SessionRoute>>,
+}
+
+impl<'a> SessionTable<'a> {
+    pub fn new(sessions: &'a Sessions) -> Self {
+        let routes = HashMap::new();
+        Self { sessions, routes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.routes.is_empty()
+    }
+
+    /// Returns the session `key`, which is created if it does not exist.
+    pub fn open_session(
+        &mut self,
+        client: &Arc<Client>,
+        key: SessionKey,
+    ) -> Result<Arc<SessionRoute>, CallError> {
+        if self.routes.len() >= MAX_SESSIONS_PER_CONNECTION && !self.routes.contains_key(&key) {
+            return Err(CallError::Retry(format!(
+                "the connection has the maximum of {MAX_SESSIONS_PER_CONNECTION} sessions"
+            )));
+        }
+        let next_id = &self.sessions.0.next_session_id;
+        let create_route = || {
+            Arc::new(SessionRoute {
+                id: SessionId(next_id.fetch_add(1, Ordering::Relaxed)),
+                client: client.clone(),
+                key,
+                is_closed: AtomicBool::new(false),
+            })
+        };
+        Ok(self.routes.entry(key).or_insert_with(create_route).clone())
+    }
+
+    /// Ignores a report without a session.
+    pub fn forward_report(&self, key: SessionKey, report: Report) {
+        if let Some(route) = self.routes.get(&key) {
+            self.sessions.0.leader.send(route.id, Input::Report(report));
+        }
+    }
+
+    pub fn expire_leases(&self) {
+        for route in self.routes.values() {
+            self.sessions.0.leader.send(route.id, Input::LeaseExpiry);
+        }
+    }
+
+    pub fn close_session(&mut self, key: SessionKey) {
+        if let Some(route) = self.routes.remove(&key) {
+            self.close_route(&route);
+        }
+    }
+
+    fn close_route(&self, route: &SessionRoute) {
+        route.is_closed.store(true, Ordering::SeqCst);
+        self.sessions.0.leader.send(route.id, Input::Close);
+    }
+}
+
+impl Drop for SessionTable<'_> {
+    fn drop(&mut self) {
+        for route in self.routes.values() {
+            self.close_route(route);
+        }
+    }
+}
