@@ -28,6 +28,10 @@ class CompletionQueue:
     def take_finished(self) -> list[tuple[int, object]]: ...
 
 @final
+class Stream:
+    def read_block(self) -> Operation[bytes | None]: ...
+
+@final
 class Client:
     def __new__(
         cls, config_path: _Path, settings: _PeerSettings, wait_limits: tuple[str, str]
@@ -76,4 +80,12 @@ class Client:
         output: _Path,
         overwrite: bool,
     ) -> Operation[tuple[int, int, int]]: ...
+    def stream(
+        self,
+        version: str,
+        paths: list[str],
+        patterns: list[_Pattern],
+        window: str | None,
+        skip_bytes: str,
+    ) -> Stream: ...
     def get_statistics(self) -> list[int]: ...

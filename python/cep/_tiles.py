@@ -8,9 +8,9 @@ import bisect
 import itertools
 import math
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -238,11 +238,32 @@ def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDAr
             batch, contents = pending[0], pending[1].result()
             # The next batch arrives while this one is decoded.
             pending = start_batch()
-            for block in batch:
-                read_count = len(_get_reads(block))
-                block.decode_values(contents[:read_count])
-                del contents[:read_count]
+            _decode_blocks(batch, contents)
     return [result.get_values() for result in results]
+
+
+@contextmanager
+def prefetch_arrays(
+    storage: Storage, requests: Sequence[ArrayRequest]
+) -> Iterator[Callable[[], list[NDArray[Any]]]]:
+    """Starts the reads of `load_arrays` as one request. The yielded function waits and decodes."""
+    _check_result_size(requests)
+    results, blocks = _plan_results(requests)
+    with start_reads(storage, [read for block in blocks for read in _get_reads(block)]) as future:
+
+        def wait_for_arrays() -> list[NDArray[Any]]:
+            _decode_blocks(blocks, future.result())
+            return [result.get_values() for result in results]
+
+        yield wait_for_arrays
+
+
+def _decode_blocks(blocks: Sequence[Block], contents: list[bytes | None]) -> None:
+    """Empties `contents`, the results of the reads of `blocks`, while it decodes them."""
+    for block in blocks:
+        read_count = len(_get_reads(block))
+        block.decode_values(contents[:read_count])
+        del contents[:read_count]
 
 
 def plan_blocks(requests: Sequence[ArrayRequest]) -> list[Block]:

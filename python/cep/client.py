@@ -2,7 +2,7 @@
 
 import hashlib
 import os
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable
 from functools import cached_property
 from os.path import expanduser
 from typing import NamedTuple
@@ -10,6 +10,7 @@ from typing import NamedTuple
 from cep import _native
 from cep._arguments import (
     CONFIG_VARIABLE,
+    NativePattern,
     PathArgument,
     Pattern,
     build_pattern_read,
@@ -21,6 +22,7 @@ from cep._arguments import (
     join_url,
     split_url,
 )
+from cep._iterator import BlockIterator
 from cep.errors import InvalidRequestError
 
 
@@ -253,16 +255,54 @@ class Client:
 
         `output` appears atomically. After a failure, the same call resumes from `output.cep/`.
         """
-        version, path = split_url(url)
-        selection = [] if patterns is None else convert_patterns(patterns)
-        if patterns is not None and not selection:
-            raise InvalidRequestError("patterns is empty; pass None to download whole files")
-        paths, output = [path] if path else [], expanduser(output)
-        return Download(*self.binding.download(version, paths, selection, output, overwrite).wait())
+        query = _build_query(url, patterns)
+        return Download(*self.binding.download(*query, expanduser(output), overwrite).wait())
+
+    def stream(
+        self,
+        url: str,
+        patterns: Iterable[Pattern] | None = None,
+        *,
+        window: int | str | None = None,
+        skip_bytes: int = 0,
+    ) -> BlockIterator[bytes]:
+        """Yields the packed bytes of `download` in order, like `cep get --output -`.
+
+        The request starts at once, and runs ahead of the caller within its window. If some bytes
+        are unavailable, the iterator yields every byte before them and then raises.
+
+        Args:
+            url: A file, or a directory whose files follow in the order of their names.
+            patterns: The ranges of each file. The default is whole files.
+            window: The limit of the memory, in bytes or as a text. The default is `"256MiB"`.
+            skip_bytes: The number of bytes to leave out, for example up to a checkpoint.
+        """
+        window = None if window is None else str(window)
+        stream = self.binding.stream(*_build_query(url, patterns), window, str(skip_bytes))
+        return BlockIterator(_read_blocks(stream))
 
     def get_statistics(self) -> Statistics:
         """Returns the traffic that reads into memory have caused so far."""
         return Statistics(*self.binding.get_statistics())
+
+
+def _build_query(
+    url: str, patterns: Iterable[Pattern] | None
+) -> tuple[str, list[str], list[NativePattern]]:
+    version, path = split_url(url)
+    selection = [] if patterns is None else convert_patterns(patterns)
+    if patterns is not None and not selection:
+        raise InvalidRequestError("patterns is empty; pass None to select whole files")
+    return version, [path] if path else [], selection
+
+
+def _read_blocks(stream: _native.Stream) -> Generator[bytes, None, None]:
+    try:
+        while (block := stream.read_block().wait()) is not None:
+            yield block
+    finally:
+        # A traceback would keep this frame, and so the request and its window.
+        del stream
 
 
 def _compute_cluster_id(binding: _native.Client) -> str:

@@ -4,6 +4,7 @@
 # ruff: noqa: ANN401
 
 import glob
+import operator
 import os
 import re
 from collections.abc import Iterable, Mapping
@@ -13,8 +14,10 @@ from typing import Any
 import xarray as xr
 
 from cep._arguments import PathArgument, join_url, split_url
+from cep._blocks import load_blocks, split_indexes
 from cep._combination import open_combined_dataset
 from cep._coordinates import find_indexes
+from cep._iterator import BlockIterator
 from cep._storage import ClusterStorage
 from cep._tiles import load_arrays
 from cep.errors import InvalidRequestError, PathNotFoundError
@@ -108,6 +111,28 @@ class DatasetReader(ExitStack):
         for name, values in zip(requests, arrays, strict=True):
             subset.variables[name].data = values
         return subset
+
+    def iter_blocks(
+        self,
+        variables: str | Iterable[str] | None,
+        dimension: str,
+        size: int,
+        *,
+        sel: Mapping[str, Any] | None = None,
+        isel: Mapping[str, Any] | None = None,
+        method: str | None = None,
+        tolerance: object = None,
+    ) -> BlockIterator[xr.Dataset]:
+        """Yields the result of `read` in blocks of `size` indexes of `dimension`, in its order.
+
+        The last block may be shorter. Each block arrives while the caller processes the previous
+        one. If some bytes are unavailable, it yields every block before them and then raises.
+        """
+        names, dataset = list_names(variables), self._combined.dataset
+        indexes = find_indexes(dataset, sel or {}, isel or {}, method, tolerance)
+        dataset = dataset if names is None else dataset[names]
+        blocks = split_indexes(dataset, indexes, dimension, operator.index(size))
+        return BlockIterator(load_blocks(self._storage, self._combined, names, blocks))
 
 
 def list_names(variables: str | Iterable[str] | None) -> list[str] | None:

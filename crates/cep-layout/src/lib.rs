@@ -15,6 +15,7 @@ mod limits;
 mod location;
 mod manifest;
 mod names;
+mod packed_offsets;
 mod parse;
 mod pattern;
 mod placement;

@@ -386,6 +386,7 @@ pub enum Bottleneck {
     BusySources,
     FailingSources,
     NoSource,
+    Consumer,
 }
 
 impl fmt::Display for Bottleneck {
@@ -394,6 +395,7 @@ impl fmt::Display for Bottleneck {
             Self::None => {
                 "no bytes are missing; the worker is verifying or synchronizing its output"
             }
+            Self::Consumer => "the window of the stream is full; it waits for its consumer",
             Self::NotReported => "the worker has not yet reported to this leader",
             Self::WorkerDetached { seconds } => {
                 return write!(

@@ -89,6 +89,16 @@ pub enum WorkerReport {
     Progress(Progress),
 }
 
+impl WorkerReport {
+    /// Returns the window if the receiver is an ordered stream.
+    pub fn get_window(&self) -> Option<&StreamWindow> {
+        match self {
+            Self::Snapshot(snapshot) => snapshot.window.as_ref(),
+            Self::Progress(progress) => progress.window.as_ref(),
+        }
+    }
+}
+
 /// A receiver's whole state, which replaces the leader's view.
 ///
 /// It is the first report after every acknowledgement. It is sent again when cells become missing
@@ -106,6 +116,20 @@ pub struct Snapshot {
     pub last_assignment: Option<AssignmentId>,
     /// As in [`Progress`].
     pub held_bytes: u64,
+    /// Set if the request is an ordered stream.
+    pub window: Option<StreamWindow>,
+}
+
+/// The part of an ordered stream that is in memory or may be. It replaces the previous one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamWindow {
+    /// The missing cells that may be assigned. An assignment ends without completing a cell that
+    /// extends beyond the window.
+    pub open_cells: RangeSet,
+    /// The cells that the stream no longer relays, even if it has reported them as held.
+    pub expired_cells: RangeSet,
+    /// The distance by which the stream may run ahead of its consumer, in wire bytes.
+    pub byte_count: u64,
 }
 
 /// The changes since the previous report of this session.
@@ -120,6 +144,8 @@ pub struct Progress {
     /// The highest download rate that the receiver has recently sustained, or 0 if unknown.
     pub download_bytes_per_s: u64,
     pub upload: UploadLoad,
+    /// Set if the request is an ordered stream.
+    pub window: Option<StreamWindow>,
 }
 
 /// How an assignment ended. Its cells that are not complete need a new assignment.

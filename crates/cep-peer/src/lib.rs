@@ -19,7 +19,7 @@ pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 pub use cep_store::holder::PublicationSource;
 pub use cep_transport::Config;
-pub use client::{ByteSelection, Client, ClientError, Read, ReadStatistics};
+pub use client::{ByteSelection, ByteStream, Client, ClientError, Read, ReadStatistics};
 pub use error::{Error, ErrorKind};
 pub use options::{PeerOptions, PeerSettings, parse_rate};
 pub use publish::{PublishOptions, PublishSummary};
@@ -28,6 +28,6 @@ pub use scheduler_client::{
     SessionEvent, get_cluster_status,
 };
 pub use transfer::{
-    Destination, GetRequest, Holders, Query, ResolvedQuery, Stall, Summary, Transfer,
-    TransferEvent, UnavailableRange, UnavailableRanges, WaitLimits,
+    Destination, GetRequest, Holders, Query, ResolvedQuery, Stall, StreamOptions, StreamReader,
+    Summary, Transfer, TransferEvent, UnavailableRange, UnavailableRanges, WaitLimits,
 };

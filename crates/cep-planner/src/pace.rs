@@ -13,6 +13,8 @@ const MAX_ROUND_S: f64 = 18.0;
 const MIN_ROUND_SHARE: f64 = 0.25;
 /// The duration of an assignment on its slowest link.
 const ASSIGNMENT_ROUNDS: f64 = 0.6;
+/// The least number of rounds by which a stream may run ahead of its consumer.
+const WINDOW_ROUNDS: f64 = 12.0;
 /// The number of full rounds over which they grow. They shrink over twice as many.
 const RAMP_ROUNDS: f64 = 4.0;
 /// The dispatcher's standing queue from which the leader is overloaded, the factor by which a tick
@@ -30,6 +32,8 @@ const TIME_LEFT_QUANTILE: f64 = 0.98;
 pub struct DownloadTime {
     pub total_s: f64,
     pub remaining_s: f64,
+    /// The time by which it may run ahead of its consumer. It is infinite unless it is a stream.
+    pub window_s: f64,
 }
 
 #[derive(Debug)]
@@ -108,7 +112,12 @@ impl Pace {
         let start_share =
             MIN_ROUND_SHARE + (total_s - remaining_s).max(0.0) / (RAMP_ROUNDS * round_s);
         let end_share = (time_left_s / (2.0 * RAMP_ROUNDS * round_s)).max(MIN_ROUND_SHARE);
-        let round_s = round_s * start_share.min(end_share).min(1.0) * self.overload_factor;
+        let round_s = round_s * start_share.min(end_share).min(1.0);
+        // A stream can be planned only as far ahead as its window.
+        let limits = workers
+            .iter()
+            .map(|worker| round_s.min(worker.window_s / WINDOW_ROUNDS));
+        let round_s = limits.sum::<f64>() / count * self.overload_factor;
         self.round_s = round_s.max(settings.min_round_s).min(MAX_ROUND_S);
         self.time_left_s = time_left_s.max(self.round_s);
     }

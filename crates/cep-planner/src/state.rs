@@ -154,7 +154,9 @@ impl State {
         self.active_versions.sort_unstable();
         self.active_versions.dedup();
         let workers: Vec<_> = incomplete()
-            .filter(|(_, request)| request.role != Role::Stage)
+            .filter(|(_, request)| {
+                request.role != Role::Stage && !request.is_waiting_for_consumer()
+            })
             .map(|(key, request)| (key, request.shape.total_bytes, request.get_missing_bytes()))
             .collect();
         let (was_measured, old_round_s) = (self.network.is_measured, self.pace.round_s);
@@ -192,6 +194,10 @@ impl State {
             DownloadTime {
                 total_s: total_bytes / rate,
                 remaining_s: missing_bytes / rate,
+                window_s: self.index[key]
+                    .window
+                    .as_ref()
+                    .map_or(f64::INFINITY, |window| window.byte_count as f64 / rate),
             }
         });
         let source_s = holders

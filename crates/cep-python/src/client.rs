@@ -5,6 +5,7 @@ use std::sync::{Mutex, PoisonError};
 
 use cep_peer::{
     Config, Destination, PeerOptions, PublicationSource, PublishOptions, Query, SealOptions,
+    StreamOptions,
 };
 use pyo3::prelude::*;
 
@@ -17,6 +18,7 @@ use crate::errors::{convert_error, reject_argument};
 use crate::logging::collect_warnings;
 use crate::operation::Operation;
 use crate::runtime::{ProcessLocal, get_runtime};
+use crate::stream::Stream;
 
 /// Connects on first use, and again in a forked process.
 #[pyclass(frozen, module = "cep._native")]
@@ -229,6 +231,30 @@ impl Client {
         }
         let client = self.get_client(py)?;
         Ok(prepare_download(client, query, output, overwrite, true))
+    }
+
+    fn stream(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        paths: Vec<String>,
+        patterns: Vec<PatternFields>,
+        window: Option<&str>,
+        skip_bytes: &str,
+    ) -> PyResult<Stream> {
+        let query = Query {
+            version: parse_version(version)?,
+            paths,
+            patterns: build_unnamed_patterns(patterns)?,
+        };
+        let parse_size = |text| cep_layout::parse_size(text).map_err(reject_argument);
+        let default_bytes = StreamOptions::default().window_bytes;
+        let options = StreamOptions {
+            window_bytes: window.map_or(Ok(default_bytes), parse_size)?,
+            skip_bytes: parse_size(skip_bytes)?,
+        };
+        let _guard = get_runtime(py)?.enter();
+        Ok(Stream::new(self.get_client(py)?.stream(query, options)))
     }
 
     /// Returns the fields of [`cep_peer::ReadStatistics`] in their order.

@@ -13,6 +13,7 @@ mod errors;
 mod logging;
 mod operation;
 mod runtime;
+mod stream;
 
 use pyo3::prelude::*;
 
@@ -25,6 +26,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::Client, completion::CompletionQueue, logging::log_warnings, operation::Operation,
+        stream::Stream,
     };
 
     #[pymodule_export]

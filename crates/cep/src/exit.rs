@@ -43,7 +43,12 @@ pub fn report_error(error: &anyhow::Error) -> u8 {
     let message = error.to_string();
     let lines: Vec<_> = message.lines().map(escape_controls).collect();
     print_diagnostic(format_args!("error: {}", lines.join("\n")));
-    match error.kind() {
+    get_status(error.kind())
+}
+
+/// Returns the exit status of an error of `kind`.
+pub fn get_status(kind: ErrorKind) -> u8 {
+    match kind {
         ErrorKind::Invalid | ErrorKind::NotFound => INVALID,
         ErrorKind::Unavailable => UNAVAILABLE,
         ErrorKind::Retry => RETRY,

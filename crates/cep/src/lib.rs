@@ -25,6 +25,7 @@ pub use crate::launcher::Launcher;
 pub fn run(arguments: impl IntoIterator<Item = OsString>, launcher: &Launcher) -> u8 {
     let arguments: Vec<OsString> = arguments.into_iter().collect();
     let has_summary_line = get::is_json_requested(&arguments);
+    get::select_json_destination(&arguments);
     process::exit_on_panic(move |panic| {
         if has_summary_line {
             get::print_failure(Error::other(format_args!("internal error: {panic}")));

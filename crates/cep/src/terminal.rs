@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::sync::OnceLock;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -41,10 +42,9 @@ pub fn print_json(value: &impl Serialize) {
     print_line(serde_json::to_string(value).expect("output types have string keys"));
 }
 
-/// Returns whether a short write to stdout would not block, as it does on a full pipe.
-pub fn is_stdout_writable() -> bool {
-    let stdout = io::stdout();
-    let mut descriptors = [PollFd::new(&stdout, PollFlags::OUT)];
+/// Returns whether a short write to `stream` would not block, as it does on a full pipe.
+pub fn is_writable(stream: impl AsFd) -> bool {
+    let mut descriptors = [PollFd::new(&stream, PollFlags::OUT)];
     poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
 }
 

@@ -19,6 +19,9 @@ pub struct Arguments {
     /// How long a worker relays after it has completed.
     #[arg(long, default_value = "0", value_parser = cep_layout::parse_duration)]
     linger: Duration,
+    /// Make each worker an ordered stream whose window is this share of its request.
+    #[arg(long)]
+    window_share: Option<f64>,
     /// Whether the peers tell the leader their racks.
     #[arg(long, default_value_t = true, action = clap::ArgAction::Set)]
     locations: bool,
@@ -62,6 +65,7 @@ pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
     let options = Options {
         latency: arguments.latency,
         linger: arguments.linger,
+        window_share: arguments.window_share,
         has_locations: arguments.locations,
         time_limit: arguments.time_limit.unwrap_or(Duration::MAX),
         scheduler: arguments.planner.build_options(arguments.charge_cpu_time)?,

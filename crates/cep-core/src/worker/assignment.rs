@@ -8,7 +8,7 @@ use cep_layout::{LEAF_BYTES, NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
 use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
-use super::availability::DirectPull;
+use super::availability::{DirectPull, TEST_PRIORITY};
 use super::coverage::{ClaimedBlock, Coverage};
 use super::positions::{PositionSet, clip};
 
@@ -136,23 +136,30 @@ impl ActiveAssignment {
             Some(_) => RangeSet::new(),
             None => coverage.select_in_flight(&assigned.pending),
         };
-        let blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+        let deferred = coverage.take_deferred(&mut assigned.pending);
+        let mut blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+        assigned.pending.extend(deferred.iter());
+        if blocks.is_empty() && self.message.is_none() && self.priority == TEST_PRIORITY {
+            blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+            blocks.iter_mut().for_each(|block| block.is_stored = false);
+        }
         assigned.pending.extend(postponed.iter());
         blocks
     }
 
-    pub fn has_pending(&self) -> bool {
-        self.sources
-            .iter()
-            .any(|assigned| !assigned.pending.is_empty())
-    }
-
-    /// One of the leader also waits for the pulls of other assignments within its cells, so that the leader does
-    /// not reassign cells that are about to complete.
+    /// One of the leader also waits for the pulls of other assignments within its cells, so that
+    /// the leader does not reassign cells that are about to complete. It does not wait for the
+    /// window of a stream, because the leader would take a blocked consumer for a slow source.
     pub fn has_ended(&self, coverage: &Coverage) -> bool {
+        let mut pending = self.sources.iter().map(|assigned| &assigned.pending);
         self.pull_count == 0
-            && !self.has_pending()
-            && (self.message.is_none() || !coverage.has_in_flight(&self.positions))
+            && match self.message {
+                Some(_) => {
+                    !pending.any(|positions| coverage.has_admitted(positions))
+                        && !coverage.has_in_flight(&self.positions)
+                }
+                None => pending.all(PositionSet::is_empty),
+            }
     }
 
     pub fn revoke(&mut self, positions: &RangeSet) {

@@ -14,6 +14,9 @@ use super::positions::{PositionSet, Positions, SegmentPositions, clip};
 pub struct ClaimedBlock {
     pub segment: SegmentId,
     pub leaves: RangeSet,
+    /// False for leaves beyond the window of a stream, which only test their holder. The driver
+    /// verifies and drops them.
+    pub is_stored: bool,
     /// `leaves` and the unselected gaps between them.
     pub(super) positions: RangeSet,
 }
@@ -26,6 +29,8 @@ pub(super) struct Coverage {
     /// Not held. Includes `in_flight`.
     missing: PositionSet,
     in_flight: PositionSet,
+    /// Beyond the window of a stream.
+    pub deferred: RangeSet,
     unverified: PositionSet,
     /// Removed from `missing` or `unverified` since the last call of `take_completed_cells`.
     resolved: PositionSet,
@@ -52,6 +57,7 @@ impl Coverage {
             cells,
             missing,
             in_flight: PositionSet::new(),
+            deferred: RangeSet::new(),
             unverified: PositionSet::new(),
             resolved: PositionSet::new(),
         }
@@ -71,6 +77,32 @@ impl Coverage {
 
     pub fn get_missing(&self) -> RangeSet {
         self.missing.iter().cloned().collect()
+    }
+
+    /// Returns the first missing range from `start` on.
+    pub fn find_missing(&self, start: u64) -> Option<Range<u64>> {
+        clip(&self.missing, start..u64::MAX).next()
+    }
+
+    /// Returns whether some of `positions` are not deferred.
+    pub fn has_admitted(&self, positions: &PositionSet) -> bool {
+        let is_deferred = |range: &Range<u64>| {
+            self.deferred.iter_within(range.clone()).next().as_ref() == Some(range)
+        };
+        !positions.iter().all(is_deferred)
+    }
+
+    /// Removes and returns those of `pending` that are deferred.
+    pub fn take_deferred(&self, pending: &mut PositionSet) -> RangeSet {
+        if self.deferred.is_empty() {
+            return RangeSet::new();
+        }
+        let ranges = pending
+            .iter()
+            .flat_map(|range| self.deferred.iter_within(range.clone()));
+        let deferred: RangeSet = ranges.collect();
+        deferred.iter().for_each(|range| pending.remove(range));
+        deferred
     }
 
     pub fn intersect_missing(&self, positions: &RangeSet) -> RangeSet {
@@ -210,6 +242,7 @@ impl Coverage {
                 _ => blocks.push(ClaimedBlock {
                     segment: segment_id,
                     leaves,
+                    is_stored: true,
                     positions: span.into(),
                 }),
             }

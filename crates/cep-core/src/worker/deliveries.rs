@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cep_layout::RangeSet;
 use cep_messages::dispatch::ShortfallCause;
 use cep_messages::pull::{Absence, BlockOutcome};
 
@@ -82,14 +83,16 @@ impl Worker {
             BlockOutcome::Complete => (&block.leaves, None),
             BlockOutcome::Partial { served, reason } => (served, Some(*reason)),
         };
-        self.coverage.add_held(block.segment, served);
+        if block.is_stored {
+            self.coverage.add_held(block.segment, served);
+        }
         let positions = self.coverage.positions.locate_leaves(block.segment, served);
         self.availability.handle_response(now, pull.node, positions);
-        if !served.is_empty() {
+        if block.is_stored && !served.is_empty() {
             self.progress_at = now;
         }
         if let Some(absence) = absence {
-            self.apply_absence(now, pull, block, absence);
+            self.apply_absence(now, pull, block, served, absence);
         }
     }
 
@@ -99,9 +102,14 @@ impl Worker {
         now: Duration,
         pull: &OutstandingPull,
         block: &ClaimedBlock,
+        served: &RangeSet,
         absence: Absence,
     ) {
-        let mut unserved = self.coverage.intersect_missing(&block.positions);
+        let served = self.coverage.positions.absorb_gaps(block.segment, served);
+        let mut unserved = self
+            .coverage
+            .intersect_missing(&block.positions)
+            .subtract(&served);
         // A holder that lacks some leaves for this reason has nothing of their segment.
         let segment = self.coverage.positions.get_segment(block.segment);
         let absent_segment = segment

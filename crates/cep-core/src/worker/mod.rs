@@ -16,6 +16,7 @@ mod reporter;
 mod reports;
 mod sources;
 mod stall;
+mod stream;
 mod supervision;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,8 @@ pub use reporter::{ReportKind, Reporter};
 pub use sources::MIN_STALL_TIMEOUT;
 use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
+pub use stream::MIN_WINDOW_BYTES;
+use stream::Stream;
 use unavailable::Report;
 pub use unavailable::UnavailableExtent;
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
@@ -78,13 +81,16 @@ pub enum Action {
 pub enum Completion {
     /// Every selected byte is held.
     Complete,
-    /// Every selected byte is held or in a confirmed report, and that report is not empty.
+    /// Every selected byte is held or in a confirmed report, and that report is not empty. For a
+    /// stream, the next byte for its consumer is in such a report.
     Unavailable,
 }
 
 /// One request of one receiver.
 pub struct Worker {
     coverage: Coverage,
+    /// Set if the request is ordered.
+    stream: Option<Stream>,
     held_bytes: u64,
     assignments: BTreeMap<AssignmentKey, ActiveAssignment>,
     assignment_count: u64,
@@ -129,6 +135,7 @@ impl Worker {
     ) -> Self {
         Self {
             coverage: Coverage::new(layout),
+            stream: None,
             held_bytes: 0,
             assignments: BTreeMap::new(),
             assignment_count: 0,
@@ -293,7 +300,7 @@ impl Worker {
         if self.coverage.is_complete() {
             Some(Completion::Complete)
         } else {
-            (self.report.is_exhaustive && self.report.state == ReportState::Confirmed)
+            (self.report.ends_request && self.report.state == ReportState::Confirmed)
                 .then_some(Completion::Unavailable)
         }
     }

@@ -6,7 +6,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cep_layout::{LEAF_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord};
+use cep_layout::{
+    LEAF_BYTES, MAX_SEGMENT_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord,
+};
 
 /// A set of positions with logarithmic updates.
 pub(super) type PositionSet = rangemap::RangeSet<u64>;
@@ -119,6 +121,37 @@ impl Positions {
             .layout
             .find_selected_leaf(segment.record.id, leaves.start);
         next.is_some_and(|leaf| leaf < leaves.end)
+    }
+
+    /// Returns the positions from the leaf of the byte at `packed_offset` on, in the order of files
+    /// and offsets.
+    pub fn select_from_packed_offset(&self, packed_offset: u64) -> RangeSet {
+        let Some((file, offset)) = self.layout.locate_packed_offset(packed_offset) else {
+            return RangeSet::new();
+        };
+        let records = self.layout.segments();
+        let count_before = |offset| {
+            records.partition_point(|record| {
+                (record.file, record.extent.bounds().start) < (file, offset)
+            })
+        };
+        // No segment crosses a multiple of `MAX_SEGMENT_BYTES`.
+        let started =
+            &records[count_before(offset - offset % MAX_SEGMENT_BYTES)..count_before(offset + 1)];
+        let mut positions = RangeSet::new();
+        for record in started
+            .iter()
+            .filter(|record| record.extent.bounds().end > offset)
+        {
+            positions.push(
+                self.locate(record)
+                    .to_positions(&(offset / LEAF_BYTES..u64::MAX)),
+            );
+        }
+        let later = records.get(count_before(offset + 1));
+        positions
+            .push(later.map_or(u64::MAX, |record| self.locate(record).first_position)..u64::MAX);
+        positions
     }
 
     /// Returns the cells that `positions` touch.

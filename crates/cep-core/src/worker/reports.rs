@@ -30,7 +30,7 @@ impl Worker {
     }
 
     /// Whether the unrequested part of the assignments may not last until the next regular report.
-    fn is_low_on_work(&self) -> bool {
+    pub(super) fn is_low_on_work(&self) -> bool {
         let sources = self
             .assignments
             .values()
@@ -46,6 +46,7 @@ impl Worker {
 
     pub(super) fn get_next_report(&self) -> Option<(ReportKind, Duration)> {
         let has_changes = self.coverage.has_resolved()
+            || self.has_window_moved()
             || self.upload_load.sent_bytes != self.reporter.reported_sent_bytes;
         let is_starved = !self.coverage.is_complete()
             && self
@@ -73,6 +74,7 @@ impl Worker {
     fn take_snapshot(&mut self) -> Snapshot {
         self.reporter.ended_assignments.clear();
         self.coverage.take_completed_cells();
+        let window = self.take_window();
         let coverage = &self.coverage;
         let list_missing_cells = |positions| {
             coverage
@@ -92,6 +94,7 @@ impl Worker {
             assignments: assignments.collect(),
             last_assignment: self.last_assignment,
             held_bytes: self.get_reported_bytes(),
+            window,
         }
     }
 
@@ -111,6 +114,7 @@ impl Worker {
                 .get_bytes_per_s()
                 .min(self.download_limit.unwrap_or(u64::MAX)),
             upload: self.upload_load,
+            window: self.take_window(),
         }
     }
 }

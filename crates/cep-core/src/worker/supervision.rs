@@ -111,6 +111,9 @@ impl Worker {
             self.sources.skip_pause(now, delay);
             self.availability.skip_pause(now, delay);
         }
+        if self.has_readable_bytes() {
+            self.progress_at = now;
+        }
         if self.coverage.is_complete() {
             return;
         }

@@ -21,8 +21,8 @@ pub struct UnavailableExtent {
 pub(super) struct Report {
     groups: Vec<(UnavailableReason, RangeSet)>,
     pub state: ReportState,
-    /// Whether it has every missing selected byte.
-    pub is_exhaustive: bool,
+    /// Whether it has every missing selected byte, or the one that a stream is waiting for.
+    pub ends_request: bool,
 }
 
 impl Worker {
@@ -70,12 +70,17 @@ impl Worker {
         }
         self.report = Report::default();
         if !groups.is_empty() {
-            let sets = groups.iter().map(|(_, positions)| positions);
-            let rest = sets.fold(self.coverage.get_missing(), |rest, set| rest.subtract(set));
+            let reported = groups.iter().flat_map(|(_, positions)| positions).collect();
+            let ends_request = if self.stream.is_some() {
+                self.is_waiting_for(now, &reported)
+            } else {
+                let rest = self.coverage.get_missing().subtract(&reported);
+                !self.coverage.is_verifying() && !self.has_selected_leaf(&rest)
+            };
             self.report = Report {
                 groups,
                 state: self.availability.get_report_state(now, &self.coverage),
-                is_exhaustive: !self.coverage.is_verifying() && !self.has_selected_leaf(&rest),
+                ends_request,
             };
         }
     }

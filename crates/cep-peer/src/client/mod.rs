@@ -14,6 +14,7 @@ mod partial;
 mod read;
 mod scheduled;
 mod statistics;
+mod stream;
 
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ use cep_transport::{Config, Endpoint, RateLimiter, Role};
 use crate::transfer::PriorWait;
 use crate::{
     Destination, Error, GetRequest, PeerOptions, PublishOptions, PublishSummary, Query,
-    SchedulerClient, Summary, Transfer, TransferEvent, catalog,
+    SchedulerClient, Summary, Transfer, catalog,
 };
 use buffers::BufferCache;
 pub use error::ClientError;
@@ -36,6 +37,7 @@ pub use read::{ByteSelection, Read};
 use scheduled::ScheduledReader;
 pub use statistics::ReadStatistics;
 use statistics::SharedStatistics;
+pub use stream::ByteStream;
 
 /// A handle to one cluster. Clones share connections and caches.
 ///
@@ -194,13 +196,10 @@ impl Client {
             peer: self.0.peer.clone(),
         };
         let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
-        let mut previous = Summary::default();
-        loop {
-            match transfer.next_event().await {
-                TransferEvent::Finished(_) => break,
-                event => previous = event.log_warning(&previous),
-            }
+        if transfer.take_reader().is_some() {
+            return Err(Error::invalid("a stream needs a consumer; call `Client::stream`").into());
         }
+        stream::follow_transfer(&mut transfer).await;
         let summary = transfer.shutdown().await;
         ClientError::check_summary(&summary)?;
         Ok(summary)

@@ -52,6 +52,7 @@ impl SourceError {
 pub(super) struct SentPull {
     pub pull: Pull,
     pub is_from_holder: bool,
+    pub is_stored: bool,
 }
 
 /// Connects, and runs until the connection fails. No slowness of the source ends it.
@@ -161,6 +162,7 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
         let selected = receiver.store.layout().get_selected_extent(block.segment);
         select_read_ahead(selected, &block.leaves)
     });
+    let is_stored = planned.blocks.iter().all(|block| block.is_stored);
     let blocks = planned.blocks.into_iter().map(|block| BlockRequest {
         anchors: receiver.store.select_anchors(block.segment, &block.leaves),
         segment: block.segment,
@@ -179,6 +181,7 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
     SentPull {
         pull,
         is_from_holder: planned.is_from_holder,
+        is_stored,
     }
 }
 

@@ -90,10 +90,14 @@ fn store_blocks(
     let blocks = split_response(&sent.pull.blocks, headers, payload)?;
     let mut selected_bytes = 0;
     for (index, block) in blocks.iter().enumerate() {
-        match receiver
-            .store
-            .write_block(block.request, block.leaves, block.payload)
-        {
+        let store = &receiver.store;
+        let result = if sent.is_stored {
+            store.write_block(block.request, block.leaves, block.payload)
+        } else {
+            let result = store.verify_response(block.request, block.leaves, block.payload);
+            result.map(|()| 0).map_err(WriteError::Proof)
+        };
+        match result {
             Ok(byte_count) => {
                 selected_bytes += byte_count;
                 receiver
@@ -113,9 +117,12 @@ fn store_blocks(
                 receiver.emit(ReceiverEvent::ChecksumFailure);
                 // The pull fails as a whole, but its earlier blocks must not be pulled again.
                 receiver.update(|worker, _| {
-                    blocks[..index].iter().for_each(|block| {
-                        worker.handle_verified(block.request.segment, block.leaves, 0);
-                    });
+                    blocks[..index]
+                        .iter()
+                        .filter(|_| sent.is_stored)
+                        .for_each(|block| {
+                            worker.handle_verified(block.request.segment, block.leaves, 0);
+                        });
                 });
                 let (version, source, block) =
                     (sent.pull.version, sent.pull.source, block.request.clone());

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
+use super::stream::StreamSender;
 use super::waiting::{StallAction, Waits};
 use super::{
     Attachment, AttachmentEvent, Destination, GetRequest, PriorWait, Stall, StoreCell, Summary,
@@ -72,6 +73,7 @@ pub(super) async fn run_transfer(
     events: mpsc::UnboundedSender<TransferEvent>,
     mut stop: oneshot::Receiver<()>,
     store_cell: StoreCell,
+    stream_sender: StreamSender,
 ) -> Summary {
     let deadline = Instant::from(prior_wait.started_at) + ACKNOWLEDGEMENT_TIMEOUT;
     let started = tokio::select! {
@@ -81,7 +83,8 @@ pub(super) async fn run_transfer(
     let mut summary = Summary::default();
     match started {
         Err(error) => summary.error = Some(error),
-        Ok(started) => {
+        Ok(None) => {}
+        Ok(Some(started)) => {
             store_cell.get_or_init(|| started.store.clone());
             summary.request_id = Some(started.request_id);
             summary.requested_bytes = started.layout.requested_bytes();
@@ -92,8 +95,11 @@ pub(super) async fn run_transfer(
             if let Some(attachment) = started.attachment {
                 let min_timeout = match request.destination {
                     Destination::Path { .. } => MIN_REGISTRATION_TIMEOUT,
-                    Destination::Memory => ACKNOWLEDGEMENT_TIMEOUT - LEADER_TIMEOUT,
+                    Destination::Memory | Destination::Stream(_) => {
+                        ACKNOWLEDGEMENT_TIMEOUT - LEADER_TIMEOUT
+                    }
                 };
+                stream_sender.send_replace(Some(attachment.receiver.clone()));
                 let driver = Driver {
                     attachment,
                     layout: started.layout,
@@ -115,7 +121,7 @@ pub(super) async fn run_transfer(
                 } else {
                     deadline.max(Instant::now() + min_timeout)
                 };
-                return driver.run(deadline, stop).await;
+                return driver.run(deadline, stop, stream_sender).await;
             }
         }
     }
@@ -128,7 +134,12 @@ fn describe_interruption() -> Error {
 }
 
 impl Driver {
-    async fn run(mut self, deadline: Instant, mut stop: oneshot::Receiver<()>) -> Summary {
+    async fn run(
+        mut self,
+        deadline: Instant,
+        mut stop: oneshot::Receiver<()>,
+        stream_sender: StreamSender,
+    ) -> Summary {
         let (result, is_stopped) = match self.download(deadline, &mut stop).await {
             Some(result) => (result, false),
             None => (Err(describe_interruption()), true),
@@ -137,11 +148,14 @@ impl Driver {
         if self.summary.error.is_some() {
             self.save_incomplete().await;
         }
+        drop(stream_sender);
         self.emit(TransferEvent::Finished);
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
             None => Outcome::Complete,
             Some(ErrorKind::Unavailable) => Outcome::Unavailable,
             Some(ErrorKind::Other) => Outcome::Failed,
+            // No later run can resume the request of a stream.
+            Some(ErrorKind::Retry) if self.is_stream() && self.is_registered => Outcome::Failed,
             Some(_) => return self.summary,
         };
         let commit = tokio::spawn(self.attachment.session.finish(outcome));
@@ -222,6 +236,10 @@ impl Driver {
         self.is_registered && self.is_request_synced
     }
 
+    fn is_stream(&self) -> bool {
+        matches!(self.destination, Destination::Stream(_))
+    }
+
     fn announce_acknowledgement(&mut self) -> Result<(), Error> {
         if self.is_acknowledged() {
             self.save_holders()?;
@@ -254,7 +272,10 @@ impl Driver {
             self.announce_acknowledgement()?;
         }
         self.requeue_lost_leaves();
-        if !self.is_syncing && self.store.get_held_bytes() != self.summary.durable_bytes {
+        if !self.is_syncing
+            && !self.is_stream()
+            && self.store.get_held_bytes() != self.summary.durable_bytes
+        {
             self.is_syncing = true;
             let store = self.store.clone();
             self.disk_tasks.spawn_blocking(move || {
@@ -290,9 +311,12 @@ impl Driver {
         match action {
             StallAction::Announce => self.emit(|summary| TransferEvent::Stalled(summary, stall)),
             StallAction::Fail => {
-                return Err(Error::retry(format_args!(
-                    "{stall}; the same request resumes it"
-                )));
+                let advice = if self.is_stream() {
+                    ""
+                } else {
+                    "; the same request resumes it"
+                };
+                return Err(Error::retry(format_args!("{stall}{advice}")));
             }
         }
         Ok(())
@@ -372,7 +396,9 @@ impl Driver {
         };
         match run_blocking(finish).await {
             Ok(()) => {
-                self.summary.durable_bytes = self.summary.requested_bytes;
+                if !self.is_stream() {
+                    self.summary.durable_bytes = self.summary.requested_bytes;
+                }
                 self.summary.unavailable = UnavailableRanges::default();
                 Ok(true)
             }
@@ -397,6 +423,9 @@ impl Driver {
     /// Stops pulling and syncs. Delivers the available ranges if the request allows it.
     async fn save_incomplete(&mut self) {
         self.attachment.receiver.stop();
+        if self.is_stream() {
+            return;
+        }
         let is_unavailable = self
             .summary
             .error

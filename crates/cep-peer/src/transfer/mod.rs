@@ -5,6 +5,7 @@ mod driver;
 mod holders;
 mod request;
 mod startup;
+mod stream;
 mod summary;
 mod unavailable;
 mod waiting;
@@ -16,7 +17,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use cep_store::worker::WorkerStore;
 use cep_transport::Config;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,6 +25,7 @@ use crate::{Error, PeerOptions, SchedulerClient};
 pub(crate) use attachment::{Attachment, AttachmentEvent};
 pub use holders::Holders;
 pub use request::{Destination, Query, ResolvedQuery};
+pub use stream::{StreamOptions, StreamReader};
 pub use summary::{Summary, TransferEvent};
 pub use unavailable::{UnavailableRange, UnavailableRanges};
 pub use waiting::{Stall, WaitLimits};
@@ -67,6 +69,7 @@ pub struct Transfer {
     events: mpsc::UnboundedReceiver<TransferEvent>,
     stop: oneshot::Sender<()>,
     store: StoreCell,
+    reader: Option<StreamReader>,
     task: AbortOnDropHandle<Summary>,
     has_finished: bool,
 }
@@ -98,6 +101,8 @@ impl Transfer {
         let (event_sender, events) = mpsc::unbounded_channel();
         let (stop, stop_receiver) = oneshot::channel();
         let store = StoreCell::default();
+        let (stream_sender, stream_receiver) = watch::channel(None);
+        let is_stream = matches!(request.destination, Destination::Stream(_));
         let task = tokio::spawn(driver::run_transfer(
             client,
             request,
@@ -105,11 +110,13 @@ impl Transfer {
             event_sender,
             stop_receiver,
             store.clone(),
+            stream_sender,
         ));
         Self {
             events,
             stop,
             store,
+            reader: is_stream.then(|| StreamReader(stream_receiver)),
             task: AbortOnDropHandle::new(task),
             has_finished: false,
         }
@@ -140,6 +147,11 @@ impl Transfer {
             run_blocking(move || store.close()).await;
         }
         summary
+    }
+
+    /// Returns the reader of a [`Destination::Stream`], once.
+    pub fn take_reader(&mut self) -> Option<StreamReader> {
+        self.reader.take()
     }
 
     pub(crate) fn get_store(&self) -> Option<&Arc<WorkerStore>> {

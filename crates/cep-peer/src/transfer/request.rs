@@ -11,7 +11,7 @@ use cep_messages::catalog::{PathEntry, RecordPage};
 use cep_store::worker::OutputForm;
 use serde::Serialize;
 
-use super::Holders;
+use super::{Holders, StreamOptions};
 use crate::{Error, SchedulerClient, catalog};
 
 /// Bytes of one version.
@@ -40,6 +40,8 @@ pub enum Destination {
     },
     /// Packed bytes for [`Transfer::share_bytes`](super::Transfer::share_bytes).
     Memory,
+    /// Packed bytes in order, for [`Transfer::take_reader`](super::Transfer::take_reader).
+    Stream(StreamOptions),
 }
 
 /// A query with everything that is needed to pull it.

@@ -41,20 +41,24 @@ enum Opened {
     /// An acknowledged request, with the records that an earlier run has stored.
     ResumedOffline(ResolvedQuery, Arc<WorkerStore>),
     VerifiedOffline(Box<Started>),
+    /// A stream without any byte.
+    Empty,
 }
 
+/// Returns none for a stream without any byte.
 pub(super) async fn start(
     client: SchedulerClient,
     request: &GetRequest,
     prior_wait: &PriorWait,
-) -> Result<Started, Error> {
+) -> Result<Option<Started>, Error> {
     let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(prior_wait.started_at.elapsed());
     let (query, store, has_leader) =
         match open_store(&startup_client, &endpoint.identity().name, request).await? {
             Opened::Store(query, store) => (query, store, true),
             Opened::ResumedOffline(query, store) => (query, store, false),
-            Opened::VerifiedOffline(started) => return Ok(*started),
+            Opened::VerifiedOffline(started) => return Ok(Some(*started)),
+            Opened::Empty => return Ok(None),
         };
     let layout = query.layout.clone();
     let request_id = store.get_request_id();
@@ -67,7 +71,10 @@ pub(super) async fn start(
         request.peer.download_limit,
         prior_wait.started_at,
     );
-    receiver.update(|worker, _| declare_resumed_leaves(worker, &store, &layout));
+    receiver.update(|worker, _| match &request.destination {
+        Destination::Stream(options) => worker.start_stream(options.window_bytes),
+        _ => declare_resumed_leaves(worker, &store, &layout),
+    });
     let (mut server, mut address) = (None, None);
     // The address to advertise is that of the connection to a leader.
     if has_leader && !request.peer.no_relay {
@@ -91,13 +98,13 @@ pub(super) async fn start(
         let addresses = prior_wait.failed_holders.iter();
         addresses.for_each(|&address| worker.handle_earlier_failure(now, address));
     });
-    Ok(Started {
+    Ok(Some(Started {
         request_id,
         layout,
         store,
         attachment: Some(attachment),
         was_acknowledged: matches!(&request.destination, Destination::Path { path, .. } if Holders::load(path, request_id).is_some()),
-    })
+    }))
 }
 
 /// Resolves the request and opens its store, for the credential named `owner`.
@@ -106,6 +113,14 @@ async fn open_store(
     owner: &str,
     request: &GetRequest,
 ) -> Result<Opened, Error> {
+    if let Destination::Stream(options) = &request.destination {
+        options.check_window()?;
+        let query = options.skip_prefix(request.query.resolve(client).await?)?;
+        return Ok(query.map_or(Opened::Empty, |query| {
+            let store = WorkerStore::for_stream(query.layout.clone());
+            Opened::Store(query, Arc::new(store))
+        }));
+    }
     let Destination::Path {
         path,
         overwrite,

@@ -68,7 +68,7 @@ pub struct Summary {
     pub relayed_bytes: u64,
     /// The bytes of earlier runs that have passed verification.
     pub resumed_bytes: u64,
-    /// The bytes that survive a power loss.
+    /// The bytes that survive a power loss. A stream has none.
     pub durable_bytes: u64,
     /// Set in [`TransferEvent::Unavailable`] and [`TransferEvent::Finished`].
     pub unavailable: UnavailableRanges,

@@ -9,6 +9,7 @@ mod region;
 mod request;
 mod shape;
 mod unindexed;
+mod window;
 
 use std::hash::BuildHasher;
 use std::ops::Index;
@@ -261,6 +262,9 @@ impl DemandIndex {
         let entry = &mut request.entries[index as usize];
         let (old_needed, old_offered) = (entry.get_needed(), entry.get_offered() & relay_mask);
         update(entry);
+        if let Some(window) = &request.window {
+            entry.apply_window(window);
+        }
         entry.assigned &= entry.missing;
         let (needed, offered, held) = (
             entry.get_needed(),

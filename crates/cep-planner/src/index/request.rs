@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cep_layout::{Selection, VersionId};
+use cep_messages::dispatch::StreamWindow;
 
 use super::entry_indexes::EntryIndexes;
 use super::region::{EntryIndex, UNLISTED};
@@ -20,6 +21,8 @@ pub struct Entry {
     /// The missing cells that have an assignment.
     pub assigned: CellMask,
     pub held: CellMask,
+    /// The cells outside the window of a stream.
+    pub(super) deferred: CellMask,
     /// The cells in which a search has found relays for all bytes. Holders do not examine them again.
     pub copied: Cell<CellMask>,
     /// The entry's index in `Request::open_entries`, and in its region's lists.
@@ -35,6 +38,7 @@ impl Entry {
             missing: 0,
             assigned: 0,
             held: 0,
+            deferred: 0,
             copied: Cell::new(0),
             open_index: UNLISTED,
             waiter_index: UNLISTED,
@@ -42,9 +46,9 @@ impl Entry {
         }
     }
 
-    /// Returns the missing cells without an assignment.
+    /// Returns the missing cells that can use an assignment and have none.
     pub fn get_needed(&self) -> CellMask {
-        self.missing & !self.assigned
+        self.missing & !self.assigned & !self.deferred
     }
 
     /// Returns the cells that the request holds or is receiving.
@@ -69,6 +73,8 @@ pub struct Request {
     pub role: Role,
     pub has_snapshot: bool,
     pub shape: Shape,
+    /// Set for an ordered stream.
+    pub window: Option<Box<StreamWindow>>,
     pub missing_cell_count: u64,
     pub entries: Vec<Entry>,
     /// The entries that have needed cells, in any order.
@@ -90,6 +96,7 @@ impl Request {
             role,
             has_snapshot: false,
             shape: Shape::default(),
+            window: None,
             missing_cell_count: 0,
             entries: Vec::new(),
             open_entries: Vec::new(),

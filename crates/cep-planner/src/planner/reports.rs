@@ -31,6 +31,10 @@ impl Planner {
         let Some(key) = self.find_receiver(peer) else {
             return;
         };
+        if let Some(window) = report.get_window() {
+            let layout = &self.state.versions[&self.state.index[key].version].layout;
+            self.state.index.set_window(key, layout, window);
+        }
         match report {
             WorkerReport::Snapshot(snapshot) => {
                 let was_complete = self.state.index[key].missing_cell_count == 0;

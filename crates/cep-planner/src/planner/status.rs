@@ -130,6 +130,8 @@ impl Planner {
             Bottleneck::NotReported
         } else if request.missing_cell_count == 0 {
             Bottleneck::None
+        } else if request.is_waiting_for_consumer() {
+            Bottleneck::Consumer
         } else if state.network.is_downlink_busy(state.now, &state.pace, key) {
             Bottleneck::DownloadLink
         } else if request.open_entries.iter().any(has_no_source) {

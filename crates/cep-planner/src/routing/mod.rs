@@ -534,6 +534,9 @@ impl<'a> Router<'a> {
     /// Returns one assignment's worth of the cells of `choice`: the most demanded ones for a first
     /// copy, otherwise the rarest ones.
     fn select_cells(&self, region: &Region, choice: &Choice) -> CellMask {
+        if self.request.window.is_some() {
+            return cells::take_cells(choice.cells, 0, self.count_target_cells(choice.leg.source));
+        }
         let (waiting, copies) = (&region.waiters.counts, &region.relays.counts);
         let (best, similar) = if choice.leg.is_holder && choice.leg.duplicate_share < 0.5 {
             let (best, count) = waiting.select_largest(choice.cells);

@@ -292,6 +292,7 @@ impl Cluster {
     pub fn send_snapshot(&mut self, peer: PeerId) {
         let receiver = &self.receivers[&peer];
         let snapshot = Snapshot {
+            window: None,
             missing_cells: self.get_cells(&receiver.missing),
             held_cells: self.get_complete_cells(receiver),
             assignments: receiver.assignments.clone(),

@@ -59,6 +59,9 @@ pub struct Options {
     pub latency: Duration,
     /// How long a worker relays after it has completed.
     pub linger: Duration,
+    /// Makes each worker a stream whose window is this share of its request. Its consumer takes
+    /// every byte at once, and a restart begins at the first byte.
+    pub window_share: Option<f64>,
     /// Whether each peer tells the leader its rack.
     pub has_locations: bool,
     /// Ends the run at this virtual time, even if workers are incomplete.
@@ -71,6 +74,7 @@ impl Default for Options {
         Self {
             latency: Duration::from_micros(500),
             linger: Duration::ZERO,
+            window_share: None,
             has_locations: true,
             time_limit: Duration::MAX,
             scheduler: SchedulerOptions::default(),

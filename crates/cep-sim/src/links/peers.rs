@@ -99,12 +99,15 @@ impl Simulation<'_> {
         let receiver = match &registration {
             Registration::Worker(worker) => {
                 let (now, selection) = (self.queue.now(), worker.selection.clone());
-                Some(Receiver::new(
-                    now,
-                    self.dataset,
-                    selection,
-                    store.unwrap_or_default(),
-                ))
+                let window_share = self.options.window_share;
+                let store = store.filter(|_| window_share.is_none()).unwrap_or_default();
+                let mut receiver = Receiver::new(now, self.dataset, selection, store);
+                if let Some(share) = window_share {
+                    let window_bytes = receiver.layout.requested_bytes() as f64 * share;
+                    receiver.worker.start_stream(window_bytes as u64);
+                    receiver.is_stream = true;
+                }
+                Some(receiver)
             }
             _ => None,
         };

@@ -242,6 +242,9 @@ impl Simulation<'_> {
         block: &BlockRequest,
     ) -> BlockOutcome {
         let served = match pending.relay.and_then(|i| self.peers[i].receiver.as_ref()) {
+            Some(receiver) if receiver.is_stream && receiver.has_discarded(block) => {
+                return BlockOutcome::absent(Absence::Unready);
+            }
             Some(receiver) => receiver.store.intersect_block(block),
             None if self.dataset.holdings[host].contains(block.segment.into()) => {
                 return BlockOutcome::Complete;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::worker::{Action, Completion, Delivery, PathError, PlannedPull, Worker};
-use cep_layout::{NodeId, RequestLayout, Selection};
+use cep_layout::{LEAF_BYTES, NodeId, RequestLayout, Selection};
 use cep_messages::liveness::LivenessReply;
-use cep_messages::pull::{ProbeReply, Pull};
+use cep_messages::pull::{BlockRequest, ProbeReply, Pull};
 use cep_messages::session::Report;
 use rustc_hash::FxHashMap;
 
@@ -20,6 +20,7 @@ pub(super) struct Receiver {
     pub worker: Worker,
     pub layout: Arc<RequestLayout>,
     pub store: Store,
+    pub is_stream: bool,
     /// Each connection, and the requests that wait for its handshake.
     connections: FxHashMap<SocketAddr, (Connection, Option<Vec<Request>>)>,
     timer: Option<Duration>,
@@ -43,6 +44,7 @@ impl Receiver {
             worker,
             layout,
             store,
+            is_stream: false,
             connections: FxHashMap::default(),
             timer: None,
             deferred_pulls: Vec::new(),
@@ -52,6 +54,16 @@ impl Receiver {
 
     pub fn find_connection(&self, address: SocketAddr) -> Option<Connection> {
         Some(self.connections.get(&address)?.0)
+    }
+
+    /// Returns whether a stream has discarded the first leaf of `block`.
+    pub fn has_discarded(&self, block: &BlockRequest) -> bool {
+        let retained = self
+            .layout
+            .locate_packed_offset(self.worker.get_retained_offset());
+        let leaf = block.leaves.bounds().unwrap_or_default().start;
+        let first = self.layout.find_selected_leaf(block.segment, leaf);
+        matches!((first, retained), (Some(leaf), Some((_, offset))) if leaf < offset / LEAF_BYTES)
     }
 
     fn create_pull(&self, planned: PlannedPull) -> Pull {
@@ -199,6 +211,11 @@ impl Simulation<'_> {
                     source_wait,
                 };
                 receiver.worker.handle_delivery(now, &delivery);
+                if receiver.is_stream
+                    && let Some(cursor) = receiver.worker.get_readable_offsets().next_back()
+                {
+                    receiver.worker.handle_consumption(now, cursor + 1);
+                }
                 self.run_worker(peer);
                 return self.resume_deferred_pulls(peer, Some(&pull));
             }

@@ -117,6 +117,17 @@ impl BlockIndex {
             .extend((!lost.is_empty()).then_some((segment, lost)));
     }
 
+    /// Removes the entries whose segment and bounds satisfy `predicate`. Their spans stay held.
+    pub fn remove_entries(
+        &mut self,
+        mut predicate: impl FnMut(SegmentId, &Range<u64>) -> bool,
+    ) -> Vec<Entry> {
+        let removed = self
+            .entries
+            .extract_if(.., |key, entry| predicate(key.0, &entry.bounds));
+        removed.map(|(_, entry)| entry).collect()
+    }
+
     pub fn take_lost_spans(&mut self) -> Vec<(SegmentId, RangeSet)> {
         std::mem::take(&mut self.lost_spans)
     }

@@ -21,7 +21,36 @@ const MAX_UNSYNCED_JOURNAL_BYTES: u64 = 64 << 20;
 impl WorkerStore {
     /// Returns the anchors for a request of `leaves`. Does no I/O.
     pub fn select_anchors(&self, segment: SegmentId, leaves: &RangeSet) -> Anchors {
-        Anchors::select(leaves, &self.get_neighbors(segment, leaves))
+        let mut neighbors = self.get_neighbors(segment, leaves);
+        self.retain_stable_neighbors(leaves, &mut neighbors);
+        Anchors::select(leaves, &neighbors)
+    }
+
+    /// Verifies the leaves `served` of the response to `request`, and stores nothing.
+    pub fn verify_response(
+        &self,
+        request: &BlockRequest,
+        served: &RangeSet,
+        payload: &[u8],
+    ) -> Result<(), ProofError> {
+        let (segment, block) = self.describe_response(request, served)?;
+        self.verify_block(segment, &block, served, payload)
+            .map(drop)
+    }
+
+    fn describe_response<'a>(
+        &'a self,
+        request: &BlockRequest,
+        served: &'a RangeSet,
+    ) -> Result<(&'a SegmentRecord, Block<'a>), ProofError> {
+        let segment = self.layout.get_segment(request.segment);
+        let segment = segment.ok_or(ProofError::LeavesOutsideSegment)?;
+        let tree = Tree::new(&segment.extent);
+        let block = Block::new(tree, &request.leaves, &request.anchors, served)?;
+        if !are_leaves_selected(&self.layout, segment.id, served) {
+            return Err(ProofError::LeavesNotRequested);
+        }
+        Ok((segment, block))
     }
 
     /// Verifies and stores the leaves `served` of the response to `request`, and returns the number
@@ -32,13 +61,7 @@ impl WorkerStore {
         served: &RangeSet,
         payload: &[u8],
     ) -> Result<u64, WriteError> {
-        let segment = self.layout.get_segment(request.segment);
-        let segment = segment.ok_or(ProofError::LeavesOutsideSegment)?;
-        let tree = Tree::new(&segment.extent);
-        let block = Block::new(tree, &request.leaves, &request.anchors, served)?;
-        if !are_leaves_selected(&self.layout, segment.id, served) {
-            return Err(ProofError::LeavesNotRequested.into());
-        }
+        let (segment, block) = self.describe_response(request, served)?;
         let verified = self.verify_block(segment, &block, served, payload)?;
         let Some(bounds) = served.bounds() else {
             return Ok(0);
@@ -176,7 +199,7 @@ impl BlockSource for WorkerStore {
         if served == block.leaves {
             return BlockOutcome::Complete;
         }
-        let reason = Absence::NotHeld;
+        let reason = self.explain_absence(block, &served);
         BlockOutcome::Partial { served, reason }
     }
 

@@ -1,5 +1,6 @@
 //! An append-only sequence of checksummed records, in a file or in memory.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -34,6 +35,8 @@ pub(super) struct Journal {
 struct Tail {
     offset: u64,
     bytes: Vec<u8>,
+    /// The records of a journal without a file, by offset.
+    records: HashMap<u64, Box<[u8]>>,
     /// The end of the records of earlier runs and of those whose payload is durable.
     synced_offset: u64,
     /// Whether nothing more is written to the file.
@@ -77,6 +80,12 @@ impl Journal {
             offset: tail.offset + tail.bytes.len() as u64,
             length: record.len() as u32,
         };
+        if self.file.is_none() {
+            tail.records.insert(location.offset, record.into());
+            tail.offset += record.len() as u64;
+            tail.synced_offset = tail.offset;
+            return Ok(location);
+        }
         tail.bytes.extend_from_slice(record);
         if tail.bytes.len() >= WRITE_THRESHOLD_BYTES {
             self.write_tail(&mut tail)?;
@@ -103,6 +112,11 @@ impl Journal {
 
     /// Returns the body of the record at `location`.
     pub fn read(&self, location: Location) -> io::Result<Vec<u8>> {
+        let Some((file, _)) = &self.file else {
+            let tail = self.tail.lock();
+            let record = tail.records.get(&location.offset);
+            return Ok(record.ok_or(io::ErrorKind::NotFound)?[RECORD_HEADER_BYTES..].to_vec());
+        };
         let length = location.length as usize;
         let buffered = {
             let tail = self.tail.lock();
@@ -110,13 +124,18 @@ impl Journal {
             start.map(|start| tail.bytes[start as usize..][..length].to_vec())
         };
         let mut record = buffered.unwrap_or_default();
-        if let (true, Some((file, _))) = (record.is_empty(), &self.file) {
+        if record.is_empty() {
             record.resize(length, 0);
             file.read_exact_at(&mut record, location.offset)?;
             parse_record(&record).ok_or(io::ErrorKind::InvalidData)?;
         }
         record.drain(..RECORD_HEADER_BYTES);
         Ok(record)
+    }
+
+    /// Frees the record at `location` of a journal in memory.
+    pub fn discard(&self, location: Location) {
+        self.tail.lock().records.remove(&location.offset);
     }
 
     /// Hands the appended records to the operating system, so that they survive this process.

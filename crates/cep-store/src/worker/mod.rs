@@ -36,6 +36,7 @@ mod reverify;
 mod state;
 mod tree_payload;
 mod view;
+mod window;
 mod write_hints;
 
 use std::sync::Arc;

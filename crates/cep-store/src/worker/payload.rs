@@ -12,12 +12,14 @@ use super::error::StoreError;
 use super::packed_payload::PackedPayload;
 use super::state::{OutputForm, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
+use super::window::WindowPayload;
 use super::write_hints::populate_pages;
 use crate::io_error::IoContext;
 
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
 pub(super) enum Payload {
     Memory(RwLock<Arc<Vec<u8>>>),
+    Window(WindowPayload),
     Packed(PackedPayload),
     Tree(TreePayload),
 }
@@ -74,6 +76,10 @@ impl Payload {
                 Arc::make_mut(&mut bytes)[range].copy_from_slice(data);
                 Ok(())
             }
+            Self::Window(window) => {
+                window.write(offset, data);
+                Ok(())
+            }
             Self::Packed(packed) => packed.write(offset, data),
             Self::Tree(tree) => tree.write(file, offset, data),
         }
@@ -88,6 +94,7 @@ impl Payload {
                 buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
                 Ok(())
             }
+            Self::Window(window) => window.read(offset, buffer),
             Self::Packed(packed) => packed.read(offset, buffer),
             Self::Tree(tree) => tree.read(file, offset, buffer),
         }
@@ -103,7 +110,7 @@ impl Payload {
     /// Makes all completed writes durable.
     pub fn sync(&self) -> Result<(), StoreError> {
         match self {
-            Self::Memory(_) => Ok(()),
+            Self::Memory(_) | Self::Window(_) => Ok(()),
             Self::Packed(packed) => packed.sync(),
             Self::Tree(tree) => tree.sync(),
         }
@@ -113,7 +120,7 @@ impl Payload {
     /// output, if there is one.
     pub fn find_defect(&self) -> Result<Option<String>, StoreError> {
         match self {
-            Self::Memory(_) => Ok(None),
+            Self::Memory(_) | Self::Window(_) => Ok(None),
             Self::Packed(packed) => packed.find_defect(),
             Self::Tree(tree) => tree.find_defect(),
         }

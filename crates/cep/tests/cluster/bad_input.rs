@@ -27,9 +27,6 @@ fn invalid_requests_exit_with_status_2_and_a_summary_line() {
         ("ocean", &["NAME@VERSION"]),
     ];
     cluster
-        .cep("get ocean@v1 --output -")
-        .expect_failure(2, &["stdout"]);
-    cluster
         .cep("get ocean@v1 --output output/")
         .expect_failure(2, &["slash"]);
     for (arguments, fragments) in cases {

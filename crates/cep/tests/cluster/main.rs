@@ -23,3 +23,4 @@ mod selections;
 mod sessions;
 mod source_changes;
 mod status_page;
+mod streams;

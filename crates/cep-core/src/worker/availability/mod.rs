@@ -26,7 +26,7 @@ use cep_messages::liveness::{HeartbeatAges, LivenessReply};
 use super::coverage::Coverage;
 use holder::Holder;
 pub use holder::PathError;
-pub(super) use recovery::DirectPull;
+pub(super) use recovery::{DirectPull, TEST_PRIORITY};
 pub use verdict::{ReportState, UnavailableReason};
 
 /// A holder is probed after this long without evidence, and then at this interval. It is also the

@@ -17,7 +17,7 @@ use crate::worker::coverage::Coverage;
 /// alternate with the others every [`PROBE_INTERVAL`].
 const MAX_DIRECT_SOURCE_COUNT: usize = 8;
 /// A pull that tests a holder precedes all others, because it decides a report.
-const TEST_PRIORITY: u8 = 0;
+pub const TEST_PRIORITY: u8 = 0;
 /// A transfer without an assignment must not delay the first copies that a leader has ordered.
 const TRANSFER_PRIORITY: u8 = u8::MAX;
 
@@ -57,7 +57,12 @@ impl Availability {
             return recovery;
         }
         recovery.actions.extend(self.take_refresh(now));
-        let sources = self.select_direct_sources(now, &unplanned);
+        // Without a leader, the holders of a stream's window must not wait for their turn.
+        let sources = if self.has_leader(now) {
+            self.select_direct_sources(now, &unplanned)
+        } else {
+            self.select_direct_sources(now, &unplanned.subtract(&coverage.deferred))
+        };
         for (&node, holder) in &mut self.holders {
             let unsupported = holder.positions.intersect(&self.unsupported);
             let unplanned = sources.contains(&node).then_some(&unplanned);

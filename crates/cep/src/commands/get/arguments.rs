@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_layout::{NamedPattern, Pattern, VersionName};
-use cep_peer::{Destination, GetRequest, PeerOptions, Query, WaitLimits};
-use clap::builder::{PathBufValueParser, TypedValueParser};
+use cep_layout::{NamedPattern, Pattern, VersionName, parse_size};
+use cep_peer::{Destination, GetRequest, PeerOptions, Query, StreamOptions, WaitLimits};
 
 use crate::arguments::{PeerArguments, parse_duration, read_selection_file};
+use crate::exit::build_invalid_error;
 
 const DETAILS: &str = "\
 With ranges, the output is their union, packed in ascending order of file name and offset. Without
@@ -18,6 +18,7 @@ ranges it is the file itself, or a directory tree for several files or a directo
 Examples:
   cep get ocean@v1 --output ocean
   cep get ocean@v1 thetao.bin --range 354716:640:2880:120:1036800:26 --output basin.bin
+  cep get ocean@v1 thetao.bin --output - | ./analyze
   cep get ocean@v1 --selection chunks.csv --output chunks.bin --wait-for-version -- ./analyze
 
 Exit status: 0 complete, 1 other error, 2 invalid request, 3 some ranges unavailable, 4 retry later.
@@ -45,14 +46,13 @@ pub struct Arguments {
     /// JSON or CSV file whose rows are `[file,] offset, length[, stride, count]...`; `-` reads stdin
     #[arg(long, value_name = "FILE")]
     selection: Option<PathBuf>,
-    /// The file or directory to create
+    /// The file or directory to create, or `-` to stream the packed bytes to stdout in order
     #[arg(long, short, value_name = "PATH", required_unless_present = "dry_run")]
-    #[arg(value_parser = PathBufValueParser::new().try_map(refuse_stdout))]
     pub output: Option<PathBuf>,
     /// Replace an existing output, a directory with all files in it, and the state of another request
     #[arg(long)]
     overwrite: bool,
-    /// Print one JSON object per line: events, then a summary
+    /// Print one JSON object per line: events, then a summary. A stream prints them on stderr
     #[arg(long)]
     pub json: bool,
     /// Keep relaying to other workers for this long after the output has appeared
@@ -60,6 +60,8 @@ pub struct Arguments {
     pub linger: Duration,
     #[command(flatten)]
     pub batch: BatchArguments,
+    #[command(flatten)]
+    stream: StreamArguments,
     #[command(flatten)]
     peer: PeerArguments,
     /// Accept no inbound connection, and relay nothing [env: CEP_NO_RELAY]
@@ -93,14 +95,51 @@ pub struct BatchArguments {
     index: bool,
 }
 
-fn refuse_stdout(path: PathBuf) -> Result<PathBuf, &'static str> {
-    if path.as_os_str() == "-" {
-        return Err("bytes arrive out of order, so the output cannot be stdout");
-    }
-    Ok(path)
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of --output -")]
+struct StreamArguments {
+    /// The memory for bytes that are not yet written, or are still relayed [default: 256MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    window: Option<u64>,
+    /// Leave out this many bytes at the start of the stream, for example up to a checkpoint
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, conflicts_with = "dry_run")]
+    skip_bytes: Option<u64>,
 }
 
 impl Arguments {
+    /// Returns whether the output is stdout.
+    pub fn is_stream(&self) -> bool {
+        self.output
+            .as_ref()
+            .is_some_and(|path| path.as_os_str() == "-")
+    }
+
+    /// Fails if an option does not apply to the kind of output.
+    pub fn check_output_options(&self) -> Result<()> {
+        let file_options = [
+            ("--overwrite", self.overwrite),
+            ("--allow-partial", self.batch.allow_partial),
+            ("--index", self.batch.index),
+            ("COMMAND", !self.command.is_empty()),
+        ];
+        let stream_options = [
+            ("--window", self.stream.window.is_some()),
+            ("--skip-bytes", self.stream.skip_bytes.is_some()),
+        ];
+        let (options, problem): (&[_], _) = if self.is_stream() {
+            (
+                &file_options,
+                "needs a file, and `--output -` writes to stdout",
+            )
+        } else {
+            (&stream_options, "applies only to `--output -`")
+        };
+        match options.iter().find(|(_, is_set)| *is_set) {
+            Some((name, _)) => Err(build_invalid_error(format_args!("{name} {problem}"))),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the requested bytes, after reading the selection file.
     pub async fn load_query(&self) -> Result<Query> {
         let mut patterns = match self.selection.clone() {
@@ -133,14 +172,23 @@ impl Arguments {
 
     /// Returns the transfer of `query` to `path`.
     pub fn build_request(&self, query: Query, path: PathBuf, peer: PeerOptions) -> GetRequest {
-        GetRequest {
-            query,
-            destination: Destination::Path {
+        let destination = if self.is_stream() {
+            let defaults = StreamOptions::default();
+            Destination::Stream(StreamOptions {
+                window_bytes: self.stream.window.unwrap_or(defaults.window_bytes),
+                skip_bytes: self.stream.skip_bytes.unwrap_or(defaults.skip_bytes),
+            })
+        } else {
+            Destination::Path {
                 path,
                 overwrite: self.overwrite,
                 allow_partial: self.batch.allow_partial,
                 has_index: self.batch.index,
-            },
+            }
+        };
+        GetRequest {
+            query,
+            destination,
             peer,
         }
     }

@@ -3,16 +3,41 @@
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cep_peer::{ErrorKind, Stall, Summary, UnavailableRange, UnavailableRanges};
 use cep_store::files::replace_file;
 use cep_store::worker::get_state_directory;
 use serde::Serialize;
 
-use crate::terminal::{print_diagnostic, print_json};
+use crate::terminal::{self, print_diagnostic};
 
 /// The most entries of `unavailable` in one line.
 const MAX_UNAVAILABLE_ENTRIES: usize = 100_000;
+
+/// Whether stdout carries a stream. It is global because a panic and a usage error print a line too.
+static USES_STDERR: AtomicBool = AtomicBool::new(false);
+
+pub fn redirect_to_stderr() {
+    USES_STDERR.store(true, Ordering::Relaxed);
+}
+
+/// Returns whether a line can be printed without blocking.
+pub fn is_writable() -> bool {
+    if USES_STDERR.load(Ordering::Relaxed) {
+        terminal::is_writable(std::io::stderr())
+    } else {
+        terminal::is_writable(std::io::stdout())
+    }
+}
+
+fn print_json(line: &Line<'_>) {
+    if USES_STDERR.load(Ordering::Relaxed) {
+        print_diagnostic(serde_json::to_string(line).expect("a line has string keys"));
+    } else {
+        terminal::print_json(line);
+    }
+}
 
 /// An event if it has `event`, and the summary if it has `state`.
 #[derive(Serialize)]

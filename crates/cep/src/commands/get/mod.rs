@@ -6,11 +6,12 @@ mod dry_run;
 mod json;
 mod reporter;
 mod runtime;
+mod stdout;
 
 use std::ffi::OsString;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use cep_layout::VersionName;
 use cep_peer::{Error, ErrorKind, SchedulerClient, Summary, Transfer, TransferEvent};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -34,7 +35,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let mut transfer = None;
     let result = tokio::select! {
         result = download(&arguments, config, &reporter, &mut transfer) => Ok(result),
-        error = wait_for_interruption(&mut termination, arguments.batch.timeout) => Err(error),
+        error = wait_for_interruption(&mut termination, &arguments) => Err(error),
         never = reporter.repeat_progress() => match never {},
     };
     let is_interrupted = result.is_err();
@@ -42,7 +43,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         Ok(Ok(summary)) => summary,
         Ok(Err(error)) => summarize_error(exit::convert_error(&error)),
         Err(interruption) => tokio::select! {
-            summary = interrupt(transfer.take(), interruption.clone()) => summary,
+            summary = interrupt(transfer.take(), interruption.clone(), arguments.is_stream()) => summary,
             // A further signal stops waiting for a disk that does not complete the fsync.
             _ = termination.wait() => reporter.summarize_latest(interruption),
             () = sleep(SYNC_GRACE_PERIOD) => reporter.summarize_latest(Error::retry(format_args!(
@@ -53,6 +54,10 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     };
     reporter.print_summary(&summary);
     let result = match summary.error {
+        // The summary has the message, and is the last line of stderr.
+        Some(error) if arguments.json && arguments.is_stream() => {
+            Ok(exit::get_status(error.kind()))
+        }
         Some(error) => Err(error.into()),
         // The output was completed during the shutdown, but the command must not start any more.
         None if is_interrupted && !arguments.command.is_empty() => {
@@ -80,6 +85,23 @@ pub fn is_json_requested(arguments: &[OsString]) -> bool {
     })
 }
 
+/// Sends the JSON lines to stderr if the command line `arguments`, which need not be valid, asks
+/// for a stream. Nothing but the stream's bytes may reach its consumer.
+pub fn select_json_destination(arguments: &[OsString]) {
+    let own_arguments = arguments.split(|argument| argument == "--").next();
+    let own_arguments = own_arguments.unwrap_or_default();
+    let is_attached = |argument: &OsString| {
+        ["--output=-", "-o-", "-o=-"]
+            .iter()
+            .any(|form| argument == form)
+    };
+    let is_separate =
+        |pair: &[OsString]| (pair[0] == "--output" || pair[0] == "-o") && pair[1] == "-";
+    if own_arguments.iter().any(is_attached) || own_arguments.windows(2).any(is_separate) {
+        json::redirect_to_stderr();
+    }
+}
+
 /// Prints the JSON summary line for a failure outside [`run`].
 pub fn print_failure(error: Error) {
     json::print_summary(&summarize_error(error), None);
@@ -93,6 +115,7 @@ async fn download(
     reporter: &Reporter,
     transfer: &mut Option<Transfer>,
 ) -> Result<Summary> {
+    arguments.check_output_options()?;
     let peer = arguments.resolve_peer_options()?;
     let config = config.load()?;
     let query = arguments.load_query().await?;
@@ -111,6 +134,20 @@ async fn download(
         let _guard = runtime.enter();
         Transfer::start(&config, arguments.build_request(query, output, peer))
     });
+    let Some(reader) = transfer.take_reader() else {
+        return Ok(report_events(transfer, reporter).await);
+    };
+    let events = async { Ok(report_events(transfer, reporter).await) };
+    Ok(
+        match tokio::try_join!(events, stdout::write_stream(reader)) {
+            Ok((summary, ())) => summary,
+            Err(error) => reporter.summarize_latest(error),
+        },
+    )
+}
+
+/// Reports the events of `transfer`, and returns its last summary.
+async fn report_events(transfer: &mut Transfer, reporter: &Reporter) -> Summary {
     loop {
         let event = transfer.next_event().await;
         reporter.print_warning(&event);
@@ -119,7 +156,10 @@ async fn download(
             TransferEvent::Progress(summary) => reporter.print_progress(summary),
             TransferEvent::Unavailable(summary) => reporter.print_unavailable(summary),
             TransferEvent::Stalled(summary, stall) => reporter.print_stall(&summary, &stall),
-            TransferEvent::Finished(summary) => return Ok(summary),
+            TransferEvent::Finished(summary) => {
+                reporter.set_latest(summary.clone());
+                return summary;
+            }
         }
     }
 }
@@ -144,29 +184,33 @@ async fn wait_for_version(
     }
 }
 
-/// Waits for a termination signal or the end of `timeout`, and describes it.
-async fn wait_for_interruption(termination: &mut Termination, timeout: Option<Duration>) -> Error {
+/// Waits for a termination signal or the end of `--timeout`, and describes it.
+async fn wait_for_interruption(termination: &mut Termination, arguments: &Arguments) -> Error {
+    let timeout = arguments.batch.timeout;
     let cause = tokio::select! {
         signal = termination.wait() => format!("interrupted by {}", get_signal_name(signal)),
         () = sleep(timeout.unwrap_or_default()), if timeout.is_some() => {
             format!("not complete within --timeout {:?}", timeout.unwrap_or_default())
         }
     };
-    Error::retry(format_args!("{cause}; run the same command to resume"))
+    let advice = if arguments.is_stream() {
+        "--skip-bytes continues after the bytes that the consumer has"
+    } else {
+        "run the same command to resume"
+    };
+    Error::retry(format_args!("{cause}; {advice}"))
 }
 
 /// Stops `transfer` and makes its data durable. It may have ended for another reason meanwhile.
-async fn interrupt(transfer: Option<Transfer>, interruption: Error) -> Summary {
+async fn interrupt(transfer: Option<Transfer>, interruption: Error, is_stream: bool) -> Summary {
     let Some(transfer) = transfer else {
         return summarize_error(interruption);
     };
     let mut summary = transfer.shutdown().await;
-    if let Some(error) = summary
-        .error
-        .as_mut()
-        .filter(|error| error.kind() == ErrorKind::Retry)
-    {
-        *error = interruption;
+    // A stream that has received all bytes may not have written them.
+    let error = summary.error.as_ref();
+    if error.map_or(is_stream, |error| error.kind() == ErrorKind::Retry) {
+        summary.error = Some(interruption);
     }
     summary
 }
@@ -180,6 +224,9 @@ fn summarize_error(error: Error) -> Summary {
 
 /// Keeps the process alive during COMMAND and `--linger`, and returns the exit status.
 async fn relay(arguments: &Arguments, termination: &mut Termination) -> Result<u8> {
+    if arguments.is_stream() {
+        stdout::close_stdout().context("cannot close stdout")?;
+    }
     let linger_deadline = Instant::now() + arguments.linger;
     let status = match (arguments.command.split_first(), &arguments.output) {
         (Some((program, program_arguments)), Some(output)) => {

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::{Arguments, json};
-use crate::terminal::{format_bytes, is_stdout_writable, print_diagnostic, print_line};
+use crate::terminal::{format_bytes, print_diagnostic, print_line};
 
 /// The longest time between two progress lines.
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_millis(800);
@@ -25,6 +25,7 @@ pub struct Reporter {
     bar: Option<ProgressBar>,
     /// `None` in a dry run.
     output: Option<PathBuf>,
+    is_stream: bool,
     started_at: Instant,
     /// The last reported progress.
     latest: watch::Sender<Summary>,
@@ -42,6 +43,7 @@ impl Reporter {
                 .output
                 .clone()
                 .filter(|_| !arguments.batch.dry_run),
+            is_stream: arguments.is_stream(),
             started_at: Instant::now(),
             latest: watch::Sender::default(),
         }
@@ -79,7 +81,7 @@ impl Reporter {
     }
 
     /// Stores the `summary` of a line that is no progress line, and so does not postpone the next one.
-    fn set_latest(&self, summary: Summary) {
+    pub fn set_latest(&self, summary: Summary) {
         self.latest.send_if_modified(|latest| {
             *latest = summary;
             false
@@ -93,7 +95,7 @@ impl Reporter {
                 state.set_pos(summary.resumed_bytes + summary.received_bytes);
             }),
             // Blocking on a pipe that nobody reads would stall the transfer.
-            None if is_stdout_writable() => json::print_event("progress", &summary),
+            None if json::is_writable() => json::print_event("progress", &summary),
             _ => {}
         }
         self.latest.send_replace(summary);
@@ -117,7 +119,7 @@ impl Reporter {
     }
 
     pub fn print_stall(&self, summary: &Summary, stall: &Stall) {
-        if self.bar.is_none() && is_stdout_writable() {
+        if self.bar.is_none() && json::is_writable() {
             json::print_stall(summary, stall);
         }
     }
@@ -133,7 +135,8 @@ impl Reporter {
     /// Prints the last line. The caller reports `summary.error` on stderr.
     pub fn print_summary(&self, summary: &Summary) {
         let Some(bar) = &self.bar else {
-            return json::print_summary(summary, self.output.as_deref());
+            let output = self.output.as_deref().filter(|_| !self.is_stream);
+            return json::print_summary(summary, output);
         };
         bar.finish_and_clear();
         print_ranges(&summary.unavailable);
@@ -146,7 +149,11 @@ impl Reporter {
             )),
             (None, Some(output)) => print_diagnostic(format_args!(
                 "{}: {} verified in {:.2} s ({} received, {} resumed)",
-                output.display(),
+                if self.is_stream {
+                    "stdout".into()
+                } else {
+                    output.to_string_lossy()
+                },
                 format_bytes(summary.requested_bytes),
                 self.started_at.elapsed().as_secs_f64(),
                 format_bytes(summary.received_bytes),

@@ -1,0 +1,120 @@
+//! Ordered streams of verified bytes.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, Fuse};
+use futures_util::{Stream, StreamExt};
+use tokio::sync::oneshot;
+
+use super::{Client, ClientError};
+use crate::transfer::PriorWait;
+use crate::{
+    Destination, Error, GetRequest, Query, StreamOptions, StreamReader, Summary, Transfer,
+    TransferEvent,
+};
+
+/// The packed bytes of a query, in order and in blocks of any size.
+///
+/// It ends either after the last byte, or with one error after every byte before the first missing
+/// one. Dropping it ends the request.
+pub struct ByteStream(Fuse<BoxStream<'static, Result<Bytes, ClientError>>>);
+
+impl Stream for ByteStream {
+    type Item = Result<Bytes, ClientError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.0.poll_next_unpin(context)
+    }
+}
+
+impl Client {
+    /// Starts to stream `query` as `cep get --output -` does. Must be called within a tokio runtime.
+    ///
+    /// The request runs ahead of the consumer within its window, also while the stream is not
+    /// polled. It logs a warning for a stall, and for unavailable ranges that it has yet to reach.
+    ///
+    /// ```no_run
+    /// use cep_peer::{Client, Config, Query, StreamOptions};
+    /// use futures_util::TryStreamExt;
+    ///
+    /// # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+    /// let client = Client::new(Config::load("reader.toml")?)?;
+    /// let query = Query {
+    ///     version: "ocean@v1".parse()?,
+    ///     paths: vec!["thetao.bin".into()],
+    ///     patterns: Vec::new(),
+    /// };
+    /// let (mut stream, mut byte_count) = (client.stream(query, StreamOptions::default()), 0);
+    /// while let Some(block) = stream.try_next().await? {
+    ///     byte_count += block.len();
+    /// }
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn stream(&self, query: Query, options: StreamOptions) -> ByteStream {
+        let request = GetRequest {
+            query,
+            destination: Destination::Stream(options),
+            peer: self.0.peer.clone(),
+        };
+        let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
+        let reader = transfer.take_reader().expect("a stream has a reader");
+        let (summary_sender, summary) = oneshot::channel();
+        let (guard, closure) = oneshot::channel();
+        tokio::spawn(async move {
+            let follow = async {
+                let _ = summary_sender.send(follow_transfer(&mut transfer).await);
+                std::future::pending().await
+            };
+            // The transfer relays its window until the consumer is done with it.
+            tokio::select! {
+                () = follow => {}
+                _ = closure => {}
+            }
+            transfer.shutdown().await;
+        });
+        let consumer = Consumer {
+            reader,
+            summary,
+            _guard: guard,
+        };
+        ByteStream(
+            stream::try_unfold(consumer, Consumer::read_block)
+                .boxed()
+                .fuse(),
+        )
+    }
+}
+
+struct Consumer {
+    reader: StreamReader,
+    summary: oneshot::Receiver<Summary>,
+    /// Stops the transfer when dropped.
+    _guard: oneshot::Sender<()>,
+}
+
+impl Consumer {
+    async fn read_block(mut self) -> Result<Option<(Bytes, Self)>, ClientError> {
+        if let Some(block) = self.reader.read_block().await? {
+            return Ok(Some((block, self)));
+        }
+        let summary = self.summary.await;
+        let summary = summary.map_err(|_| Error::other("the task of the stream was aborted"))?;
+        ClientError::check_summary(&summary).map(|()| None)
+    }
+}
+
+/// Logs the warnings of `transfer`, and returns its last summary.
+pub(super) async fn follow_transfer(transfer: &mut Transfer) -> Summary {
+    let mut summary = Summary::default();
+    loop {
+        let event = transfer.next_event().await;
+        let is_finished = matches!(event, TransferEvent::Finished(_));
+        summary = event.log_warning(&summary);
+        if is_finished {
+            return summary;
+        }
+    }
+}

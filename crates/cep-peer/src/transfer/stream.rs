@@ -1,0 +1,119 @@
+//! The consumer's end of an ordered stream.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cep_core::worker::{MIN_WINDOW_BYTES, Worker};
+use tokio::sync::watch;
+
+use super::ResolvedQuery;
+use crate::Error;
+use crate::pull::Receiver;
+
+/// The largest block that a reader returns.
+const MAX_BLOCK_BYTES: u64 = 1 << 20;
+
+/// The parameters of an ordered stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamOptions {
+    /// The memory for bytes that the consumer has yet to take, and for consumed bytes that the
+    /// stream relays to other readers.
+    pub window_bytes: u64,
+    /// The number of packed bytes that the stream leaves out at its start. They are not transferred.
+    pub skip_bytes: u64,
+}
+
+impl Default for StreamOptions {
+    fn default() -> Self {
+        Self {
+            window_bytes: 256 << 20,
+            skip_bytes: 0,
+        }
+    }
+}
+
+impl StreamOptions {
+    pub(super) fn check_window(&self) -> Result<(), Error> {
+        match self.window_bytes {
+            MIN_WINDOW_BYTES.. => Ok(()),
+            byte_count => Err(Error::invalid(format_args!(
+                "the window has {byte_count} bytes; the minimum is {MIN_WINDOW_BYTES}"
+            ))),
+        }
+    }
+
+    /// Returns the part of `query` that follows the skipped bytes, or none if nothing does.
+    pub(super) fn skip_prefix(
+        &self,
+        mut query: ResolvedQuery,
+    ) -> Result<Option<ResolvedQuery>, Error> {
+        let (skip_bytes, requested_bytes) = (self.skip_bytes, query.layout.requested_bytes());
+        if skip_bytes > requested_bytes {
+            return Err(Error::invalid(format_args!(
+                "cannot skip {skip_bytes} bytes of a selection of {requested_bytes} bytes"
+            )));
+        }
+        if skip_bytes == requested_bytes {
+            return Ok(None);
+        }
+        if skip_bytes > 0 {
+            query.layout = Arc::new(
+                query
+                    .layout
+                    .skip_bytes(skip_bytes)
+                    .map_err(Error::invalid)?,
+            );
+        }
+        Ok(Some(query))
+    }
+}
+
+/// Passes the receiver of a stream to its reader. It is dropped when nothing more will arrive.
+pub(super) type StreamSender = watch::Sender<Option<Arc<Receiver>>>;
+
+/// Takes the verified bytes of a [`Destination::Stream`](super::Destination::Stream) in order.
+pub struct StreamReader(pub(super) watch::Receiver<Option<Arc<Receiver>>>);
+
+impl StreamReader {
+    /// Returns the next bytes. Cancel-safe, and needs no runtime.
+    ///
+    /// Returns none once the transfer has ended, and every byte before its first missing one has
+    /// been returned. Only the transfer's summary tells whether the stream is complete.
+    pub async fn read_block(&mut self) -> Result<Option<Bytes>, Error> {
+        loop {
+            let has_ended = self.0.has_changed().is_err();
+            let receiver = self.0.borrow_and_update().clone();
+            let delivery = receiver.as_deref().map(Receiver::wait_for_change);
+            if let Some(receiver) = &receiver
+                && let Some(block) = take_block(receiver)?
+            {
+                return Ok(Some(block));
+            }
+            if has_ended {
+                return Ok(None);
+            }
+            tokio::select! {
+                Some(()) = futures_util::future::OptionFuture::from(delivery) => {}
+                _ = self.0.changed() => {}
+            }
+        }
+    }
+}
+
+fn take_block(receiver: &Arc<Receiver>) -> Result<Option<Bytes>, Error> {
+    let (mut offsets, old_offset) =
+        receiver.inspect(|worker| (worker.get_readable_offsets(), worker.get_retained_offset()));
+    if offsets.is_empty() {
+        return Ok(None);
+    }
+    offsets.end = offsets.end.min(offsets.start + MAX_BLOCK_BYTES);
+    let store = receiver.get_store();
+    let block = store.read_window(offsets.clone());
+    let block = block.map_err(|error| Error::failed("read the window of the stream", error))?;
+    receiver.update(|worker, now| worker.handle_consumption(now, offsets.end));
+    let retained_offset = receiver.inspect(Worker::get_retained_offset);
+    if retained_offset > old_offset {
+        store.discard_before(retained_offset);
+    }
+    Ok(Some(block.into()))
+}

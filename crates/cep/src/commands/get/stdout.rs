@@ -1,0 +1,53 @@
+//! Writes an ordered stream to stdout.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+
+use cep_peer::{Error, StreamReader};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+/// The default of 64 KiB costs two context switches per 64 KiB. This is the default limit for a user.
+const PIPE_BYTES: usize = 1 << 20;
+
+/// Copies `reader` to stdout, on a thread that a blocked consumer may hold indefinitely.
+pub async fn write_stream(mut reader: StreamReader) -> Result<(), Error> {
+    // This fails for a file or a terminal, and beyond the user's quota of pipe buffers.
+    let _ = rustix::pipe::fcntl_setpipe_size(io::stdout(), PIPE_BYTES);
+    let copy = async move {
+        while let Some(block) = reader.read_block().await? {
+            write_block(&block).map_err(|error| Error::failed("write to stdout", error))?;
+        }
+        Ok(())
+    };
+    let (runtime, (sender, result)) = (Handle::current(), oneshot::channel());
+    std::thread::Builder::new()
+        .name("cep-stdout".to_owned())
+        .spawn(move || sender.send(runtime.block_on(copy)))
+        .map_err(|error| Error::failed("start the thread that writes to stdout", error))?;
+    result.await.expect("a panic ends the process")
+}
+
+/// Bypasses the line buffer of [`io::Stdout`], and accepts a descriptor in non-blocking mode.
+fn write_block(mut block: &[u8]) -> io::Result<()> {
+    let stdout = io::stdout();
+    while !block.is_empty() {
+        match rustix::io::write(&stdout, block) {
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(byte_count) => block = &block[byte_count..],
+            Err(Errno::INTR) => {}
+            // The next write reports any failure of the descriptor.
+            Err(Errno::AGAIN) => drop(poll(&mut [PollFd::new(&stdout, PollFlags::OUT)], None)),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+/// Lets the consumer see the end of the stream while this process goes on relaying.
+pub fn close_stdout() -> io::Result<()> {
+    let null = File::options().write(true).open("/dev/null")?;
+    Ok(rustix::stdio::dup2_stdout(null)?)
+}
