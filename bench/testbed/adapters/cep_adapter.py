@@ -4,7 +4,8 @@ cep is given addresses, each host's rack, each holder's own extents and each wor
 It is not given link rates, arrival times or faults. The start of each worker process is timed.
 
 Options: `binary=PATH` selects the executable, `linger=DURATION` makes workers relay after their
-completion, and `locations=false` omits the racks.
+completion, `locations=false` omits the racks, and `window=SHARE` makes each worker an ordered
+stream whose window is that share of its request.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from interface import Adapter, Command, Output, wait_until
-from workload import Holder, Worker
+from workload import Holder, Worker, count_bytes, expand_selection
 
 SCHEDULER_HOSTS = ("scheduler-0", "scheduler-1", "scheduler-2")
 OPERATOR_HOST = "operator"
@@ -27,11 +28,13 @@ VERSION_NAME = "testbed@v1"
 FILE_NAME = "dataset.bin"
 PUBLISH_TIMEOUT_S = 120
 STATUS_TIMEOUT_S = 3
+MIN_WINDOW_BYTES = 256 << 10
 RECEIVED_BYTES_PATTERN = re.compile(r'"received_bytes":(\d+)[,}]')
 DEFAULT_OPTIONS = {
     "binary": str(Path(__file__).resolve().parents[3] / "target" / "release" / "cep"),
     "linger": "0",
     "locations": "true",
+    "window": "",
 }
 
 
@@ -47,11 +50,16 @@ class CepAdapter(Adapter):
         if options["locations"] not in ("true", "false"):
             raise ValueError(f"expected locations=true or false, got {options['locations']!r}")
         self._has_locations = options["locations"] == "true"
+        self._window_share = float(options["window"]) if options["window"] else None
         if not self._binary.is_file():
             raise FileNotFoundError(f"{self._binary} does not exist; run `cargo build --release`")
         self._config_directory = context.run_directory / "cluster"
         self._output_paths = {
             worker.id: str(context.get_directory(worker.id) / "output.bin")
+            for worker in workload.workers
+        }
+        self._requested_bytes = {
+            worker.id: count_bytes(expand_selection(worker.selection))
             for worker in workload.workers
         }
         command: list[str | Path] = [self._binary, "init", self._config_directory]
@@ -92,20 +100,30 @@ class CepAdapter(Adapter):
         ]
 
     def get_worker_command(self, worker: Worker) -> Command:
-        return [
+        command = [
             *self._build_location_prefix(worker),
             *self._build_command("reader", "get", VERSION_NAME),
             *("--selection", self._get_selection_path(worker.id)),
-            *("--output", self._output_paths[worker.id]),
             *("--json", "--linger", self._linger),
+        ]
+        output_path = self._output_paths[worker.id]
+        if self._window_share is None:
+            return [*command, "--output", output_path]
+        window_bytes = int(self._window_share * self._requested_bytes[worker.id])
+        return [
+            *("sh", "-c", 'exec "$@" > "$0"', output_path, *command),
+            *("--output", "-", "--window", str(max(window_bytes, MIN_WINDOW_BYTES))),
         ]
 
     def get_worker_output(self, worker: Worker) -> Output:
         return Output(Path(self._output_paths[worker.id]), "packed")
 
     def is_worker_complete(self, worker: Worker) -> bool:
-        """The output appears by an atomic rename, after it has been verified and synced."""
-        return os.access(self._output_paths[worker.id], os.F_OK)
+        """A download appears by an atomic rename, and a stream grows to its final size."""
+        path = self._output_paths[worker.id]
+        return os.access(path, os.F_OK) and (
+            self._window_share is None or os.stat(path).st_size == self._requested_bytes[worker.id]
+        )
 
     def parse_received_bytes(self, log_tail: str) -> int | None:
         counts = RECEIVED_BYTES_PATTERN.findall(log_tail)
