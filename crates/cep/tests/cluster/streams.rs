@@ -171,7 +171,10 @@ fn loss_beyond_the_window_is_reported_and_preceded_by_every_byte() {
     cluster.kill("node-1");
 
     let report = stream.wait_for_line(|line| line["event"] == "unavailable");
-    assert_eq!(get_unavailable_ranges(&report), vec![8_000_001..9_000_000; 1]);
+    assert_eq!(
+        get_unavailable_ranges(&report),
+        vec![8_000_001..9_000_000; 1]
+    );
     let summary = stream.expect_output(&content[..8_000_001], 3);
     assert_eq!(summary["state"], "unavailable");
     cluster.restart_missing();
@@ -191,7 +194,10 @@ fn deleted_file_beyond_the_window_is_reported_until_it_is_restored() {
 
     std::fs::rename(&path, &moved_path).unwrap();
     let report = stream.wait_for_line(|line| line["event"] == "unavailable");
-    assert_eq!(get_unavailable_ranges(&report), vec![8_000_000..9_000_000; 1]);
+    assert_eq!(
+        get_unavailable_ranges(&report),
+        vec![8_000_000..9_000_000; 1]
+    );
     std::fs::rename(&moved_path, &path).unwrap();
     let withdrawal = stream.wait_for_line(|line| line["unavailable"] == Value::Array(Vec::new()));
 
