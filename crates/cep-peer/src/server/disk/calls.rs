@@ -84,6 +84,13 @@ pub(super) struct CallGuard {
     clock: Arc<CallClock>,
 }
 
+impl CallGuard {
+    /// Runs `work` as this call.
+    pub fn observe_reads<T>(self, work: impl FnOnce() -> T) -> T {
+        self.clock.clone().observe_reads(work)
+    }
+}
+
 impl Drop for CallGuard {
     fn drop(&mut self) {
         if let Some(call) = self.calls.0.lock().calls.remove(&self.id) {
@@ -122,10 +129,7 @@ impl Calls {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
         let call = self.register_call(lane, path, Some(slots));
-        tokio::task::spawn_blocking(move || {
-            let call = call;
-            call.clock.clone().observe_reads(work)
-        })
+        tokio::task::spawn_blocking(move || call.observe_reads(work))
     }
 
     /// Counts the lifetime of the result as a call on `path`.

@@ -1,4 +1,4 @@
-//! Reads a holder's blocks: from the page cache on the runtime's threads, and otherwise through the queue
+//! Reads a holder's blocks: at once from the page cache, and otherwise through the queue
 //! of their device. See `journal/disk-scheduler.md`.
 //!
 //! A slow or queued read has no timeout. Only a file whose own system call does not return is
@@ -11,7 +11,7 @@ mod elevator;
 mod inline;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use cep_layout::VersionId;
 use cep_messages::dispatch::Holdings;
@@ -21,16 +21,19 @@ use cep_store::holder::{CacheMiss, HolderStore, ReadMode, UncachedBlock};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use super::response::Response;
 use super::send_queue::SendQueue;
 use crate::transfer::run_blocking;
-use calls::{Blocked, Calls, Lane};
+use calls::{Blocked, Calls, Lane, STALL_THRESHOLD};
 use device::Device;
 use inline::InlineReader;
 
 /// The proof of each run hashes up to two groups, so a block with more runs gets its own thread.
 const MAX_INLINE_RUN_COUNT: usize = 512;
+/// A pull with this many blocks is first read as a batch.
+const MIN_BATCH_BLOCK_COUNT: usize = 4;
 /// A block within this many bytes and without read-ahead does not wait for its device's sweep.
 const MAX_UNQUEUED_BYTES: u64 = 128 << 10;
 
@@ -61,7 +64,16 @@ impl DiskSource {
     /// Reads the blocks of `pull` concurrently, however long that takes. The time that they need on
     /// other threads is busy time of `queue`.
     pub async fn read(&self, pull: Arc<Pull>, queue: &SendQueue) -> Response {
-        let reads = (0..pull.blocks.len()).map(|index| self.read_block(&pull, index, queue));
+        let mut cached = self.read_cached_blocks(&pull).await.into_iter();
+        let reads = (0..pull.blocks.len()).map(|index| {
+            let (cached, pull) = (cached.next().flatten(), &pull);
+            async move {
+                match cached {
+                    Some(result) => Ok(result),
+                    None => self.read_block(pull, index, queue).await,
+                }
+            }
+        });
         let results = join_all(reads).await.into_iter().map(|result| {
             result.unwrap_or_else(|Blocked| (BlockOutcome::absent(Absence::Blocked), Vec::new()))
         });
@@ -90,6 +102,35 @@ impl DiskSource {
                 .run_call(&self.get_lane(version), &path, check)
                 .await;
         }
+    }
+
+    /// Reads the first blocks of a pull of many small files on one thread, which is much cheaper
+    /// than a call for each. It skips uncached blocks, and ends after [`STALL_THRESHOLD`].
+    async fn read_cached_blocks(&self, pull: &Arc<Pull>) -> Vec<Option<BlockResult>> {
+        if pull.blocks.len() < MIN_BATCH_BLOCK_COUNT {
+            return Vec::new();
+        }
+        let (store, calls, pull) = (self.store.clone(), self.calls.clone(), pull.clone());
+        let (lane, (sender, results)) = (self.get_lane(pull.version), mpsc::channel());
+        let batch = async move {
+            let _slot = lane.acquire_slots(1).await;
+            let read_block = move |block: &BlockRequest, version| {
+                let path = store.get_block_path(version, block).ok();
+                let path = path.filter(|path| !calls.is_stalled(path))?;
+                let (call, mut payload) = (calls.register_call(&lane, &path, None), Vec::new());
+                let outcome = call.observe_reads(|| {
+                    store.try_read_block(version, block, ReadMode::Cached, &mut payload)
+                });
+                Some((outcome.ok()?, payload))
+            };
+            run_blocking(move || {
+                let mut blocks = pull.blocks.iter();
+                let _ = blocks.try_for_each(|block| sender.send(read_block(block, pull.version)));
+            })
+            .await;
+        };
+        let _ = timeout(STALL_THRESHOLD, batch).await;
+        results.try_iter().collect()
     }
 
     async fn read_block(
