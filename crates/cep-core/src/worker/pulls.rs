@@ -11,7 +11,7 @@ use cep_messages::dispatch::Rank;
 
 use super::assignment::AssignmentKey;
 use super::sources::SourceState;
-use super::window::PullLimits;
+use super::window::{PullLimits, get_queue_extension};
 use super::{Action, ClaimedBlock, Worker};
 
 /// The limit of the outstanding pulls of one source.
@@ -49,7 +49,7 @@ impl Worker {
     /// Gives the free window to the assignments in order of priority.
     pub(super) fn issue_pulls(&mut self, now: Duration) {
         self.may_pull = false;
-        let recent_bytes = self.window.get_bytes(now, self.request_delay);
+        let recent_bytes = self.window.get_bytes(now, self.get_horizon_extension());
         let limits = PullLimits::new(
             recent_bytes,
             self.rate_meter.get_bytes_per_s(),
@@ -77,6 +77,12 @@ impl Worker {
                     + self.get_limited_duration(byte_count);
             }
         }
+    }
+
+    /// Returns the time that the windows cover beyond a round trip and the basic queue target. A
+    /// pull's wait in this host's own uplink fills no downlink.
+    fn get_horizon_extension(&self) -> Duration {
+        self.request_delay + get_queue_extension(self.rate_meter.get_bytes_per_s())
     }
 
     /// Returns the part of the receiver's window that the outstanding pulls leave free.
@@ -146,9 +152,9 @@ impl Worker {
         if !self.sources.allows_pull(address) {
             return false;
         }
-        let request_delay = self.request_delay;
+        let extension = self.get_horizon_extension();
         let source = self.open_source(now, address);
-        let recent_bytes = source.window.get_bytes(now, request_delay);
+        let recent_bytes = source.window.get_bytes(now, extension);
         let (pull_count, outstanding_bytes) = (source.pull_count, source.outstanding_bytes);
         let window_bytes = limits.get_source_window_bytes(recent_bytes);
         // Deferred pulls of one assignment must not block another, whose rank may be lower.

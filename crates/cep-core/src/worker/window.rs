@@ -5,12 +5,18 @@
 //! time in the link's queue, whatever the rate.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::GROUP_BYTES;
 
 /// The queueing delay that a window aims for.
 const QUEUE_TARGET: Duration = Duration::from_millis(42);
+/// A fast link's target is up to this much longer, from the first of these rates to the second. TCP
+/// then has enough packets to avoid incast by itself, and the window must also cover the queues that
+/// neither end can see, such as a switch's in front of a source. See `journal/pull-window.md`.
+const FAST_QUEUE_EXTENSION: Duration = Duration::from_millis(158);
+const FAST_BYTES_PER_S: Range<f64> = 16e6..112e6;
 /// The receiver's window before any delivery. Later windows add the recent deliveries.
 const BASE_WINDOW_BYTES: u64 = 40 << 10;
 /// Below this rate a link's queue holds only a few frames. Each response must then fit one jumbo
@@ -44,6 +50,12 @@ const RATE_SAMPLE_BYTES: u64 = 192 << 10;
 /// The weight of the previous peak against each new, lower sample of the rate.
 const PEAK_DECAY: f64 = 0.98;
 
+/// Returns how much the queue target of a receiver with the rate `bytes_per_s` is extended.
+pub fn get_queue_extension(bytes_per_s: u64) -> Duration {
+    let Range { start, end } = FAST_BYTES_PER_S;
+    FAST_QUEUE_EXTENSION.mul_f64(((bytes_per_s as f64 - start) / (end - start)).clamp(0.0, 1.0))
+}
+
 /// The sizes of a receiver's window and of its next pulls.
 #[derive(Clone, Copy, Debug)]
 pub struct PullLimits {
@@ -62,7 +74,10 @@ impl PullLimits {
         } else {
             (BASE_WINDOW_BYTES, MIN_PULL_BYTES)
         };
-        let mut pull_bytes = min_pull_bytes.max(recent_bytes / PULLS_PER_WINDOW);
+        // A longer target adds pulls, and does not enlarge them.
+        let share = QUEUE_TARGET.div_duration_f64(QUEUE_TARGET + get_queue_extension(bytes_per_s));
+        let mut pull_bytes =
+            min_pull_bytes.max((recent_bytes as f64 * share) as u64 / PULLS_PER_WINDOW);
         if timer_delay > BUSY_TIMER_DELAY && !is_slow {
             pull_bytes *= 2;
         }
@@ -123,9 +138,9 @@ impl DeliveryWindow {
         self.min_round_trip.unwrap_or_default() + QUEUE_TARGET
     }
 
-    /// Returns the recent bytes. `request_delay` extends the horizon, since it fills no downlink.
-    pub fn get_bytes(&mut self, now: Duration, request_delay: Duration) -> u64 {
-        let horizon = self.get_horizon() + request_delay;
+    /// Returns the recent bytes. `extension` is added to the horizon.
+    pub fn get_bytes(&mut self, now: Duration, extension: Duration) -> u64 {
+        let horizon = self.get_horizon() + extension;
         while let Some((_, byte_count)) = self
             .deliveries
             .pop_front_if(|(time, _)| *time + horizon < now)
@@ -184,6 +199,18 @@ mod tests {
         assert_eq!(get_pull_bytes(200_000, 4_000_000, 10), 64 << 10);
         assert_eq!(get_pull_bytes(10_000, 200_000, 10), SLOW_PULL_BYTES);
         assert_eq!(get_pull_bytes(u64::MAX, u64::MAX, 10), MAX_PULL_BYTES);
+    }
+
+    #[test]
+    fn a_fast_link_gets_more_pulls_of_the_same_size() {
+        let get_limits = |bytes_per_s: u64| {
+            let horizon = QUEUE_TARGET + get_queue_extension(bytes_per_s);
+            let recent_bytes = bytes_per_s * horizon.as_millis() as u64 / 1000;
+            let limits = PullLimits::new(recent_bytes, bytes_per_s, Duration::ZERO);
+            (limits.window_bytes / limits.pull_bytes, limits.pull_bytes)
+        };
+        assert_eq!(get_limits(4_000_000), (6, 32 << 10));
+        assert_eq!(get_limits(125_000_000), (23, 1 << 20));
     }
 
     #[test]
