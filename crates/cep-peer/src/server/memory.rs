@@ -5,9 +5,9 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The limit of the leaves of all such responses.
-const MAX_SERVER_BYTES: usize = 512 << 20;
+const MAX_SERVER_BYTES: usize = 1 << 30;
 /// The limit of one connection, so that receivers that stop reading leave memory to the others.
-const MAX_CONNECTION_BYTES: u64 = 4 << 20;
+const MAX_CONNECTION_BYTES: u64 = 8 << 20;
 /// A smaller response counts with this size, for its bookkeeping.
 const MIN_RESPONSE_BYTES: u64 = 16 << 10;
 
