@@ -281,3 +281,16 @@ fn waiting_python_read_must_log_its_report() {
         .add_line(21.0, json!({"event": "logged_report"}))
         .assert_violations(&[]);
 }
+
+#[test]
+fn verification_of_a_complete_output_may_need_a_quorum() {
+    Scenario::new()
+        .add_fault(2.0, 25.0, "s0", json!("down"))
+        .add_fault(2.0, 25.0, "s1", json!("down"))
+        .start(1.0)
+        .complete(2.0)
+        .start_unacknowledged(3.0)
+        .add_line(24.0, json!({"state": "retry"}))
+        .exit(24.0, json!({"status": 4}), json!("correct"))
+        .assert_violations(&[]);
+}
