@@ -131,3 +131,60 @@ left the range servable. The holder's log and the reason in the report showed ot
 - Chains are shown per request: a worker is killed after it has both received 1 MB from relays and
   sent 1 MB. Whether it forwarded a cell that it was still receiving cannot be seen from outside.
 - Not covered: a worker whose own disk blocks, and the override with a survivor whose disk is old.
+
+## Slow is not dead
+
+The checker had one slow fault, a holder at 60 kB/s, and excused every stall during it. It passed 76973b8, which scripts
+of a hundred lines could make report healthy holders. Nine episodes now run on a holder of their own, so that they neither
+wait for the other faults of holders nor dilute them.
+
+| Episode | On 76973b8 | First attempt that did not reproduce it |
+|---|---|---|
+| `slow-disk` | False reports in 2 of 4 full episodes, and one exit with 3 | A delay on every read keeps the window small. The first reads have to be fast |
+| `blocked-file` | The healthy version exits with 3 | |
+| `starved-holder` | 22 to 63 exits with 3 in each of 3 full episodes | 64 equal requests, with stops of 1.5 s: one copy was enough, and all completed in 12 s |
+| `congested-link` | 1 exit with 3 of 128 workers | |
+| `relay-only` | The Python read raises | |
+| `holder-reboot` | The option does not exist | |
+| `large-packet-loss` | Silence for 49 s | |
+| `rerun-without-quorum` | Exit with 4 | |
+
+CPU starvation uses SIGSTOP and SIGCONT, driven by the process's CPU clock. That needs neither root nor cgroups nor busy
+loops. Like a quota, and unlike a low priority, it stops the heartbeat thread too.
+
+A `stalled` event could hide a missing report: the holder returns after 35 s, no report is ever made, and so none is late.
+The judge therefore checks each stall for requested bytes without a holder. That check found the first defect below.
+
+### Findings in the new detector
+
+| Commit | Finding | Cause |
+|---|---|---|
+| fbc975f | With one blocked file, a healthy version exited with 3, and reports came after up to 31 s or never | Cached reads ran on the event loop, and a fanotify hook blocks them whatever their flags. Heartbeats then stopped too. Fixed in f49ae2d |
+| fbc975f | 4 of 200 seeds of the simulator's `holder-link` ended as unavailable | A replica confirmed a silence that followed a heartbeat which was already 12 s late. Fixed in 7487d3e |
+| fbc975f | A report after 34.7 s, once in 4,841 faults | The worker was cut off from all peers, and a holder returned under a new node ID. Probably its heartbeats counted until a pull from it had timed out |
+| fbc975f | An exit with 4 although every byte was durable, once | A starved leader kept its term, and did not acknowledge within 22 s |
+| 7487d3e | 29 workers exited with 3 behind a congested link, in both episodes that coincided with a long loss of all schedulers | Only a replica's slow reply marked the link as congested, so kernel timeouts confirmed the report 20 s later |
+
+The check that a rerun needs no quorum was at first applied to complete outputs too. Their state is gone, and verifying them
+needs the catalog, so it now covers only incomplete ones.
+
+Three runs of 16 clusters met a load average above 400 from other work. All clusters were then silent for up to 16 s at
+the same moments, so those runs say nothing about the limits of 5 and 30 s.
+
+### Throughput under overload
+
+`cargo xtask bench overload --saturating-workers 170`, on 4 cores of a machine with other load. Each figure is one run, in MB/s.
+
+| Workers | 76973b8 | fbc975f |
+|---|---|---|
+| 170 | 142 | 128 |
+| 340 | 179 | 160 |
+| 680 | 109; 103 in another run | 158 |
+| 1,360 | 100; 80 in another run, where 154 workers reported ranges | 122 |
+
+Every request completed in all runs. The lowest rate is 56% of the peak before, and 76% after. The disk scheduler and other
+changes to the data path lie between the two commits, so the difference is not the detector's alone.
+
+`basins` at scale `wide` with `--slowdown 4` (seed 73, lingering workers), and all schedulers paused from 20 to 34 s, ran once on
+fbc975f on 32 idle cores. No worker exited with 3 or 4; 571 reported ranges temporarily, and 2,473 printed `stalled`. The limit of
+400 s was too short: 5,979 of 6,000 had completed, with a median of 288 s and a bound of 87 s. The cores were 71% busy on average.
