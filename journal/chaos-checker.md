@@ -164,6 +164,10 @@ The judge therefore checks each stall for requested bytes without a holder. That
 | fbc975f | A report after 34.7 s, once in 4,841 faults | The worker was cut off from all peers, and a holder returned under a new node ID. Probably its heartbeats counted until a pull from it had timed out |
 | fbc975f | An exit with 4 although every byte was durable, once | A starved leader kept its term, and did not acknowledge within 22 s |
 | 7487d3e | 29 workers exited with 3 behind a congested link, in both episodes that coincided with a long loss of all schedulers | Only a replica's slow reply marked the link as congested, so kernel timeouts confirmed the report 20 s later |
+| 8182179 | 13 of 64 workers exited with 3 at a starved holder, in one episode. It was the only violation in 2,093 faults, whose latest report came after 23.7 s | Probably the task that feeds the heartbeat thread waited over 8 s behind the serving runtime's backlog |
+| 8182179 | Simulator, seed 83,886 of 100,000: a report of a dead holder was never confirmed within the limit | A replica resumed from a pause of 45 s, and took the holder's last heartbeat for one that a congested link had delayed |
+| 8182179 | Simulator, seeds 49,295, 75,805, 82,682 and 87,450: a report stayed open 10 s after its holder had recovered | The pull that would withdraw it came late |
+| 7487d3e | Simulator, `holder-link`, seeds 123 and 151 of 200: no progress for 120 s | Not diagnosed. The link's unbounded queue may hold minutes of responses that relays have already delivered |
 
 The check that a rerun needs no quorum was at first applied to complete outputs too. Their state is gone, and verifying them
 needs the catalog, so it now covers only incomplete ones.
