@@ -75,6 +75,11 @@ pub enum CatalogCall {
         version: VersionId,
         start: SegmentId,
     },
+    /// Returns one segment, without its file: [`CatalogReply::Records`].
+    GetSegmentRecord {
+        version: VersionId,
+        segment: SegmentId,
+    },
 }
 
 /// The result of a successful [`CatalogCall`] or [`CatalogCommand`].

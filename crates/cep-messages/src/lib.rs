@@ -1,6 +1,7 @@
 //! Wire and log messages.
 
 pub mod admin;
+pub mod cache;
 pub mod catalog;
 mod codec;
 pub mod dispatch;

@@ -2,6 +2,7 @@
 //!
 //! Requests are pipelined and self-contained. Responses may arrive in any order.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -86,7 +87,7 @@ pub struct Pull {
     /// Chosen by the receiver, and repeated in the responses.
     pub id: u64,
     pub version: VersionId,
-    /// Selects a stage in the source's process. Any other value selects the process's own data.
+    /// Selects a stage or the cache in the source's process. Any other value selects the process's own data.
     pub source: Option<PeerId>,
     /// The rank of the assignment. Without one, the source never waits for missing leaves.
     pub rank: Option<Rank>,
@@ -94,6 +95,8 @@ pub struct Pull {
     pub priority: u8,
     /// Whether a source that other receivers saturate answers [`FromSource::Busy`] instead.
     pub is_optional: bool,
+    /// Whether a holder may answer [`FromSource::Referred`] instead.
+    pub is_referable: bool,
     pub blocks: Vec<BlockRequest>,
     /// The leaves around the last block of which the receiver needs enough for one sequential read.
     pub read_ahead: Range<u64>,
@@ -137,6 +140,11 @@ pub enum FromSource {
     /// Ends an optional pull without data.
     Busy {
         id: u64,
+    },
+    /// Ends a referable pull without data. It has the address of each block's cache, if any.
+    Referred {
+        id: u64,
+        caches: Vec<Option<SocketAddr>>,
     },
     ProbeReply(ProbeReply),
     Holdings(Holdings),

@@ -14,6 +14,7 @@ use cep_layout::{Location, NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminCall, AdminReply};
+use crate::cache::{CacheCommand, CacheReport};
 use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::liveness::{LivenessQuery, LivenessReply, NodeHeartbeat};
@@ -277,6 +278,7 @@ pub enum HolderReport {
     /// Sent for each version after every acknowledgement, and when it changes.
     Holdings(Holdings),
     UploadLoad(UploadLoad),
+    Cache(CacheReport),
 }
 
 /// A message from a session to its peer.
@@ -286,6 +288,7 @@ pub enum Notice {
     Heartbeat,
     Worker(WorkerCommand),
     Holder(StageCommand),
+    Cache(CacheCommand),
     /// The last message of the session.
     Closed(CloseReason),
 }

@@ -1,5 +1,6 @@
 //! Holder and worker drivers, and the Rust client API. Applications start with [`Client`].
 
+mod cache;
 pub mod catalog;
 mod client;
 mod error;

@@ -7,7 +7,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `cells`, `peers`, `sampler`, `settings`, `pace` | Masks, identities and the time scale |
+//! | `cells`, `peers`, `caches`, `sampler`, `settings`, `pace` | Masks, identities and the time scale |
 //! | `layout`, `storage`, `sample` | The bytes and the holders of a cell |
 //! | `index`, `network`, `history` | Demand and relays; links; a receiver's past sources |
 //! | `flow`, `assignments` | The holders' first copies; the assignments in progress |
@@ -19,6 +19,7 @@
 //! Times inside this crate are seconds since the origin of the caller's clock.
 
 mod assignments;
+mod caches;
 mod cells;
 mod dispatch;
 mod flow;

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 
 use crate::assignments::{ActiveAssignment, Assignments};
+use crate::caches::Caches;
 use crate::history::History;
 use crate::index::{DemandIndex, Request, Role};
 use crate::network::{MAX_PRICE, Network};
@@ -38,6 +39,7 @@ pub struct State {
     pub pace: Pace,
     pub sampler: Sampler,
     pub peers: Peers,
+    pub caches: Caches,
     pub versions: FxHashMap<VersionId, Version>,
     /// The versions with an incomplete request.
     pub active_versions: Vec<VersionId>,
@@ -59,6 +61,7 @@ impl State {
             pace: Pace::default(),
             sampler: Sampler::new(term),
             peers: Peers::default(),
+            caches: Caches::default(),
             versions: FxHashMap::default(),
             active_versions: Vec::new(),
             index: DemandIndex::default(),
@@ -113,6 +116,7 @@ impl State {
                 .values_mut()
                 .for_each(|version| version.storage.remove_share(key));
         }
+        self.caches.remove(key);
         self.network.remove_peer(key);
         self.assignments.remove_peer(key)
     }

@@ -1,5 +1,6 @@
 //! Files of holders and workers.
 
+pub mod cache;
 pub mod checksummed_record;
 pub mod file_lock;
 pub mod files;

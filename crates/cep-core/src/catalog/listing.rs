@@ -97,6 +97,16 @@ impl SealedVersion {
         page
     }
 
+    /// Returns a page with the record of `segment`, if it exists.
+    pub fn get_segment_page(&self, segment: SegmentId) -> RecordPage {
+        let mut page = RecordPage::new(self.info.clone());
+        if segment < self.manifest.segment_count() {
+            let record = self.manifest.get_segment_record(segment, &self.placement);
+            page.segments.push(record);
+        }
+        page
+    }
+
     /// Returns a page of the children of `path`, or with `is_recursive` of all files below it.
     pub fn list_directory(
         &self,

@@ -11,6 +11,7 @@ use cep_messages::dispatch::{Holdings, Progress, Snapshot, UploadLoad, WorkerRep
 use cep_messages::session::{HolderReport, Report};
 use rustc_hash::FxHashMap;
 
+use super::cache::MergedCacheReports;
 use super::{MAX_BATCH_EVENTS, SessionId};
 
 /// The most assignment results in a merged report. A receiver has far fewer assignments.
@@ -34,7 +35,10 @@ impl<A> Input<A> {
     fn is_urgent(&self) -> bool {
         match self {
             Self::Attach { is_holder, .. } => *is_holder,
-            Self::Report(report) => matches!(report, Report::Holder(HolderReport::Holdings(_))),
+            Self::Report(report) => matches!(
+                report,
+                Report::Holder(HolderReport::Holdings(_) | HolderReport::Cache(_))
+            ),
             Self::LeaseExpiry | Self::Close => true,
         }
     }
@@ -65,6 +69,7 @@ struct MergedReports {
     progress: Option<Progress>,
     holdings: BTreeMap<VersionId, Holdings>,
     upload_load: Option<UploadLoad>,
+    cache: MergedCacheReports,
 }
 
 impl<A> Default for Inbox<A> {
@@ -172,6 +177,7 @@ impl<A> Mailbox<A> {
                 reports.holdings.insert(holdings.version, holdings);
             }
             Report::Holder(HolderReport::UploadLoad(load)) => reports.upload_load = Some(load),
+            Report::Holder(HolderReport::Cache(report)) => reports.cache.add_report(report),
         }
     }
 
@@ -182,7 +188,8 @@ impl<A> Mailbox<A> {
             .chain(reports.snapshot.map(WorkerReport::Snapshot))
             .chain(reports.progress.map(WorkerReport::Progress));
         let holder_reports = (reports.holdings.into_values().map(HolderReport::Holdings))
-            .chain(reports.upload_load.map(HolderReport::UploadLoad));
+            .chain(reports.upload_load.map(HolderReport::UploadLoad))
+            .chain(reports.cache.into_reports().map(HolderReport::Cache));
         let reports = (worker_reports.map(Report::Worker))
             .chain(holder_reports.map(Report::Holder))
             .chain((failure_count > 0).then_some(Report::ChecksumFailures(failure_count)));

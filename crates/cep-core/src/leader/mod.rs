@@ -7,6 +7,7 @@
 
 mod abandonment;
 mod attach;
+mod cache;
 mod inbox;
 mod lost_cells;
 mod observation;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{Location, NodeId, PeerId, Placement, VersionId};
+use cep_messages::cache::derive_cache_peer;
 use cep_messages::dispatch::{Holdings, WorkerReport};
 use cep_messages::log::RequestCommand;
 use cep_messages::session::{CloseReason, HolderReport, Notice, Report, Subject};
@@ -30,6 +32,7 @@ use rustc_hash::FxHashMap;
 pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
 pub use attach::Attachment;
+use cache::Caches;
 pub use cep_planner::Settings as PlannerSettings;
 pub use inbox::{Inbox, Input};
 pub use observation::{HolderObservation, Observation};
@@ -82,6 +85,7 @@ struct HolderSession {
 /// The leader of one term. It must not be created twice for a term, or assignment IDs would repeat.
 pub struct Leader {
     planner: Planner,
+    caches: Caches,
     sessions: FxHashMap<SessionId, Session>,
     by_subject: BTreeMap<Subject, SessionId>,
     by_peer: FxHashMap<PeerId, SessionId>,
@@ -110,6 +114,7 @@ impl Leader {
     pub fn with_settings(now: Duration, term: u64, settings: PlannerSettings) -> Self {
         Self {
             planner: Planner::with_settings(term, settings),
+            caches: Caches::default(),
             sessions: FxHashMap::default(),
             by_subject: BTreeMap::new(),
             by_peer: FxHashMap::default(),
@@ -166,6 +171,9 @@ impl Leader {
             (Report::Holder(HolderReport::UploadLoad(load)), SessionKind::Holder(_)) => {
                 self.planner.handle_upload_load(now, session.peer, load);
             }
+            (Report::Holder(HolderReport::Cache(report)), SessionKind::Holder(holder)) => {
+                self.caches.handle_report(now, holder.node, report);
+            }
             _ => {}
         }
     }
@@ -178,9 +186,13 @@ impl Leader {
         self.by_subject.remove(&session.subject);
         self.by_peer.remove(&session.peer);
         self.planner.remove_peer(now, session.peer);
-        if let Subject::Request(request) = session.subject {
-            self.worker_session_count -= 1;
-            self.detached.handle_detachment(now, request);
+        match session.subject {
+            Subject::Request(request) => {
+                self.worker_session_count -= 1;
+                self.detached.handle_detachment(now, request);
+            }
+            Subject::Node(node) => self.caches.remove_node(node),
+            Subject::Stage { .. } => {}
         }
     }
 
@@ -203,6 +215,7 @@ impl Leader {
     pub fn run_step(&mut self, now: Duration) -> bool {
         self.last_step = now;
         let has_due_timers = self.send_lost_cells(now);
+        self.run_cache_step(now);
         let has_planner_work = self.planner.run_step(now);
         self.collect_planner_outputs();
         has_due_timers || has_planner_work
@@ -224,11 +237,31 @@ impl Leader {
             self.timers.front().map(|&(time, _)| time),
             self.planner.poll_timeout(),
             self.detached.is_sweeping().then_some(self.last_step),
+            self.caches.poll_timeout(),
         ];
         timeouts
             .into_iter()
             .flatten()
             .fold(self.last_step + MAX_STEP_INTERVAL, Duration::min)
+    }
+
+    /// Tells the planner and the holders which lines the caches serve.
+    fn run_cache_step(&mut self, now: Duration) {
+        let planner = &self.planner;
+        self.caches
+            .run_step(now, |version, cells| planner.has_waiters(version, cells));
+        while let Some((node, version, cells)) = self.caches.poll_cells() {
+            if let Some(holder) = self.get_session(Subject::Node(node)) {
+                let peers = (holder.peer, derive_cache_peer(holder.peer, version));
+                self.planner.set_cached_cells(now, peers, version, cells);
+            }
+        }
+        while let Some((node, command)) = self.caches.poll_command() {
+            if let Some(&session_id) = self.by_subject.get(&Subject::Node(node)) {
+                self.outputs
+                    .push_back(Output::Notice(session_id, Notice::Cache(command)));
+            }
+        }
     }
 
     fn collect_planner_outputs(&mut self) {

@@ -27,6 +27,8 @@ impl Leader {
             }
             self.planner
                 .set_version(id, sealed.manifest.clone(), placement.clone());
+            self.caches
+                .set_version(id, sealed.manifest.clone(), placement.clone());
             self.versions.insert(id, placement.clone());
         }
     }
@@ -42,6 +44,7 @@ impl Leader {
             }
         }
         self.versions.remove(&removed);
+        self.caches.remove_version(removed);
         self.planner.remove_version(removed);
     }
 }

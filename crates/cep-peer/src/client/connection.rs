@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cep_layout::{LEAF_BYTES, VersionId};
+use cep_messages::cache::CACHE_PEER;
 use cep_messages::pull::{
     BlockHeader, BlockOutcome, BlockRequest, FromSource, MAX_PENDING_PULL_COUNT,
     MAX_PULL_BLOCK_COUNT, Pull, ToSource,
@@ -35,9 +36,22 @@ const MAX_OUTSTANDING_PULL_COUNT: usize = MAX_PENDING_PULL_COUNT / 2;
 
 /// Why a holder has not delivered a block. A busy holder is preferred to a failed one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Refusal {
+pub(crate) enum Refusal {
     Busy,
     Failed,
+}
+
+/// What a pull asks of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PullKind {
+    /// Its published bytes, or the address of their cache.
+    Referable,
+    /// Its published bytes.
+    Published,
+    /// Its published bytes for a cache, however busy it is.
+    Fill,
+    /// The bytes in its cache.
+    Cached,
 }
 
 /// A holder's answer for one block. If the connection fails, there is none.
@@ -47,6 +61,8 @@ pub(super) enum BlockReply {
     /// The holder lacks some of the leaves.
     Absent,
     Busy,
+    /// The block is to be pulled from this cache, or else again.
+    Referred(Option<SocketAddr>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +75,7 @@ enum ConnectionError {
 
 struct QueuedBlock {
     version: VersionId,
+    kind: PullKind,
     request: BlockRequest,
     reply: oneshot::Sender<BlockReply>,
 }
@@ -97,11 +114,13 @@ impl HolderConnection {
         &self,
         version: VersionId,
         request: BlockRequest,
+        kind: PullKind,
     ) -> oneshot::Receiver<BlockReply> {
         let (reply, receiver) = oneshot::channel();
         // If the task has just ended, `receiver` reports that.
         let _ = self.0.send(QueuedBlock {
             version,
+            kind,
             request,
             reply,
         });
@@ -193,9 +212,9 @@ impl Pipeline {
         let previous_count = self.pull_count;
         while self.outstanding_bytes < WINDOW_BYTES
             && self.sent_pulls.len() < MAX_OUTSTANDING_PULL_COUNT
-            && let Some(version) = self.queue.front().map(|block| block.version)
+            && let Some(&QueuedBlock { version, kind, .. }) = self.queue.front()
         {
-            let sent = self.take_blocks(version);
+            let sent = self.take_blocks(version, kind);
             if sent.requests.is_empty() {
                 continue;
             }
@@ -203,10 +222,11 @@ impl Pipeline {
             writer.queue(&ToSource::Pull(Pull {
                 id: self.pull_count,
                 version,
-                source: None,
+                source: (kind == PullKind::Cached).then_some(CACHE_PEER),
                 rank: None,
                 priority: 0,
-                is_optional: true,
+                is_optional: kind != PullKind::Fill,
+                is_referable: kind == PullKind::Referable,
                 blocks: sent.requests.clone(),
                 read_ahead: 0..0,
             }))?;
@@ -218,11 +238,13 @@ impl Pipeline {
     }
 
     /// Removes the blocks of one pull of `version` from the queue, and skips cancelled ones.
-    fn take_blocks(&mut self, version: VersionId) -> SentPull {
+    fn take_blocks(&mut self, version: VersionId, kind: PullKind) -> SentPull {
         let mut pull = SentPull::default();
         while pull.byte_count < PULL_BYTES
             && pull.requests.len() < MAX_PULL_BLOCK_COUNT
-            && let Some(block) = self.queue.pop_front_if(|block| block.version == version)
+            && let Some(block) = self
+                .queue
+                .pop_front_if(|block| (block.version, block.kind) == (version, kind))
         {
             if !block.reply.is_closed() {
                 pull.byte_count += block.request.leaves.count() * LEAF_BYTES;
@@ -248,6 +270,14 @@ impl Pipeline {
                 let replies = self.remove_pull(id)?.replies.into_iter();
                 for reply in replies.chain(self.queue.drain(..).map(|block| block.reply)) {
                     let _ = reply.send(BlockReply::Busy);
+                }
+                Ok(())
+            }
+            FromSource::Referred { id, caches } => {
+                // The pull is counted when it is sent again.
+                self.statistics.lock().direct_pull_count -= 1;
+                for (reply, cache) in self.remove_pull(id)?.replies.into_iter().zip(caches) {
+                    let _ = reply.send(BlockReply::Referred(cache));
                 }
                 Ok(())
             }

@@ -1,5 +1,6 @@
 //! Pulls a small selection from its holders without the scheduler, and verifies it.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout_at};
 
 use super::buffers::BufferCache;
-use super::connection::{Refusal, STALL_TIMEOUT};
-use super::holders::{HolderPool, MAX_CONNECTION_COUNT};
+use super::connection::{PullKind, Refusal, STALL_TIMEOUT};
+use super::holders::{Answer, HolderPool, MAX_CONNECTION_COUNT};
 use super::locations::LocatedSegment;
 use super::packed::FileSelection;
 use crate::transfer::resume_panic;
@@ -35,9 +36,9 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 /// How long the other blocks may take once one of them has failed at all of its holders.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// The longest time from a block's first stall to the end of [`fetch_files`]. Any earlier time was
-/// spent on receiving.
+/// spent on receiving. One of the stalls can be that of a cache.
 pub(super) const MAX_FAILURE_DURATION: Duration = STALL_TIMEOUT
-    .saturating_mul(MAX_ATTEMPT_COUNT as u32)
+    .saturating_mul(MAX_ATTEMPT_COUNT as u32 + 1)
     .saturating_add(DRAIN_TIMEOUT);
 
 /// What has arrived of one [`FileSelection`].
@@ -80,7 +81,7 @@ pub(super) async fn fetch_files(
         .enumerate()
         .map(|(index, block)| async move {
             let file = &files[block.file_index];
-            (index, fetch_block(holders, file, block, index).await)
+            (index, fetch_block(holders, file, block).await)
         })
         .collect();
     let mut deadline = None;
@@ -137,7 +138,7 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
             covered_bytes += selected.byte_count();
             addresses.extend(segment.addresses.iter().copied());
             blocks.extend(
-                split_leaves(&leaves)
+                split_leaves(&leaves, (1 << file.location.line_shift) / LEAF_BYTES)
                     .into_iter()
                     .map(|leaves| PlannedBlock {
                         file_index,
@@ -157,19 +158,20 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
     Some(blocks)
 }
 
-/// Splits `leaves` into sets of at most [`BLOCK_LEAF_COUNT`].
-fn split_leaves(leaves: &RangeSet) -> Vec<RangeSet> {
+/// Splits `leaves` into sets of at most [`BLOCK_LEAF_COUNT`] within lines of `line_leaf_count`.
+fn split_leaves(leaves: &RangeSet, line_leaf_count: u64) -> Vec<RangeSet> {
     let mut blocks: Vec<RangeSet> = Vec::new();
     let block_leaf_count =
         (leaves.count() / MIN_BLOCK_COUNT).clamp(BLOCK_LEAF_COUNT / 2, BLOCK_LEAF_COUNT);
-    let mut free_count = 0;
+    let (mut free_count, mut line_end) = (0, 0);
     for Range { mut start, end } in leaves.iter() {
         while start < end {
-            if free_count == 0 {
+            if free_count == 0 || start >= line_end {
                 blocks.push(RangeSet::new());
+                line_end = (start + 1).next_multiple_of(line_leaf_count);
                 free_count = block_leaf_count;
             }
-            let (count, last_index) = (free_count.min(end - start), blocks.len() - 1);
+            let (count, last_index) = (free_count.min(end.min(line_end) - start), blocks.len() - 1);
             blocks[last_index].push(start..start + count);
             (start, free_count) = (start + count, free_count - count);
         }
@@ -177,18 +179,32 @@ fn split_leaves(leaves: &RangeSet) -> Vec<RangeSet> {
     blocks
 }
 
-/// Tries the holders of `block` in turn. `rotation` spreads the blocks of a batch over replicas.
+/// Tries the holders of `block` in turn, and the first cache to which one of them refers.
 async fn fetch_block(
     holders: &HolderPool,
     file: &FileSelection,
     block: &PlannedBlock<'_>,
-    rotation: usize,
 ) -> Result<BlockData, Refusal> {
     let (version, request) = (file.location.version, &block.request);
-    let addresses = holders.order_replicas(&block.segment.addresses, rotation);
-    let mut refusal = Refusal::Failed;
+    let addresses = holders.order_replicas(&block.segment.addresses, request);
+    let (mut refusal, mut kind) = (Refusal::Failed, PullKind::Referable);
     for address in addresses.into_iter().take(MAX_ATTEMPT_COUNT) {
-        let result = holders.pull_block(address, version, request.clone()).await;
+        let answer = holders.request_block(address, version, request.clone(), kind);
+        let result = match answer.await {
+            Ok(Answer::Payload(payload)) => Ok(payload),
+            Ok(Answer::Referral(cache)) => {
+                if let Some(cache) = cache
+                    && let Some(result) = fetch_cached_block(holders, cache, file, block).await
+                {
+                    return result;
+                }
+                kind = PullKind::Published;
+                holders
+                    .pull_block(address, version, request.clone(), kind)
+                    .await
+            }
+            Err(refusal) => Err(refusal),
+        };
         let Ok(payload) = result.inspect_err(|&other| refusal = refusal.min(other)) else {
             continue;
         };
@@ -202,6 +218,27 @@ async fn fetch_block(
         }
     }
     Err(refusal)
+}
+
+/// Returns `None` if the block is left to its holders. A busy cache leaves it to the scheduler.
+async fn fetch_cached_block(
+    holders: &HolderPool,
+    cache: SocketAddr,
+    file: &FileSelection,
+    block: &PlannedBlock<'_>,
+) -> Option<Result<BlockData, Refusal>> {
+    if holders.has_failed(cache) {
+        return None;
+    }
+    let (version, request) = (file.location.version, block.request.clone());
+    match holders
+        .pull_block(cache, version, request, PullKind::Cached)
+        .await
+    {
+        Ok(payload) => verify_block(block, payload).await.ok().map(Ok),
+        Err(Refusal::Busy) => Some(Err(Refusal::Busy)),
+        Err(Refusal::Failed) => None,
+    }
 }
 
 /// Verifies a large payload in its own task, so that the blocks of one batch use several threads.
@@ -250,11 +287,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn splits_leaves_into_full_blocks() {
+    fn splits_leaves_into_full_blocks_within_lines() {
         let leaves: RangeSet = [3..10, 20..BLOCK_LEAF_COUNT + 20].into_iter().collect();
-        let blocks = split_leaves(&leaves);
+        let blocks = split_leaves(&leaves, BLOCK_LEAF_COUNT);
         let counts: Vec<_> = blocks.iter().map(RangeSet::count).collect();
-        assert_eq!(counts, [BLOCK_LEAF_COUNT / 2, BLOCK_LEAF_COUNT / 2, 7]);
+        assert_eq!(
+            counts,
+            [BLOCK_LEAF_COUNT / 2, BLOCK_LEAF_COUNT / 2 - 13, 20]
+        );
         assert_eq!(blocks.into_iter().flatten().collect::<RangeSet>(), leaves);
     }
 }

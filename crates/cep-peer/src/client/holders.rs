@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::VersionId;
+use cep_messages::cache::CHUNK_LEAF_COUNT;
 use cep_messages::pull::{BlockRequest, ToSource};
 use cep_transport::Endpoint;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::connection::{BlockReply, HolderConnection, Refusal};
+use super::connection::{BlockReply, HolderConnection, PullKind, Refusal};
 use super::direct::MAX_FAILURE_DURATION;
 use super::statistics::SharedStatistics;
 use crate::source::{connect_source, request_check};
@@ -25,6 +26,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 /// The limit of the time spent on reporting one corrupt block.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a node has sent for one block.
+pub(super) enum Answer {
+    Payload(Bytes),
+    /// The address of the block's cache, if it has one.
+    Referral(Option<SocketAddr>),
+}
 
 #[derive(Default)]
 struct Holder {
@@ -40,12 +48,10 @@ impl Holder {
     }
 }
 
-pub(super) struct HolderPool {
+pub(crate) struct HolderPool {
     endpoint: Endpoint,
     statistics: SharedStatistics,
     holders: Mutex<LruCache<SocketAddr, Holder>>,
-    /// Makes different clients prefer different replicas.
-    replica_offset: usize,
 }
 
 impl HolderPool {
@@ -55,14 +61,20 @@ impl HolderPool {
             endpoint,
             statistics,
             holders: Mutex::new(LruCache::new(capacity)),
-            replica_offset: rand::random::<u16>().into(),
         }
     }
 
-    /// Returns `addresses` in the order in which to try them.
-    pub fn order_replicas(&self, addresses: &[SocketAddr], rotation: usize) -> Vec<SocketAddr> {
+    /// Returns `addresses` in the order in which to try them for `block`. All clients start at the
+    /// same replica for one chunk, which so notices a repeated read and has it in its page cache.
+    pub fn order_replicas(
+        &self,
+        addresses: &[SocketAddr],
+        block: &BlockRequest,
+    ) -> Vec<SocketAddr> {
+        let chunk_index = block.leaves.bounds().unwrap_or_default().start / CHUNK_LEAF_COUNT;
+        let rotation = block.segment as usize + chunk_index as usize;
         let mut ordered = addresses.to_vec();
-        ordered.rotate_left((self.replica_offset + rotation) % addresses.len().max(1));
+        ordered.rotate_left(rotation % addresses.len().max(1));
         let holders = self.holders.lock();
         ordered.sort_by_key(|address| {
             holders
@@ -87,7 +99,30 @@ impl HolderPool {
         address: SocketAddr,
         version: VersionId,
         block: BlockRequest,
+        kind: PullKind,
     ) -> Result<Bytes, Refusal> {
+        match self.request_block(address, version, block, kind).await? {
+            Answer::Payload(payload) => Ok(payload),
+            Answer::Referral(_) => Err(Refusal::Failed),
+        }
+    }
+
+    /// Returns whether the node at `address` has failed so recently that its cache is not tried.
+    pub fn has_failed(&self, address: SocketAddr) -> bool {
+        let holders = self.holders.lock();
+        let holder = holders.peek(&address);
+        holder.and_then(|holder| holder.get_recent_refusal(MAX_FAILURE_DURATION))
+            == Some(Refusal::Failed)
+    }
+
+    /// Like [`Self::pull_block`], but also returns a referral.
+    pub(super) async fn request_block(
+        &self,
+        address: SocketAddr,
+        version: VersionId,
+        block: BlockRequest,
+        kind: PullKind,
+    ) -> Result<Answer, Refusal> {
         let reply = {
             let mut holders = self.holders.lock();
             let holder = holders.get_or_insert_mut(address, Holder::default);
@@ -98,10 +133,11 @@ impl HolderPool {
             let connection = holder.connection.get_or_insert_with(|| {
                 HolderConnection::open(self.endpoint.clone(), address, self.statistics.clone())
             });
-            connection.submit(version, block)
+            connection.submit(version, block, kind)
         };
         let refusal = match reply.await {
-            Ok(BlockReply::Served(payload)) => return Ok(payload),
+            Ok(BlockReply::Served(payload)) => return Ok(Answer::Payload(payload)),
+            Ok(BlockReply::Referred(cache)) => return Ok(Answer::Referral(cache)),
             // The holder may well have the other blocks.
             Ok(BlockReply::Absent) => return Err(Refusal::Failed),
             Ok(BlockReply::Busy) => Refusal::Busy,

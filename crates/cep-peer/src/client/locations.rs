@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
+use cep_messages::cache::get_line_shift;
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -24,6 +25,8 @@ const MAX_CACHED_PATH_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 /// A file or directory, and where its bytes are.
 pub(super) struct Location {
     pub version: VersionId,
+    /// A direct block lies within one line, so that it has one cache.
+    pub line_shift: u32,
     pub entry: PathEntry,
     /// Empty for a directory.
     pub segments: Vec<LocatedSegment>,
@@ -154,6 +157,7 @@ fn build_location(entry: PathEntry, records: &RecordPage) -> Location {
         });
     Location {
         version: records.version.id,
+        line_shift: get_line_shift(records.version.cell_shift),
         segments: segments.collect(),
         entry,
     }

@@ -29,8 +29,9 @@ use crate::{
     SchedulerClient, Summary, Transfer, catalog,
 };
 use buffers::BufferCache;
+pub(crate) use connection::PullKind;
 pub use error::ClientError;
-use holders::HolderPool;
+pub(crate) use holders::HolderPool;
 use locations::Locations;
 use read::FailurePolicy;
 pub use read::{ByteSelection, Read};

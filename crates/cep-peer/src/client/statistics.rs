@@ -21,4 +21,4 @@ pub struct ReadStatistics {
     pub relayed_bytes: u64,
 }
 
-pub(super) type SharedStatistics = Arc<Mutex<ReadStatistics>>;
+pub(crate) type SharedStatistics = Arc<Mutex<ReadStatistics>>;

@@ -72,6 +72,7 @@ impl BlockFetcher {
             rank: None,
             priority: 0,
             is_optional: false,
+            is_referable: false,
             blocks: vec![block.clone()],
             read_ahead: 0..0,
         };

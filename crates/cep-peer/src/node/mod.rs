@@ -13,10 +13,12 @@ use std::time::{Duration, Instant};
 
 use cep_layout::NodeId;
 use cep_messages::session::HolderRegistration;
+use cep_store::cache::CacheStore;
 use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
 use tokio::net::TcpListener;
 
+use crate::cache::{Cache, Demand};
 use crate::server::RangeServer;
 use crate::server::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
 use crate::stage::Stages;
@@ -37,7 +39,19 @@ pub struct NodeOptions {
     pub name: Option<String>,
     /// A publication or a seal fails when its disk operations make no progress for this long.
     pub disk_timeout: Duration,
+    pub cache: CacheOptions,
     pub peer: PeerOptions,
+}
+
+/// The settings of a node's cache of other nodes' bytes.
+#[derive(Clone, Debug)]
+pub struct CacheOptions {
+    /// The node uses a subdirectory with its ID. The default is `cache` in the data directory.
+    pub directory: Option<PathBuf>,
+    /// The limit of the files. The default is a tenth of the free space, at most 64 GiB.
+    pub disk_bytes: Option<u64>,
+    /// The limit of the verified bytes in memory.
+    pub memory_bytes: u64,
 }
 
 /// Runs a holder until the future is dropped, or until the schedulers reject it.
@@ -57,6 +71,14 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     let client = SchedulerClient::with_endpoint(config, endpoint.clone())
         .with_location(options.peer.location.clone());
     let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node)?;
+    let cache = Cache::new(
+        Demand::new(store.clone()),
+        open_cache_store(&options, node).await?,
+        options.cache.memory_bytes,
+        client.clone(),
+        options.peer.download_limit,
+    );
+    server.set_cache(cache.clone());
     let ip = wait_for_advertised_ip(&client, &options.peer).await?;
     let address = SocketAddr::new(ip, get_advertised_port(&options.peer, port));
     let name = options
@@ -75,6 +97,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
         store,
         server,
         stages,
+        cache: cache.clone(),
         address,
     };
     let registration = HolderRegistration {
@@ -84,6 +107,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     };
     tokio::select! {
         never = tasks.run() => match never {},
+        never = cache.monitor_disk() => match never {},
         error = holder.run_session(&client, registration, &tasks.holdings_changed) => Err(error),
     }
 }
@@ -93,6 +117,29 @@ async fn open_store(directory: NodeDirectory) -> Result<Arc<HolderStore>, Error>
     let file_limit = NonZeroUsize::new(file_limit).unwrap_or(NonZeroUsize::MIN);
     let store = tokio::task::spawn_blocking(move || HolderStore::open(directory, file_limit));
     Ok(Arc::new(store.await.map_err(Error::other)??))
+}
+
+/// Returns the cache's files, or `None` if its size is 0 or its default directory is unusable.
+async fn open_cache_store(
+    options: &NodeOptions,
+    node: NodeId,
+) -> Result<Option<CacheStore>, Error> {
+    let default_directory = options.data_directory.join("cache");
+    let directory = options
+        .cache
+        .directory
+        .as_ref()
+        .unwrap_or(&default_directory);
+    let (directory, disk_bytes) = (directory.join(node.to_string()), options.cache.disk_bytes);
+    let store = tokio::task::spawn_blocking(move || CacheStore::open(directory, disk_bytes));
+    match store.await.map_err(Error::other)? {
+        Ok(store) => Ok(Some(store).filter(|store| store.capacity_bytes() > 0)),
+        Err(error) if options.cache.directory.is_some() => Err(Error::other(error)),
+        Err(error) => {
+            tracing::warn!("running without a cache: {error}");
+            Ok(None)
+        }
+    }
 }
 
 /// Returns the node's stored or new ID, and listens on its previous port if `options` name none.

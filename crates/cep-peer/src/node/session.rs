@@ -10,6 +10,7 @@ use cep_store::holder::HolderStore;
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::cache::Cache;
 use crate::server::RangeServer;
 use crate::stage::Stages;
 use crate::{Error, SchedulerClient, Session, SessionEnd, SessionEvent};
@@ -22,6 +23,7 @@ pub(super) struct Holder {
     pub store: Arc<HolderStore>,
     pub server: RangeServer,
     pub stages: Stages,
+    pub cache: Arc<Cache>,
     pub address: SocketAddr,
 }
 
@@ -40,15 +42,24 @@ impl Holder {
         loop {
             let event = tokio::select! {
                 event = session.next_event() => Some(event),
-                _ = ticks.tick() => None,
+                _ = ticks.tick() => {
+                    self.cache.demand.sample_load(self.server.get_upload_load());
+                    None
+                }
+                () = self.cache.demand.has_urgent_report.notified() => None,
                 () = holdings_changed.notified() => None,
             };
             match event {
                 Some(SessionEvent::Attached { peer }) => {
                     self.store.request_announcement(None);
+                    self.cache.set_attached(true);
                     attachment = Some((peer, UploadLoad::default()));
                 }
-                Some(SessionEvent::Detached) => attachment = None,
+                Some(SessionEvent::Detached) => {
+                    self.cache.set_attached(false);
+                    attachment = None;
+                }
+                Some(SessionEvent::Cache(command)) => self.cache.handle_command(command),
                 Some(SessionEvent::Holder(command)) => {
                     if let Some((peer, _)) = attachment {
                         self.stages.handle_command(peer, self.address, command);
@@ -71,6 +82,10 @@ impl Holder {
         let send = |report| session.send(Report::Holder(report));
         for holdings in self.store.take_announcements() {
             send(HolderReport::Holdings(holdings));
+        }
+        let reports = [self.cache.take_report(), self.cache.demand.take_report()];
+        for report in reports.into_iter().flatten() {
+            send(HolderReport::Cache(report));
         }
         let load = self.server.get_upload_load();
         if std::mem::replace(reported_load, load) != load {

@@ -181,6 +181,7 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
         rank: planned.rank,
         priority: planned.priority,
         is_optional: false,
+        is_referable: false,
         blocks: blocks.collect(),
         read_ahead,
     };
@@ -221,7 +222,7 @@ fn handle_message(
         FromSource::Holdings(holdings) => {
             receiver.update(|worker, now| worker.handle_holdings(now, address, &holdings));
         }
-        FromSource::Deferred { .. } | FromSource::Busy { .. } => {
+        FromSource::Deferred { .. } | FromSource::Busy { .. } | FromSource::Referred { .. } => {
             return Err(MalformedResponse.into());
         }
     }

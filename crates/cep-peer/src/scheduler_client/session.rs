@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cep_layout::PeerId;
 use cep_messages::admin::{AdminCall, WorkerOrigin};
+use cep_messages::cache::CacheCommand;
 use cep_messages::dispatch::{StageCommand, WorkerCommand};
 use cep_messages::session::{
     Call, CallError, CloseReason, InstanceId, Notice, Outcome, Registration, Reply, Report,
@@ -34,6 +35,7 @@ pub enum SessionEvent {
     Detached,
     Worker(WorkerCommand),
     Holder(StageCommand),
+    Cache(CacheCommand),
     /// The last event.
     Ended(SessionEnd),
 }
@@ -234,6 +236,9 @@ impl SessionTask {
                 }
                 (SessionInput::Notice(Notice::Holder(command)), true) => {
                     self.emit(SessionEvent::Holder(command));
+                }
+                (SessionInput::Notice(Notice::Cache(command)), true) => {
+                    self.emit(SessionEvent::Cache(command));
                 }
                 (SessionInput::Notice(Notice::Closed(reason)), true) => {
                     self.handle_closure(reason).await?;

@@ -28,6 +28,7 @@ use super::response::Response;
 use super::send_queue::{Ticket, TicketKey};
 use super::socket::select_congestion_control;
 use super::{Origin, ServerState, count_pull_bytes, relay};
+use crate::cache::{Addresses, Decision};
 use crate::pull::Receiver;
 
 /// A pull that waits this long for a holder's disk or link is reported to its receiver as deferred.
@@ -71,6 +72,8 @@ struct PendingPull {
 /// The result of an operation that runs concurrently with its connection.
 enum Outcome {
     Advanced(TicketKey, Stage),
+    /// The leader has named the caches of a pull that is not pending, or has named none.
+    Referred(Arc<Pull>, Option<Addresses>),
     Reply(FromSource),
 }
 
@@ -127,7 +130,8 @@ async fn answer_requests(
             let verify = move || relay.get_store().check_block(check.version, &check.block);
             let _ = tokio::task::spawn_blocking(verify).await;
         }
-        Origin::None => {}
+        // It serves only from memory, what it has just verified.
+        Origin::Cache(_) | Origin::None => {}
     }
     Ok(())
 }
@@ -232,7 +236,7 @@ impl<'a> Responder<'a> {
         match request {
             ToSource::Pull(pull) => {
                 check_size(&pull.blocks)?;
-                self.accept_pull(Arc::new(pull), now);
+                self.refer_or_accept_pull(Arc::new(pull), now)?;
             }
             ToSource::Probe => {
                 let reply = FromSource::ProbeReply(self.state.get_probe_reply());
@@ -260,13 +264,34 @@ impl<'a> Responder<'a> {
         Ok(None)
     }
 
+    /// Records the demand for a holder's bytes, and refers a direct read to its caches.
+    fn refer_or_accept_pull(&mut self, pull: Arc<Pull>, now: Instant) -> Result<(), ServeError> {
+        let state = self.state;
+        let (Origin::Holder(_), Some(cache)) = (state.find_origin(pull.source), state.cache.get())
+        else {
+            self.accept_pull(pull, now);
+            return Ok(());
+        };
+        let queue = &state.send_queue;
+        let must_wait = queue.has_backlog() || state.contention.is_busy(now.into_std(), false);
+        let backlog = must_wait.then(|| queue.get_load());
+        match cache.demand.record_pull(now, &pull, backlog) {
+            Decision::Serve => self.accept_pull(pull, now),
+            Decision::Refer(caches) => self.apply_outcome(Outcome::Referred(pull, Some(caches)))?,
+            Decision::Wait(pending) => drop(self.start_operation(async move {
+                Outcome::Referred(pull, cache.demand.wait_for_referrals(pending).await)
+            })),
+        }
+        Ok(())
+    }
+
     fn accept_pull(&mut self, pull: Arc<Pull>, now: Instant) {
         let state = self.state;
         let key = state.send_queue.create_key(&pull);
         let origin = state.find_origin(pull.source);
         // A wait for a relay's own source, or behind a backlog, is seldom brief.
         let mut defer_at = now;
-        if matches!(origin, Origin::Holder(_)) && !state.send_queue.has_backlog() {
+        if !matches!(origin, Origin::Relay(_)) && !state.send_queue.has_backlog() {
             defer_at += DEFERRAL_DELAY;
         }
         let stage = match (origin, pull.clone()) {
@@ -282,6 +307,14 @@ impl<'a> Responder<'a> {
                 Stage::Waiting(self.start_operation(async move {
                     let reservation = reservation.await;
                     let response = holder.read(pull, &state.send_queue).await;
+                    Outcome::Advanced(key, Stage::Read(response, Some(reservation)))
+                }))
+            }
+            (Origin::Cache(cache), pull) => {
+                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                Stage::Waiting(self.start_operation(async move {
+                    let reservation = reservation.await;
+                    let response = cache.read_blocks(&pull).await.into_iter().collect();
                     Outcome::Advanced(key, Stage::Read(response, Some(reservation)))
                 }))
             }
@@ -310,6 +343,11 @@ impl<'a> Responder<'a> {
                 if let Some(pending) = self.pulls.iter_mut().find(|pending| pending.key == key) {
                     pending.stage = stage;
                 }
+            }
+            Outcome::Referred(pull, None) => self.accept_pull(pull, Instant::now()),
+            Outcome::Referred(pull, Some(caches)) => {
+                let id = pull.id;
+                self.writer.queue(&FromSource::Referred { id, caches })?;
             }
             Outcome::Reply(message) => self.writer.queue(&message)?,
         }

@@ -18,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cep_layout::{NodeId, PeerId, VersionId};
+use cep_messages::cache::is_cache_peer;
 use cep_messages::dispatch::UploadLoad;
 use cep_messages::pull::{FromSource, ProbeReply, Pull};
 use cep_store::holder::HolderStore;
@@ -27,6 +28,7 @@ use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::PeerOptions;
+use crate::cache::Cache;
 use crate::pull::Receiver;
 use contention::Contention;
 use disk::DiskSource;
@@ -43,6 +45,7 @@ pub struct RangeServer {
 struct ServerState {
     endpoint: Endpoint,
     holder: OnceLock<(NodeId, DiskSource)>,
+    cache: OnceLock<Arc<Cache>>,
     /// The stages of a holder by peer ID, or the only receiver of a worker under no ID.
     relays: Mutex<HashMap<Option<PeerId>, Arc<Receiver>>>,
     send_queue: SendQueue,
@@ -53,12 +56,16 @@ struct ServerState {
 /// Where the blocks of a pull come from.
 enum Origin<'a> {
     Holder(&'a DiskSource),
+    Cache(&'a Arc<Cache>),
     Relay(Arc<Receiver>),
     None,
 }
 
 impl ServerState {
     fn find_origin(&self, source: Option<PeerId>) -> Origin<'_> {
+        if source.is_some_and(is_cache_peer) {
+            return self.cache.get().map_or(Origin::None, Origin::Cache);
+        }
         let relays = self.relays.lock();
         match (relays.get(&source).or(relays.get(&None)), self.holder.get()) {
             (Some(relay), _) => Origin::Relay(relay.clone()),
@@ -90,6 +97,7 @@ impl RangeServer {
         let state = Arc::new(ServerState {
             endpoint,
             holder: OnceLock::new(),
+            cache: OnceLock::new(),
             relays: Mutex::default(),
             contention: Contention::default(),
             memory: ServerMemory::new(),
@@ -107,6 +115,12 @@ impl RangeServer {
         self.state
             .holder
             .get_or_init(|| (node, DiskSource::new(source)));
+    }
+
+    /// Serves `cache`, and tells it the demand for the published files. Only the first call has an
+    /// effect.
+    pub(crate) fn set_cache(&self, cache: Arc<Cache>) {
+        self.state.cache.get_or_init(|| cache);
     }
 
     /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.

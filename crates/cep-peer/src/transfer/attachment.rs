@@ -118,7 +118,7 @@ impl Attachment {
             SessionEvent::Worker(command) => self
                 .receiver
                 .update(|worker, now| worker.handle_command(now, command)),
-            SessionEvent::Holder(_) => {}
+            SessionEvent::Holder(_) | SessionEvent::Cache(_) => {}
             SessionEvent::Ended(end) => {
                 return Some(AttachmentEvent::Failed(match end {
                     SessionEnd::Cancelled => {

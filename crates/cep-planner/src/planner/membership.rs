@@ -173,7 +173,7 @@ impl Planner {
         }
     }
 
-    fn insert_peer(
+    pub(super) fn insert_peer(
         &mut self,
         now: Duration,
         peer: Peer,
@@ -190,6 +190,10 @@ impl Planner {
     }
 
     fn remove_key(&mut self, key: PeerKey) {
+        if self.state.index.get(key).is_none() {
+            let caches = Vec::from_iter(self.state.caches.iter_caches(key));
+            caches.into_iter().for_each(|cache| self.remove_key(cache));
+        }
         let stages = self.stages.remove(|stage| stage.holder == key);
         for key in stages.iter().filter_map(|stage| stage.peer).chain([key]) {
             self.dispatcher.remove_peer(&mut self.state, key);

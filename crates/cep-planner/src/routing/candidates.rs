@@ -151,6 +151,7 @@ impl Candidates {
         if demand.subtracted.is_empty() {
             collector.add_wider_waiters(region);
         }
+        collector.withdraw_cached_cells(region);
         collector.add_last_resorts();
         collector.result
     }
@@ -451,6 +452,37 @@ impl Collector<'_> {
                     copies.partial |= cells;
                     copies.points |= candidate.points & within;
                     copies.selected_points |= candidate.points;
+                }
+            }
+        }
+    }
+
+    /// Keeps the holders from sending the cells of a usable cache, unless they are nearer, or the
+    /// version's caches would together be slower.
+    fn withdraw_cached_cells(&mut self, region: &Region) {
+        let Demand { state, cells, .. } = *self.demand;
+        for relay in region
+            .relays
+            .stages
+            .iter()
+            .filter(|relay| relay.cells & cells != 0)
+        {
+            let Some(cache_count) = state.caches.count_siblings(relay.key) else {
+                continue;
+            };
+            let cache = self.create_candidate(relay.key, Kind::Relay(relay.entry), relay.cells);
+            let get_rate = |key| state.network.get_uplink(key).bytes_per_s;
+            let cache_rate = get_rate(cache.key) * cache_count as f64;
+            let holders = self
+                .result
+                .list
+                .iter_mut()
+                .filter(|holder| holder.kind == Kind::Holder);
+            for holder in holders.filter(|holder| !cache.is_suspect && holder.depth <= cache.depth)
+            {
+                if cache_rate >= get_rate(holder.key) {
+                    holder.offered &= !cache.offered;
+                    holder.held = holder.offered;
                 }
             }
         }

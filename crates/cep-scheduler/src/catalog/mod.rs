@@ -72,6 +72,10 @@ impl CatalogService {
                 self.list_records(version, |sealed| sealed.list_node_records(node, start))
                     .await
             }
+            CatalogCall::GetSegmentRecord { version, segment } => {
+                self.list_records(version, |sealed| sealed.get_segment_page(segment))
+                    .await
+            }
             CatalogCall::ListVersions { after } => self.list_versions(after.as_ref()).await,
             CatalogCall::ListDirectory {
                 version,
@@ -190,6 +194,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         CatalogCall::PollTasks { .. }
         | CatalogCall::CompleteTask { .. }
         | CatalogCall::GetNodeVersions { .. }
+        | CatalogCall::GetSegmentRecord { .. }
         | CatalogCall::GetNodeRecords { .. } => ("acting as a holder", Role::Node),
     };
     if identity.role == required_role {

@@ -64,6 +64,7 @@ impl World {
         if std::mem::replace(&mut host.reported_load, load) != load {
             self.send_report(process, Report::Holder(HolderReport::UploadLoad(load)));
         }
+        self.report_cache(process);
         if was_blocked != is_blocked {
             self.announce_holdings(process);
         }

@@ -8,6 +8,7 @@ use cep_messages::dispatch::UploadLoad;
 use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 use cep_messages::session::Outcome;
 
+use super::cache::Cache;
 use super::dataset::{Leaves, Query};
 use super::network::{HostId, ProcessId};
 use super::resources::Disk;
@@ -41,6 +42,7 @@ pub struct Host {
     /// The latest process, which may be dead.
     pub process: ProcessId,
     pub store: Store,
+    pub cache: Cache,
     /// `None` for a holder.
     pub job: Option<Job>,
     /// Whether the host never starts again.
@@ -69,6 +71,7 @@ impl Host {
         Self {
             process,
             store: Store::default(),
+            cache: Cache::default(),
             job: None,
             is_lost: false,
             upload_bytes_per_s,

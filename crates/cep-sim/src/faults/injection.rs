@@ -44,9 +44,14 @@ impl World {
                 host.wrong_bytes_until = host.wrong_bytes_until.max(until);
                 host.record_disturbance(until);
             }
-            FaultKind::BitRot(host) if host < self.holder_count => self.corrupt_disk(host),
+            FaultKind::BitRot(host) if host < self.holder_count => {
+                self.corrupt_disk(host);
+                // The cache discards its damaged files.
+                self.hosts[host].cache.evict_all();
+            }
             FaultKind::BitRot(host) => self.retire_worker_leaves(host),
             FaultKind::BlockedDisk(host) => {
+                self.hosts[host].cache.full_until = until;
                 extend_period(&mut self.hosts[host].disk_blockage, period);
                 self.hosts[host].record_disturbance(until);
             }
@@ -128,6 +133,9 @@ impl World {
             .is_none_or(|job| job.final_outcome.is_none())
         {
             self.network.schedule(until, Event::Start(host));
+        }
+        if !matches!(disk_fault, DiskFault::None | DiskFault::Rollback) {
+            self.hosts[host].cache.evict_all();
         }
         let store = &mut self.hosts[host].store;
         match disk_fault {

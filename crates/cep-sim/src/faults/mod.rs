@@ -6,6 +6,7 @@
 //! leaves, and a proof is a flag that says whether a block is corrupt. After the last fault every
 //! request must complete or be answered. In an [`Overload`] scenario, every request must complete.
 
+mod cache;
 mod checkers;
 mod dataset;
 mod holder;
@@ -155,6 +156,7 @@ pub enum Counter {
     DeferredPulls,
     DirectPulls,
     StagedPulls,
+    CachedPulls,
     Handshakes,
     /// Periodic checks that found a report in an [`Overload`] scenario.
     OverloadReports,

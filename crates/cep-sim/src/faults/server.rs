@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cep_core::worker::{Delivery, MAX_DEFERRAL, PlannedPull, RelayState, UNASSIGNED_GRACE};
 use cep_layout::LEAF_BYTES;
+use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::Anchors;
 
@@ -25,12 +26,18 @@ pub struct QueuedPull {
     pub connection: ConnectionId,
     pull: PlannedPull,
     blocks: Vec<BlockRequest>,
-    /// The worker or stage that serves it, or `None` for a holder's files.
+    /// The worker or stage that serves it, or `None` for a holder's files or cache.
     relay: Option<ProcessId>,
     arrived_at: Duration,
     unassigned_since: Option<Duration>,
     /// The time at which it stops waiting for the relay's own download.
     ready_at: Duration,
+}
+
+impl QueuedPull {
+    fn is_cached(&self) -> bool {
+        self.relay.is_none() && self.pull.source.is_some_and(is_cache_peer)
+    }
 }
 
 impl World {
@@ -95,7 +102,11 @@ impl World {
             );
             self.increment(Counter::DeferredPulls);
         }
-        if relay.is_some() {
+        if queued.is_cached() {
+            self.fill_cache(host, &queued.blocks);
+        } else if relay.is_none() {
+            self.record_demand(host, &queued.blocks);
+        } else {
             self.increment(if stage.is_some() {
                 Counter::StagedPulls
             } else {
@@ -114,7 +125,7 @@ impl World {
             let deadline = queued.arrived_at + MAX_DEFERRAL;
             (queued.ready_at, queued.unassigned_since) =
                 match self.get_relay_state(queued, &queued.blocks) {
-                    RelayState::Ready if queued.relay.is_none() => {
+                    RelayState::Ready if queued.relay.is_none() && !queued.is_cached() => {
                         (self.hosts[host].start_read(now), None)
                     }
                     RelayState::Ready => (now, None),
@@ -166,10 +177,13 @@ impl World {
         let store = match queued.relay {
             Some(relay) if !self.receivers.contains_key(&relay) => &ended_stage,
             Some(relay) => self.get_store(relay),
+            None if queued.is_cached() => &self.hosts[host].cache.store,
             None => &self.hosts[host].store,
         };
         let mut all_served = Leaves::new();
-        let is_blocked = queued.relay.is_none() && self.hosts[host].is_blocked(self.network.now);
+        let is_blocked = queued.relay.is_none()
+            && !queued.is_cached()
+            && self.hosts[host].is_blocked(self.network.now);
         let read_block = |block: &BlockRequest| {
             if is_blocked {
                 return BlockOutcome::absent(Absence::Blocked);

@@ -90,6 +90,10 @@ impl World {
             FromScheduler::Notice(_, Notice::Holder(command)) if session.is_attached => {
                 self.handle_stage_command(process, command);
             }
+            FromScheduler::Notice(_, Notice::Cache(command)) if session.is_attached => {
+                let host = self.network.get_host(process);
+                self.hosts[host].cache.handle_command(&command);
+            }
             FromScheduler::Notice(_, Notice::Closed(CloseReason::Cancelled)) => {
                 self.handle_cancellation(process);
             }
@@ -122,7 +126,11 @@ impl World {
                 session.is_attached = true;
                 session.can_reattach = !matches!(session.registration, Registration::Stage(_));
                 match session.registration {
-                    Registration::Holder(_) => self.announce_holdings(process),
+                    Registration::Holder(_) => {
+                        let host = self.network.get_host(process);
+                        self.hosts[host].cache.handle_attachment();
+                        self.announce_holdings(process);
+                    }
                     _ => self.handle_receiver_attached(process, is_first),
                 }
                 self.send_outcome(process);

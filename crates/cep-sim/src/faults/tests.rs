@@ -44,6 +44,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_mechanism() {
         Counter::DeferredPulls,
         Counter::DirectPulls,
         Counter::StagedPulls,
+        Counter::CachedPulls,
     ] {
         assert!(
             reached.contains(&counter),

@@ -76,6 +76,7 @@ impl Receiver {
             rank: planned.rank,
             priority: planned.priority,
             is_optional: false,
+            is_referable: false,
             blocks: blocks
                 .map(|block| self.store.create_request(block.segment, block.leaves))
                 .collect(),

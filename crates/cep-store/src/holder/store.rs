@@ -117,6 +117,11 @@ impl HolderStore {
         Some(self.get_version(version)?.info.clone())
     }
 
+    /// Returns the base-2 logarithm of the cell size of `version`, if the node serves it.
+    pub fn get_cell_shift(&self, version: VersionId) -> Option<u32> {
+        Some(self.versions.read().get(&version)?.info.cell_shift)
+    }
+
     pub(super) fn list_held_versions(&self) -> Vec<VersionId> {
         self.versions.read().keys().copied().collect()
     }

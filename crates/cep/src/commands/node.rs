@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_peer::node::NodeOptions;
+use cep_layout::parse_size;
+use cep_peer::node::{CacheOptions, NodeOptions};
 use cep_peer::{Error, ErrorKind};
 
 use crate::arguments::{ConfigArguments, PeerArguments, parse_duration};
@@ -21,6 +22,22 @@ pub struct Arguments {
     /// Fail a publication or a seal when its disk operations make no progress for this long
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     disk_timeout: Duration,
+    /// Disk space for other nodes' hot data; 0 turns the cache off [default: a tenth of the free
+    /// space, at most 64GiB]
+    #[arg(long, value_name = "SIZE", env = "CEP_CACHE_SIZE", value_parser = parse_size)]
+    cache_size: Option<u64>,
+    /// Directory for the cache, which several nodes may share [default: cache in the --data directory]
+    #[arg(long, value_name = "DIR")]
+    cache_directory: Option<PathBuf>,
+    /// Memory for the most recently served part of the cache
+    #[arg(
+        long,
+        value_name = "SIZE",
+        env = "CEP_CACHE_MEMORY",
+        default_value = "256MiB"
+    )]
+    #[arg(value_parser = parse_size)]
+    cache_memory: u64,
     #[command(flatten)]
     peer: PeerArguments,
 }
@@ -38,6 +55,11 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         data_directory: arguments.data_directory,
         name: arguments.name,
         disk_timeout: arguments.disk_timeout,
+        cache: CacheOptions {
+            directory: arguments.cache_directory,
+            disk_bytes: arguments.cache_size,
+            memory_bytes: arguments.cache_memory,
+        },
         peer,
     };
     Ok(cep_peer::node::run(&config.load()?, options).await?)

@@ -1,0 +1,534 @@
+//! Places the lines that holders report on the caches of idle nodes. See `docs/cache.md`.
+//!
+//! A line is *reserved* when a holder first sends it, becomes *active* when further reads would be
+//! repetitions, and is *filled* once its cache has announced it. Readers pull active and filled
+//! lines from their cache.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{Manifest, NodeId, Placement, RangeSet, VersionId};
+use cep_messages::cache::{
+    CacheCommand, CacheReport, Line, MAX_LISTED_LINE_COUNT, MIN_VICTIM_IDLE_TIME, Referral,
+    get_line_shift,
+};
+
+/// The number of idle nodes per limiting holder from which caches replace the holders.
+const MIN_IDLE_FACTOR: usize = 2;
+/// A node is not idle for this long after it has limited its own readers.
+const BUSY_DURATION: Duration = Duration::from_secs(10);
+/// A line may evict one that has been unused for this many times its own reuse interval. A cyclic
+/// scan therefore keeps the part that fits.
+const EVICTION_FACTOR: u32 = 4;
+/// A reserved line becomes active when no holder has sent it for this long, and nobody needs it.
+const ACTIVATION_DELAY: Duration = Duration::from_millis(500);
+const ACTIVATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The limit of the reserved lines that one step examines.
+const MAX_EXAMINED_LINE_COUNT: usize = 2048;
+/// The limit of the lines that are not filled, in all caches together. The oldest are dropped.
+const MAX_UNFILLED_LINE_COUNT: usize = 1 << 18;
+
+/// The node to which the readers of a line go.
+struct Route {
+    node: NodeId,
+    reserved_at: Duration,
+    sent_at: Duration,
+    is_active: bool,
+}
+
+struct Node {
+    address: SocketAddr,
+    /// `None` if the node has announced no cache.
+    victim_idle_time: Option<Duration>,
+    busy_until: Duration,
+    /// The lines that are routed to it and not filled, oldest first.
+    unfilled: BTreeSet<(Duration, Line)>,
+    /// The cells of its active and filled lines.
+    cells: BTreeMap<VersionId, RangeSet>,
+}
+
+impl Node {
+    /// Returns whether it would store a line that is read again `interval` after its reservation.
+    fn admits(&self, interval: Duration) -> bool {
+        let required = (interval * EVICTION_FACTOR).max(MIN_VICTIM_IDLE_TIME);
+        self.victim_idle_time >= Some(required)
+    }
+}
+
+/// The reports of one node that the leader has yet to apply.
+#[derive(Default)]
+pub(super) struct MergedCacheReports {
+    /// Whether each changed line is now cached, and the latest idle time of the victim.
+    contents: Option<(BTreeMap<Line, bool>, Duration)>,
+    /// The sent and the repeated lines. Those beyond the limit of one report are dropped.
+    demand: Option<[Vec<Line>; 2]>,
+}
+
+impl MergedCacheReports {
+    pub fn add_report(&mut self, report: CacheReport) {
+        match report {
+            CacheReport::Demand { sent, repeated } => {
+                let lists = self.demand.get_or_insert_default().iter_mut();
+                for (list, lines) in lists.zip([sent, repeated]) {
+                    list.extend(lines);
+                    list.truncate(MAX_LISTED_LINE_COUNT);
+                }
+            }
+            CacheReport::Contents {
+                added,
+                removed,
+                victim_idle_time,
+            } => {
+                let (changes, idle_time) = self.contents.get_or_insert_default();
+                changes.extend(added.into_iter().map(|line| (line, true)));
+                changes.extend(removed.into_iter().map(|line| (line, false)));
+                *idle_time = victim_idle_time;
+            }
+        }
+    }
+
+    pub fn into_reports(self) -> impl Iterator<Item = CacheReport> {
+        let contents = self.contents.map(|(changes, victim_idle_time)| {
+            let (added, removed) = changes.keys().partition(|line| changes[line]);
+            CacheReport::Contents {
+                added,
+                removed,
+                victim_idle_time,
+            }
+        });
+        let demand = (self.demand).map(|[sent, repeated]| CacheReport::Demand { sent, repeated });
+        contents.into_iter().chain(demand)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Caches {
+    versions: BTreeMap<VersionId, (Arc<Manifest>, Arc<Placement>)>,
+    nodes: BTreeMap<NodeId, Node>,
+    routes: BTreeMap<Line, Route>,
+    /// The reserved lines, and some that no longer are.
+    reserved: VecDeque<Line>,
+    next_activation_at: Duration,
+    reservation_count: usize,
+    /// The effects that have yet to be taken.
+    referrals: BTreeMap<NodeId, Vec<(Line, Option<Referral>)>>,
+    removals: BTreeSet<(NodeId, VersionId)>,
+    changed_cells: BTreeSet<(NodeId, VersionId)>,
+}
+
+impl Caches {
+    pub fn set_version(
+        &mut self,
+        id: VersionId,
+        manifest: Arc<Manifest>,
+        placement: Arc<Placement>,
+    ) {
+        self.versions.insert(id, (manifest, placement));
+    }
+
+    pub fn remove_version(&mut self, id: VersionId) {
+        let lines = self.routes.keys().filter(|line| line.version == id);
+        for line in Vec::from_iter(lines.copied()) {
+            self.remove_route(line);
+        }
+        self.versions.remove(&id);
+        for (&node_id, node) in &mut self.nodes {
+            self.removals
+                .extend(node.cells.remove(&id).map(|_| (node_id, id)));
+        }
+    }
+
+    /// Adds a node that has attached, and tells it the caches of its lines.
+    pub fn add_node(&mut self, id: NodeId, address: SocketAddr) {
+        let node = Node {
+            address,
+            victim_idle_time: None,
+            busy_until: Duration::ZERO,
+            unfilled: BTreeSet::new(),
+            cells: BTreeMap::new(),
+        };
+        self.nodes.insert(id, node);
+        let lines = self
+            .routes
+            .keys()
+            .filter(|line| self.get_holders(line).contains(&id));
+        let referrals = lines
+            .map(|&line| (line, self.get_referral(&line)))
+            .collect();
+        self.referrals.insert(id, referrals);
+    }
+
+    pub fn remove_node(&mut self, id: NodeId) {
+        let routes = self.routes.iter().filter(|(_, route)| route.node == id);
+        for line in Vec::from_iter(routes.map(|(&line, _)| line)) {
+            self.remove_route(line);
+        }
+        self.nodes.remove(&id);
+    }
+
+    /// Applies a report of the node `id`. Lines that do not exist are ignored.
+    pub fn handle_report(&mut self, now: Duration, id: NodeId, report: CacheReport) {
+        let Some(node) = self.nodes.get_mut(&id) else {
+            return;
+        };
+        match report {
+            CacheReport::Demand { sent, repeated } => {
+                let was_idle = std::mem::replace(&mut node.busy_until, now + BUSY_DURATION) <= now;
+                let idle_nodes = self.list_idle_nodes(now);
+                if was_idle {
+                    // The load may have turned out to be even.
+                    self.cancel_reservations(|node| idle_nodes.binary_search(&node).is_err());
+                }
+                for &line in sent.iter().chain(&repeated) {
+                    self.reserve_line(now, line, &idle_nodes);
+                }
+                for line in repeated {
+                    self.activate_line(line);
+                    let referral = self.get_referral(&line);
+                    self.referrals.entry(id).or_default().push((line, referral));
+                }
+                self.limit_unfilled_lines();
+            }
+            CacheReport::Contents {
+                added,
+                removed,
+                victim_idle_time,
+            } => {
+                node.victim_idle_time = Some(victim_idle_time);
+                added
+                    .into_iter()
+                    .for_each(|line| self.add_line(now, id, line));
+                for line in removed {
+                    self.set_offered(id, &line, false);
+                    if self.routes.get(&line).is_some_and(|route| route.node == id) {
+                        self.remove_route(line);
+                    }
+                }
+                while let Some(&(reserved_at, line)) = self.nodes[&id].unfilled.first()
+                    && !self.nodes[&id].admits(now.saturating_sub(reserved_at))
+                {
+                    self.remove_route(line);
+                }
+            }
+        }
+    }
+
+    /// Activates the reserved lines whose first readers have finished.
+    pub fn run_step(&mut self, now: Duration, has_waiters: impl Fn(VersionId, Range<u64>) -> bool) {
+        if self.poll_timeout().is_none_or(|time| now < time) {
+            return;
+        }
+        self.next_activation_at = now + ACTIVATION_INTERVAL;
+        for _ in 0..self.reserved.len().min(MAX_EXAMINED_LINE_COUNT) {
+            let line = self
+                .reserved
+                .pop_front()
+                .expect("the count is within the length");
+            let Some(route) = self.routes.get(&line).filter(|route| !route.is_active) else {
+                continue;
+            };
+            let is_needed = |cells| has_waiters(line.version, cells);
+            if now < route.sent_at + ACTIVATION_DELAY
+                || self.get_cells(&line).is_some_and(is_needed)
+            {
+                self.reserved.push_back(line);
+            } else {
+                self.activate_line(line);
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        (!self.reserved.is_empty()).then_some(self.next_activation_at)
+    }
+
+    /// Returns the next command and its recipient.
+    pub fn poll_command(&mut self) -> Option<(NodeId, CacheCommand)> {
+        while let Some(mut entry) = self.referrals.first_entry() {
+            let count = entry.get().len().min(MAX_LISTED_LINE_COUNT);
+            if count > 0 {
+                let referrals = entry.get_mut().drain(..count).collect();
+                return Some((*entry.key(), CacheCommand::Refer(referrals)));
+            }
+            entry.remove();
+        }
+        let (node, version) = self.removals.pop_first()?;
+        Some((node, CacheCommand::RemoveVersion(version)))
+    }
+
+    /// Returns a node and a version whose offered cells have changed, and those cells.
+    pub fn poll_cells(&mut self) -> Option<(NodeId, VersionId, RangeSet)> {
+        let (id, version) = self.changed_cells.pop_first()?;
+        let cells = self
+            .nodes
+            .get(&id)
+            .and_then(|node| node.cells.get(&version));
+        Some((id, version, cells.cloned().unwrap_or_default()))
+    }
+
+    /// Returns the idle nodes that have a cache in ascending order, unless they are too few.
+    fn list_idle_nodes(&self, now: Duration) -> Vec<NodeId> {
+        let busy_count = self
+            .nodes
+            .values()
+            .filter(|node| node.busy_until > now)
+            .count();
+        let is_idle = |node: &Node| node.busy_until <= now && node.victim_idle_time.is_some();
+        let idle = self.nodes.iter().filter(|(_, node)| is_idle(node));
+        let idle: Vec<_> = idle.map(|(&id, _)| id).collect();
+        Some(idle)
+            .filter(|idle| idle.len() >= MIN_IDLE_FACTOR * busy_count)
+            .unwrap_or_default()
+    }
+
+    /// Gives a line without a cache to the next of `idle_nodes` that would store it.
+    fn reserve_line(&mut self, now: Duration, line: Line, idle_nodes: &[NodeId]) {
+        if let Some(route) = self.routes.get_mut(&line) {
+            route.sent_at = now;
+            return;
+        }
+        if idle_nodes.is_empty() || self.get_cells(&line).is_none() {
+            return;
+        }
+        let holders = self.get_holders(&line);
+        let idle_holders = holders
+            .iter()
+            .filter(|id| idle_nodes.binary_search(id).is_ok());
+        if idle_nodes.len() - idle_holders.count() < MIN_IDLE_FACTOR * holders.len() {
+            return;
+        }
+        let mut candidates = (1..=idle_nodes.len())
+            .map(|offset| self.reservation_count + offset)
+            .map(|count| (count, idle_nodes[count % idle_nodes.len()]));
+        let Some((count, id)) = candidates
+            .find(|(_, id)| !holders.contains(id) && self.nodes[id].admits(Duration::ZERO))
+        else {
+            return;
+        };
+        self.reservation_count = count;
+        self.get_node(id).unfilled.insert((now, line));
+        self.reserved.push_back(line);
+        self.insert_route(now, line, id, false);
+    }
+
+    fn activate_line(&mut self, line: Line) {
+        if let Some(route) = self.routes.get_mut(&line).filter(|route| !route.is_active) {
+            route.is_active = true;
+            let node = route.node;
+            self.set_offered(node, &line, true);
+            self.send_referral(line);
+        }
+    }
+
+    /// Records that the cache of `id` has some bytes of `line`.
+    fn add_line(&mut self, now: Duration, id: NodeId, line: Line) {
+        if !self.versions.contains_key(&line.version) {
+            self.removals.insert((id, line.version));
+        }
+        if self.get_cells(&line).is_none() {
+            return;
+        }
+        if let Some(route) = self.routes.get(&line) {
+            let (node, key) = (route.node, (route.reserved_at, line));
+            if self.get_node(node).unfilled.remove(&key) && node != id {
+                self.set_offered(node, &line, false);
+            }
+        }
+        self.set_offered(id, &line, true);
+        self.insert_route(now, line, id, true);
+    }
+
+    fn insert_route(&mut self, now: Duration, line: Line, node: NodeId, is_active: bool) {
+        let route = Route {
+            node,
+            reserved_at: now,
+            sent_at: now,
+            is_active,
+        };
+        let previous = self.routes.insert(line, route);
+        if previous.is_none_or(|route| (route.node, route.is_active) != (node, is_active)) {
+            self.send_referral(line);
+        }
+    }
+
+    fn remove_route(&mut self, line: Line) {
+        if let Some(route) = self.routes.remove(&line) {
+            (self.get_node(route.node).unfilled).remove(&(route.reserved_at, line));
+            self.set_offered(route.node, &line, false);
+            self.send_referral(line);
+        }
+    }
+
+    /// Removes the lines that are reserved on the nodes that satisfy `predicate`.
+    fn cancel_reservations(&mut self, predicate: impl Fn(NodeId) -> bool) {
+        for line in std::mem::take(&mut self.reserved) {
+            match self.routes.get(&line).filter(|route| !route.is_active) {
+                Some(route) if predicate(route.node) => self.remove_route(line),
+                Some(_) => self.reserved.push_back(line),
+                None => {}
+            }
+        }
+    }
+
+    fn limit_unfilled_lines(&mut self) {
+        let max_count = MAX_UNFILLED_LINE_COUNT / self.nodes.len();
+        let excess = self.nodes.values().flat_map(|node| {
+            let oldest = node
+                .unfilled
+                .iter()
+                .take(node.unfilled.len().saturating_sub(max_count));
+            oldest.map(|&(_, line)| line)
+        });
+        for line in Vec::from_iter(excess) {
+            self.remove_route(line);
+        }
+    }
+
+    fn set_offered(&mut self, id: NodeId, line: &Line, is_offered: bool) {
+        let Some(cells) = self.get_cells(line) else {
+            return;
+        };
+        let offered = self.get_node(id).cells.entry(line.version).or_default();
+        if offered.contains(cells.start) != is_offered {
+            if is_offered {
+                offered.insert(cells);
+            } else {
+                offered.remove(cells);
+            }
+            self.changed_cells.insert((id, line.version));
+        }
+    }
+
+    fn send_referral(&mut self, line: Line) {
+        let referral = self.get_referral(&line);
+        for holder in self.get_holders(&line).to_vec() {
+            self.referrals
+                .entry(holder)
+                .or_default()
+                .push((line, referral));
+        }
+    }
+
+    fn get_referral(&self, line: &Line) -> Option<Referral> {
+        self.routes.get(line).map(|route| Referral {
+            address: self.nodes[&route.node].address,
+            is_active: route.is_active,
+        })
+    }
+
+    fn get_node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes
+            .get_mut(&id)
+            .expect("routes refer to attached nodes")
+    }
+
+    /// Returns the holders of a line that exists.
+    fn get_holders(&self, line: &Line) -> &[NodeId] {
+        self.versions[&line.version].1.get_holders(line.segment)
+    }
+
+    /// Returns the cells of `line`, if it exists.
+    fn get_cells(&self, line: &Line) -> Option<Range<u64>> {
+        let (manifest, _) = self.versions.get(&line.version)?;
+        let segment = Some(line.segment).filter(|&id| id < manifest.segment_count())?;
+        let grid = manifest.get_cell_grid(segment);
+        let line_bytes = 1 << get_line_shift(manifest.cell_shift());
+        let start = line.index.checked_mul(line_bytes)?;
+        let end = start.saturating_add(line_bytes).min(grid.bounds.end);
+        let start = start.max(grid.bounds.start);
+        (start < end).then(|| grid.get_cell(start).into()..u64::from(grid.get_cell(end - 1)) + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cep_layout::{Extent, ManifestBuilder};
+
+    use super::*;
+
+    const VERSION: VersionId = VersionId(1);
+    const HOLDER: NodeId = NodeId(0);
+
+    fn create_line(index: u64) -> Line {
+        Line {
+            version: VERSION,
+            segment: 0,
+            index,
+        }
+    }
+
+    /// Returns the caches of `node_count` nodes with free space. The first holds 8 lines.
+    fn create_caches(node_count: u64) -> Caches {
+        let (mut caches, mut builder) = (Caches::default(), ManifestBuilder::new());
+        let segments = [(Extent::from(0..8 << 20), [0; 32])];
+        builder.add_file("a", 8 << 20, segments).unwrap();
+        let placement = [vec![HOLDER]].into_iter().collect();
+        caches.set_version(VERSION, Arc::new(builder.finish()), Arc::new(placement));
+        for id in 0..node_count {
+            caches.add_node(NodeId(id), SocketAddr::from(([10, 0, 0, 1], id as u16)));
+            report_idle_time(&mut caches, 0, id, Duration::MAX);
+        }
+        caches
+    }
+
+    fn report_idle_time(caches: &mut Caches, now_s: u64, node: u64, victim_idle_time: Duration) {
+        let report = CacheReport::Contents {
+            added: Vec::new(),
+            removed: Vec::new(),
+            victim_idle_time,
+        };
+        caches.handle_report(Duration::from_secs(now_s), NodeId(node), report);
+    }
+
+    fn report_demand(caches: &mut Caches, node: NodeId, indexes: Range<u64>) {
+        let (sent, repeated) = (indexes.map(create_line).collect(), Vec::new());
+        caches.handle_report(Duration::ZERO, node, CacheReport::Demand { sent, repeated });
+    }
+
+    fn count_offered_cells(caches: &mut Caches) -> Vec<(u64, u64)> {
+        let updates = std::iter::from_fn(|| caches.poll_cells());
+        updates
+            .map(|(node, _, cells)| (node.0, cells.count()))
+            .collect()
+    }
+
+    #[test]
+    fn lines_are_spread_and_offered_once_nobody_waits_for_them() {
+        let mut caches = create_caches(3);
+        // The last two lines do not exist.
+        report_demand(&mut caches, HOLDER, 0..10);
+        caches.run_step(Duration::from_secs(1), |_, _| true);
+        assert_eq!(count_offered_cells(&mut caches), []);
+
+        caches.run_step(Duration::from_secs(2), |_, _| false);
+        assert_eq!(count_offered_cells(&mut caches), [(1, 256), (2, 256)]);
+        assert_eq!(caches.poll_timeout(), None);
+    }
+
+    #[test]
+    fn an_even_load_cancels_the_reservations() {
+        let mut caches = create_caches(4);
+        report_demand(&mut caches, HOLDER, 0..8);
+        assert_eq!(caches.routes.len(), 8);
+        report_demand(&mut caches, NodeId(1), 0..0);
+        report_demand(&mut caches, HOLDER, 0..8);
+        assert!(caches.routes.is_empty());
+    }
+
+    #[test]
+    fn a_reservation_on_a_full_cache_expires_before_its_victim() {
+        let (mut caches, idle_time) = (create_caches(3), Duration::from_secs(400));
+        report_idle_time(&mut caches, 0, 1, idle_time);
+        report_idle_time(&mut caches, 0, 2, MIN_VICTIM_IDLE_TIME / 2);
+        report_demand(&mut caches, HOLDER, 0..8);
+        assert_eq!(caches.nodes[&NodeId(1)].unfilled.len(), 8);
+
+        report_idle_time(&mut caches, 100, 1, idle_time + Duration::from_secs(100));
+        assert_eq!(caches.routes.len(), 8);
+        report_idle_time(&mut caches, 200, 1, idle_time + Duration::from_secs(200));
+        assert!(caches.routes.is_empty());
+    }
+}

@@ -1,0 +1,205 @@
+//! Verified blocks in memory, and the responses that can be built from them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use cep_layout::{Hash, RangeSet, SegmentRecord, intersect_ranges};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
+use cep_proof::{Anchors, Block, BlockHashes, Node, ProofError, Tree, TreeSource};
+
+/// Some leaves of one chunk, with the hashes that prove any subset of them.
+pub(super) struct CachedBlock {
+    pub leaves: RangeSet,
+    offsets: RangeSet,
+    data: Vec<u8>,
+    hashes: BlockHashes,
+}
+
+impl CachedBlock {
+    /// Verifies `payload`, the response to a request for `leaves` without anchors.
+    pub fn verify(
+        segment: &SegmentRecord,
+        leaves: &RangeSet,
+        payload: &[u8],
+    ) -> Result<Arc<Self>, ProofError> {
+        let shape = Block::new(Tree::new(&segment.extent), leaves, &Anchors::root(), leaves)?;
+        let verified = shape.verify(&segment.root, payload, |_| None)?;
+        Ok(Arc::new(Self {
+            leaves: leaves.clone(),
+            offsets: shape.offsets().clone(),
+            data: verified.data.to_vec(),
+            hashes: verified.hashes,
+        }))
+    }
+
+    /// Returns the start of the block's record on disk, which its payload follows.
+    pub fn encode_header(&self) -> Vec<u8> {
+        let leaves = cep_messages::encode(&self.leaves);
+        [&(leaves.len() as u32).to_le_bytes(), leaves.as_slice()].concat()
+    }
+
+    /// Decodes and verifies a record.
+    pub fn decode(segment: &SegmentRecord, record: &[u8]) -> Option<Arc<Self>> {
+        let (length, rest) = record.split_first_chunk()?;
+        let (leaves, payload) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        Self::verify(segment, &cep_messages::decode(leaves).ok()?, payload).ok()
+    }
+
+    /// Returns an estimate of the block's memory.
+    pub fn count_bytes(&self) -> u64 {
+        let hash_bytes = self.hashes.as_bytes().len();
+        (self.data.len() + hash_bytes + hash_bytes / 2 + 32 * self.offsets.ranges().len()) as u64
+    }
+}
+
+/// Returns the outcome and the payload for those leaves of `request` that `blocks` have.
+pub(super) fn encode_block(
+    segment: &SegmentRecord,
+    request: &BlockRequest,
+    blocks: &[Arc<CachedBlock>],
+) -> (BlockOutcome, Vec<u8>) {
+    let held_leaves: RangeSet = blocks.iter().flat_map(|block| &block.leaves).collect();
+    let served = request.leaves.intersect(&held_leaves);
+    let (tree, mut payload) = (Tree::new(&segment.extent), Vec::new());
+    let reason = Absence::NotHeld;
+    let Ok(shape) = Block::new(tree, &request.leaves, &request.anchors, &served) else {
+        return (BlockOutcome::absent(reason), payload);
+    };
+    let mut source = BlockList {
+        blocks,
+        held_leaves,
+    };
+    let Ok(()) = shape.encode(&mut source, &mut payload);
+    if served == request.leaves {
+        return (BlockOutcome::Complete, payload);
+    }
+    (BlockOutcome::Partial { served, reason }, payload)
+}
+
+struct BlockList<'a> {
+    blocks: &'a [Arc<CachedBlock>],
+    held_leaves: RangeSet,
+}
+
+impl TreeSource for BlockList<'_> {
+    type Error = Infallible;
+
+    fn get_stored_hash(&mut self, node: Node) -> Result<Option<Hash>, Infallible> {
+        let mut blocks = self.blocks.iter();
+        Ok(blocks.find_map(|block| block.hashes.get_hash(node)))
+    }
+
+    fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> Result<(), Infallible> {
+        let mut positions = Vec::with_capacity(offsets.ranges().len());
+        for run in offsets {
+            positions.push(output.len());
+            output.resize(output.len() + (run.end - run.start) as usize, 0);
+        }
+        let runs = offsets.ranges();
+        for block in self.blocks {
+            let mut data = block.data.as_slice();
+            for stored in &block.offsets {
+                let first = runs.partition_point(|run| run.end <= stored.start);
+                let later = runs[first..].iter().zip(&positions[first..]);
+                for (run, position) in later.take_while(|(run, _)| run.start < stored.end) {
+                    let common = intersect_ranges(run, &stored);
+                    let length = (common.end - common.start) as usize;
+                    output[position + (common.start - run.start) as usize..][..length]
+                        .copy_from_slice(&data[(common.start - stored.start) as usize..][..length]);
+                }
+                data = &data[(stored.end - stored.start) as usize..];
+            }
+        }
+        Ok(())
+    }
+
+    fn retain_held_leaves(&self, leaves: RangeSet) -> RangeSet {
+        leaves.intersect(&self.held_leaves)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cep_layout::{Extent, Pattern};
+    use cep_proof::{Row, get_leaves};
+    use rand::rngs::SmallRng;
+    use rand::{Rng, RngCore, SeedableRng};
+
+    use super::*;
+
+    /// A whole file without stored hashes.
+    struct FileSource<'a>(&'a [u8]);
+
+    impl TreeSource for FileSource<'_> {
+        type Error = Infallible;
+
+        fn get_stored_hash(&mut self, _: Node) -> Result<Option<Hash>, Infallible> {
+            Ok(None)
+        }
+
+        fn read_bytes(&mut self, runs: &RangeSet, output: &mut Vec<u8>) -> Result<(), Infallible> {
+            let slices = runs
+                .iter()
+                .map(|run| &self.0[run.start as usize..run.end as usize]);
+            output.extend(slices.flatten());
+            Ok(())
+        }
+    }
+
+    fn encode_from_file(file: &[u8], extent: &Extent, leaves: &RangeSet) -> Vec<u8> {
+        let shape = Block::new(Tree::new(extent), leaves, &Anchors::root(), leaves).unwrap();
+        let mut payload = Vec::new();
+        let Ok(()) = shape.encode(&mut FileSource(file), &mut payload);
+        payload
+    }
+
+    #[test]
+    fn any_blocks_yield_the_same_payload_as_the_holder() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut file = vec![0; 200_000];
+        random.fill_bytes(&mut file);
+        let strided = Pattern::new(77, 700, [(1500, 130)]).unwrap();
+        for extent in [
+            Extent::from(5..199_001),
+            Extent::from_patterns([strided]).unwrap(),
+        ] {
+            let tree = Tree::new(&extent);
+            let offsets: RangeSet = extent.iter_runs(extent.bounds()).collect();
+            let mut data = Vec::new();
+            let Ok(()) = FileSource(&file).read_bytes(&offsets, &mut data);
+            let root = Row::from_bytes(&offsets, &data).fold_to(tree.get_root().level);
+            let segment = SegmentRecord {
+                id: 0,
+                file: 0,
+                extent: extent.clone(),
+                root: root.hashes()[0],
+                first_cell: 0,
+                holders: Vec::new(),
+            };
+            let mut draw_leaves = || {
+                let starts = [(); 6].map(|()| random.random_range(0..780));
+                let runs = starts.map(|start| start..start + random.random_range(1..90));
+                RangeSet::from_iter(runs).intersect(&get_leaves(&offsets))
+            };
+            for _ in 0..30 {
+                let blocks = [(); 3].map(|()| {
+                    let leaves = draw_leaves();
+                    let payload = encode_from_file(&file, &extent, &leaves);
+                    let block = CachedBlock::verify(&segment, &leaves, &payload).unwrap();
+                    let record = [block.encode_header(), payload].concat();
+                    CachedBlock::decode(&segment, &record).unwrap()
+                });
+                let request = BlockRequest {
+                    segment: 0,
+                    leaves: draw_leaves(),
+                    anchors: Anchors::root(),
+                };
+                let (outcome, payload) = encode_block(&segment, &request, &blocks);
+                let held: RangeSet = blocks.iter().flat_map(|block| &block.leaves).collect();
+                let served = outcome.get_served(&request);
+                assert_eq!(*served, request.leaves.intersect(&held));
+                assert_eq!(payload, encode_from_file(&file, &extent, served));
+            }
+        }
+    }
+}

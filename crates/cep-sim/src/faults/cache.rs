@@ -1,0 +1,147 @@
+//! The model of a holder's cache. The leader's side is the production code.
+//!
+//! Every holder that serves a pull counts as a limit. A fill takes no time, and succeeds if a
+//! working holder is reachable. A cache serves no corrupt leaf, since it verifies what it reads.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cep_layout::{LEAF_BYTES, SegmentId};
+use cep_messages::cache::{CacheCommand, CacheReport, Line, get_line_shift};
+use cep_messages::pull::BlockRequest;
+use cep_messages::session::{HolderReport, Report};
+
+use super::Counter;
+use super::dataset::{Leaves, join_leaves};
+use super::host::Store;
+use super::network::{HostId, ProcessId};
+use super::scheduler::VERSION;
+use super::world::World;
+
+/// The cache and the demand of one holder. It outlasts the holder's processes.
+#[derive(Default)]
+pub struct Cache {
+    pub store: Store,
+    /// Until when it stores nothing.
+    pub full_until: Duration,
+    lines: BTreeSet<Line>,
+    /// The lines and the idle time of its victim that the leader knows.
+    reported: (BTreeSet<Line>, Option<Duration>),
+    /// The published leaves that the holder has sent, and the lines that it has yet to report.
+    sent_leaves: Leaves,
+    sent_lines: BTreeSet<Line>,
+    repeated_lines: BTreeSet<Line>,
+}
+
+impl Cache {
+    pub fn evict_all(&mut self) {
+        (self.store, self.lines) = Default::default();
+    }
+
+    pub fn handle_attachment(&mut self) {
+        self.reported = Default::default();
+    }
+
+    pub fn handle_command(&mut self, command: &CacheCommand) {
+        if let CacheCommand::RemoveVersion(_) = command {
+            self.evict_all();
+        }
+    }
+}
+
+impl World {
+    /// Records the demand for the published `blocks` of `host`.
+    pub fn record_demand(&mut self, host: HostId, blocks: &[BlockRequest]) {
+        for block in blocks {
+            let (leaves, lines) = (
+                join_leaves(block.segment, &block.leaves),
+                self.list_lines(block),
+            );
+            let cache = &mut self.hosts[host].cache;
+            if leaves.subtract(&cache.sent_leaves).is_empty() {
+                cache.repeated_lines.extend(&lines);
+            }
+            cache.sent_lines.extend(lines);
+            cache.sent_leaves = cache.sent_leaves.union(&leaves);
+        }
+    }
+
+    /// Copies the leaves of `blocks` from their holders to the cache of `host`.
+    pub fn fill_cache(&mut self, host: HostId, blocks: &[BlockRequest]) {
+        self.increment(Counter::CachedPulls);
+        for block in blocks {
+            let requested = join_leaves(block.segment, &block.leaves);
+            let is_complete = |store: &Store| {
+                let intact = store.held.subtract(&store.corrupt).subtract(&store.retired);
+                requested.subtract(&intact).is_empty()
+            };
+            let has_source = self
+                .iter_reachable_stores(host, block.segment)
+                .any(is_complete);
+            let lines = self.list_lines(block);
+            let cache = &mut self.hosts[host].cache;
+            if has_source && self.network.now >= cache.full_until {
+                cache.store.held = cache.store.held.union(&requested);
+                cache.lines.extend(lines);
+            }
+        }
+    }
+
+    /// Sends the changes of a holder's cache and its recent demand.
+    pub fn report_cache(&mut self, process: ProcessId) {
+        let cache = &mut self.hosts[self.network.get_host(process)].cache;
+        let is_full = self.network.now < cache.full_until;
+        let victim_idle_time = if is_full {
+            Duration::ZERO
+        } else {
+            Duration::MAX
+        };
+        let current = (cache.lines.clone(), Some(victim_idle_time));
+        let previous = std::mem::replace(&mut cache.reported, current);
+        let contents = (previous != cache.reported).then(|| CacheReport::Contents {
+            added: cache.lines.difference(&previous.0).copied().collect(),
+            removed: previous.0.difference(&cache.lines).copied().collect(),
+            victim_idle_time,
+        });
+        let demand = (!cache.sent_lines.is_empty()).then(|| CacheReport::Demand {
+            sent: Vec::from_iter(std::mem::take(&mut cache.sent_lines)),
+            repeated: Vec::from_iter(std::mem::take(&mut cache.repeated_lines)),
+        });
+        for report in contents.into_iter().chain(demand) {
+            self.send_report(process, Report::Holder(HolderReport::Cache(report)));
+        }
+    }
+
+    fn iter_reachable_stores(
+        &self,
+        host: HostId,
+        segment: SegmentId,
+    ) -> impl Iterator<Item = &Store> {
+        let (now, holders) = (
+            self.network.now,
+            self.dataset.placement.get_holders(segment),
+        );
+        let is_reachable = move |&holder: &HostId| {
+            self.hosts[holder].disturbed_until <= now
+                && self.network.get_blockage_end(host, holder) <= now
+                && self.network.get_blockage_end(holder, host) <= now
+        };
+        let holders = holders.iter().map(|node| node.0 as HostId);
+        holders
+            .filter(is_reachable)
+            .map(|holder| &self.hosts[holder].store)
+    }
+
+    fn list_lines(&self, block: &BlockRequest) -> Vec<Line> {
+        let line_leaf_count =
+            (1 << get_line_shift(self.dataset.manifest.cell_shift())) / LEAF_BYTES;
+        let leaves = block.leaves.bounds().unwrap_or_default();
+        let indexes = leaves.start / line_leaf_count..leaves.end.div_ceil(line_leaf_count);
+        let create_line = |index| Line {
+            version: VERSION,
+            segment: block.segment,
+            index,
+        };
+        indexes.map(create_line).collect()
+    }
+}
