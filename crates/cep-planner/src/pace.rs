@@ -66,7 +66,7 @@ impl Default for Pace {
 
 impl Pace {
     /// Returns a factor from 1 to 4 that grows with the number of requests.
-    fn get_load_factor(&self) -> f64 {
+    pub fn get_load_factor(&self) -> f64 {
         (self.active_count as f64 / FULL_SEARCH_REQUEST_COUNT).clamp(1.0, 4.0)
     }
 

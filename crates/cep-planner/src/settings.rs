@@ -36,7 +36,7 @@ fn parse_value<T: SettingValue>(name: &str, value: &str) -> Result<T, SettingsEr
 
 macro_rules! define_settings {
     ($($(#[$attribute:meta])* $name:ident: $type:ty = $default:expr,)*) => {
-        /// The parameters of the dispatch policy. `journal/dispatch-policy.md` has the effect of each.
+        /// The parameters of the dispatch policy. `journal/cost-model.md` has the effect of each.
         #[derive(Clone, Debug, PartialEq)]
         pub struct Settings {
             $($(#[$attribute])* pub $name: $type,)*
@@ -75,6 +75,10 @@ define_settings! {
     first_copy_flow: bool = true,
     /// Whether a second source shares a late assignment.
     sharing: bool = true,
+    /// Whether requests with slack are served shortest first. It lowers the mean wait by a tenth. Off
+    /// because it lengthens the makespan by 3%; turn it on if the requests belong to independent
+    /// jobs. `journal/cost-model.md` has the figures.
+    minimize_mean_wait: bool = false,
     /// Whether peers with the same IP address are in one location.
     host_affinity: bool = true,
 }

@@ -225,10 +225,10 @@ impl State {
                 missing_bytes / rate > self.pace.mean_remaining_s.midpoint(self.pace.time_left_s);
             self.network.set_price(
                 key,
-                if is_weak && is_lagging {
-                    MAX_PRICE
-                } else {
-                    0.0
+                match (is_weak, is_lagging) {
+                    (false, _) => 0.0,
+                    (true, false) => MAX_PRICE / 4.0,
+                    (true, true) => MAX_PRICE,
                 },
             );
         }

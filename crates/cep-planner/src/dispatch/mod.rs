@@ -254,12 +254,8 @@ impl Dispatcher {
     fn issue(&mut self, state: &mut State, key: PeerKey, draft: &Draft) {
         self.outbox.issue(state, key, draft);
         self.waiting.remove(key);
-        let (leg, region) = (draft.legs[0], draft.pieces[0].region);
-        if !leg.is_holder {
-            self.offer_source(state, leg.source, region);
-        }
         if routing::allows_cut_through(state) {
-            self.offer_source(state, key, region);
+            self.offer_source(state, key, draft.pieces[0].region);
         }
     }
 

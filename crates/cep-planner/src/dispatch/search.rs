@@ -32,7 +32,7 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
         .filter_map(|&index| {
             router.find_route(index, request.get_entry(index).get_needed(), First::Any)
         });
-    let best = select_best(routes.take(state.pace.scale_search(RESULT_COUNT).max(2)))?;
+    let best = select_best(routes.take(state.pace.scale_search(RESULT_COUNT)))?;
     Some(router.create_draft(&best))
 }
 
@@ -78,8 +78,10 @@ pub fn search_children(
     };
     let backlog_rounds = state.network.get_uplink(relay).get_backlog_s() / state.pace.round_s;
     let has_locations = state.network.iter_locations(relay).next().is_some();
-    let waiters = &state.index.find_region(request.version, region)?.waiters;
-    let count = WAITER_COUNT * if has_locations { 8 } else { 1 };
+    let region = state.index.find_region(request.version, region)?;
+    let waiters = &region.waiters;
+    let count = state.pace.scale_search(2 * WAITER_COUNT).min(WAITER_COUNT)
+        * if has_locations { 8 } else { 1 };
     let sampled = [&waiters.stages, &waiters.workers]
         .into_iter()
         .flat_map(|list| state.sampler.sample(list, count));
@@ -90,6 +92,11 @@ pub fn search_children(
                 waiter.key,
                 get_budget(waiter.key).filter(|&rounds| rounds > backlog_rounds)?,
             ))
+        })
+        .filter(|&(key, rounds)| {
+            request.role == Role::Stage
+                || rounds > backlog_rounds + routing::get_connection_rounds(state, key, region)
+                || state.histories[key].is_connected(relay)
         })
         .map(|(key, rounds)| {
             (

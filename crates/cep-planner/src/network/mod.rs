@@ -90,7 +90,7 @@ impl Network {
             }),
             suspect_until: 0.0,
             ancestors: if owner == key {
-                self.topology.add_peer(now, std::iter::empty())
+                self.topology.add_peer(now, key, std::iter::empty())
             } else {
                 Ancestors::new()
             },
@@ -107,9 +107,9 @@ impl Network {
     /// Moves the owner of `key` to the location with `labels`, outermost first.
     pub fn set_location(&mut self, now: f64, key: PeerKey, labels: impl Iterator<Item = String>) {
         let owner = self.get_owner(key);
-        let ancestors = self.topology.add_peer(now, labels);
+        let ancestors = self.topology.add_peer(now, owner, labels);
         let previous = std::mem::replace(&mut self.endpoints[owner].ancestors, ancestors);
-        self.topology.remove_peer(&previous);
+        self.topology.remove_peer(owner, &previous);
     }
 
     /// Removes a peer whose links no other peer uses.
@@ -120,7 +120,7 @@ impl Network {
             .remove(key)
             .filter(|endpoint| endpoint.owner == key)
         {
-            self.topology.remove_peer(&endpoint.ancestors);
+            self.topology.remove_peer(key, &endpoint.ancestors);
         }
     }
 
@@ -176,6 +176,13 @@ impl Network {
             .map(|(depth, &location)| (depth, self.topology.get_entry_price(location)))
     }
 
+    /// Iterates over the shared locations of `key`, each with its depth and its peers.
+    pub fn iter_neighbors(&self, key: PeerKey) -> impl Iterator<Item = (usize, &[PeerKey])> {
+        let ancestors = &self.get_endpoint(key).ancestors;
+        self.iter_locations(key)
+            .map(|(depth, _)| (depth, self.topology.get_peers(ancestors[depth - 1])))
+    }
+
     /// Returns the highest price of the links of locations from `source` to `receiver`.
     pub fn get_crossing_price(&self, source: PeerKey, receiver: PeerKey) -> f64 {
         let links = self
@@ -197,6 +204,9 @@ impl Network {
 
     /// Returns the time in which the links from `source` to `receiver` drain their backlogs.
     pub fn get_backlog_s(&self, source: PeerKey, receiver: PeerKey) -> f64 {
+        if !self.topology.has_groups() {
+            return self.get_uplink(source).get_backlog_s();
+        }
         let links = self
             .iter_crossings(source, receiver)
             .filter_map(|crossing| self.topology.find_link(crossing));

@@ -6,13 +6,14 @@ use smallvec::SmallVec;
 
 use super::link::{Link, MAX_PRICE};
 use super::meters::{DelayMeter, Observation};
+use crate::peers::PeerKey;
 
 slotmap::new_key_type! {
     pub struct LocationKey;
 }
 
 /// The price of a second copy into a labeled location whose link is not known to be saturated.
-const ENTRY_PRICE: f64 = 1.5;
+const ENTRY_PRICE: f64 = 2.2;
 /// The late share of its backlog from which a link delays assignments.
 const LATE_SHARE: f64 = 0.05;
 /// Starts the label of a host. No other label has it.
@@ -42,7 +43,7 @@ pub struct SharedLink {
 #[derive(Debug)]
 struct Location {
     name: (LocationKey, String),
-    peer_count: usize,
+    peers: Vec<PeerKey>,
     links: [SharedLink; 2],
     /// The sums of its peers' upload and download rates, for the next update.
     peer_rates: [f64; 2],
@@ -54,10 +55,17 @@ pub struct Topology {
     /// The locations by parent and label.
     keys: FxHashMap<(LocationKey, String), LocationKey>,
     peer_count: usize,
+    /// The number of locations with several peers.
+    group_count: usize,
 }
 
 impl Topology {
-    pub fn add_peer(&mut self, now: f64, labels: impl Iterator<Item = String>) -> Ancestors {
+    pub fn add_peer(
+        &mut self,
+        now: f64,
+        peer: PeerKey,
+        labels: impl Iterator<Item = String>,
+    ) -> Ancestors {
         self.peer_count += 1;
         let mut ancestors = Ancestors::new();
         for label in labels {
@@ -71,22 +79,27 @@ impl Topology {
             let key = *self.keys.entry(name.clone()).or_insert_with(|| {
                 self.locations.insert(Location {
                     name,
-                    peer_count: 0,
+                    peers: Vec::new(),
                     links: std::array::from_fn(create_link),
                     peer_rates: [0.0; 2],
                 })
             });
-            self.locations[key].peer_count += 1;
+            self.locations[key].peers.push(peer);
+            self.group_count += usize::from(self.locations[key].peers.len() == 2);
             ancestors.push(key);
         }
         ancestors
     }
 
-    pub fn remove_peer(&mut self, ancestors: &[LocationKey]) {
+    pub fn remove_peer(&mut self, peer: PeerKey, ancestors: &[LocationKey]) {
         self.peer_count -= 1;
         for &key in ancestors {
-            self.locations[key].peer_count -= 1;
-            if self.locations[key].peer_count == 0
+            let peers = &mut self.locations[key].peers;
+            if let Some(index) = peers.iter().position(|&other| other == peer) {
+                peers.swap_remove(index);
+                self.group_count -= usize::from(peers.len() == 1);
+            }
+            if peers.is_empty()
                 && let Some(location) = self.locations.remove(key)
             {
                 self.keys.remove(&location.name);
@@ -97,7 +110,7 @@ impl Topology {
     /// Returns whether a location separates several peers from others. The links of any other
     /// location are those of its only peer, or carry nothing.
     pub fn is_shared(&self, key: LocationKey) -> bool {
-        (2..self.peer_count).contains(&self.locations[key].peer_count)
+        (2..self.peer_count).contains(&self.locations[key].peers.len())
     }
 
     /// Returns the price of bytes that enter a location although a relay inside has them. Traffic
@@ -108,6 +121,15 @@ impl Topology {
         } else {
             ENTRY_PRICE
         }
+    }
+
+    /// Returns whether some location has several peers.
+    pub fn has_groups(&self) -> bool {
+        self.group_count > 0
+    }
+
+    pub fn get_peers(&self, key: LocationKey) -> &[PeerKey] {
+        &self.locations[key].peers
     }
 
     pub fn find_link(&self, (key, direction): Crossing) -> Option<&Link> {
@@ -134,7 +156,7 @@ impl Topology {
                 .links
                 .iter_mut()
                 .zip(priors)
-                .filter(|_| location.peer_count > 1)
+                .filter(|_| location.peers.len() > 1)
             {
                 let observation = Observation {
                     byte_count: std::mem::take(&mut shared.completed_bytes) as f64,

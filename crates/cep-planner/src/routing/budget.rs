@@ -49,8 +49,13 @@ impl Budget {
             false => (request.get_missing_bytes() / rate / pace.time_left_s)
                 .clamp(f64::MIN_POSITIVE, MAX_URGENCY),
         };
+        let share = match state.settings.minimize_mean_wait && urgency < MAX_URGENCY / 2.0 {
+            true => (urgency * (pace.mean_remaining_s / (urgency * pace.time_left_s)).powi(6))
+                .clamp(f64::MIN_POSITIVE, MAX_URGENCY / 2.0),
+            false => urgency,
+        };
         let assigned_rounds = account.assigned_bytes as f64 / rate / pace.round_s;
-        let free_share = (1.0 - assigned_rounds / urgency / MAX_LEAD_ROUNDS).max(0.0);
+        let free_share = (1.0 - assigned_rounds / share / MAX_LEAD_ROUNDS).max(0.0);
         // A budget that grows without a bound serves every receiver eventually.
         let idle_rounds = if account.assignments.is_empty() {
             (state.now - account.active_at) / pace.round_s
@@ -60,6 +65,8 @@ impl Budget {
         let rounds = MIN_BUDGET_ROUNDS
             + (MAX_BUDGET_ROUNDS - MIN_BUDGET_ROUNDS) * (4.0 * free_share + urgency) / 5.0
             + (idle_rounds / MAX_LEAD_ROUNDS - 1.0).max(0.0);
+        // The end of the window admits few routes, so a loaded leader does not search there.
+        let min_free_share = (pace.get_load_factor() - 1.0) / 8.0;
         Self {
             rounds: if is_small {
                 RECOVERY_BUDGET_ROUNDS * rounds
@@ -67,7 +74,7 @@ impl Budget {
                 rounds
             },
             has_window: account.assignments.len() < MAX_ASSIGNMENT_COUNT
-                && (is_small || free_share > 0.0 || assigned_rounds < MIN_WINDOW_ROUNDS),
+                && (is_small || free_share > min_free_share || assigned_rounds < MIN_WINDOW_ROUNDS),
             is_small,
         }
     }

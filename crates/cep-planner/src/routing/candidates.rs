@@ -88,6 +88,8 @@ pub struct Demand<'a> {
     pub subtracted: &'a [&'a Selection],
     /// The backlog from which a dense relay is no candidate.
     pub max_backlog_rounds: f64,
+    /// The cost of a new connection to a worker.
+    pub connection_rounds: f64,
     /// Whether relays that are still receiving the cells can be sources.
     pub allows_cut_through: bool,
 }
@@ -122,13 +124,7 @@ impl Candidates {
         let mut collector = Collector {
             demand,
             history: &state.histories[demand.key],
-            quotas: SmallVec::from_elem(
-                state
-                    .pace
-                    .scale_search(CANDIDATE_COUNT)
-                    .max(CANDIDATE_COUNT / 2),
-                copies.len(),
-            ),
+            quotas: SmallVec::from_elem(state.pace.scale_search(CANDIDATE_COUNT), copies.len()),
             result: Self {
                 list: SmallVec::new(),
                 copies,
@@ -143,7 +139,10 @@ impl Candidates {
         if demand.cells & region.relays.counts.select_positive() != 0 {
             collector.add_relays(region, source);
         }
-        if demand.subtracted.is_empty() && state.index[demand.key].role != Role::Stage {
+        if demand.subtracted.is_empty()
+            && state.index[demand.key].role != Role::Stage
+            && demand.cells & !collector.result.copies[0].whole != 0
+        {
             // A stage would need a second first copy, since it exists for lack of other relays.
             let stages = region.waiters.stages.iter();
             collector.result.copies[0].whole |= stages.fold(0, |cells, stage| cells | stage.cells);
@@ -153,6 +152,7 @@ impl Candidates {
         }
         collector.withdraw_cached_cells(region);
         collector.add_last_resorts();
+        collector.limit_relays(source);
         collector.result
     }
 }
@@ -216,16 +216,18 @@ impl Collector<'_> {
 
     fn add_relays(&mut self, region: &Region, source: Option<PeerKey>) {
         let Demand {
-            state,
-            key,
-            region: id,
-            cells,
-            ..
+            state, key, cells, ..
         } = *self.demand;
-        let is_large = region.relays.len() > CANDIDATE_COUNT;
+        let (relays, is_large) = (&region.relays, region.relays.len() > CANDIDATE_COUNT);
+        if is_large && self.demand.subtracted.is_empty() && self.lost == 0 {
+            self.result.copies[0].whole |= relays.dense_counts.select_positive();
+        }
         let connections = self.history.get_connections().iter().rev().copied();
         let connection_count = if is_large && source.is_none() {
-            CANDIDATE_COUNT
+            state
+                .pace
+                .scale_search(2 * CANDIDATE_COUNT)
+                .min(CANDIDATE_COUNT)
         } else {
             0
         };
@@ -233,53 +235,82 @@ impl Collector<'_> {
             .into_iter()
             .chain(connections.take(connection_count))
             .collect();
-        for &relay in &known {
-            if let Some(request) = state
-                .index
-                .get(relay)
-                .filter(|request| request.version == state.index[key].version)
-                && let Some((index, entry)) = request.find_entry(id)
-                && entry.get_offered() & cells != 0
-            {
-                let is_dense = request.shape.is_dense();
-                self.add_relay(
-                    &Member {
-                        key: relay,
-                        entry: index,
-                        is_dense,
-                        cells: entry.get_offered(),
-                        held: entry.held,
-                    },
-                    true,
-                );
-            }
-        }
-        let is_selective = self.lost != 0 || self.result.copies.len() > 1;
-        if is_large && self.demand.subtracted.is_empty() && self.lost == 0 {
-            self.result.copies[0].whole |= region.relays.dense_counts.select_positive();
-        }
-        let is_dense_source = self.result.list.iter().any(|candidate| {
-            Some(candidate.key) == source && candidate.is_dense && candidate.kind != Kind::Holder
-        });
-        if is_dense_source && !is_selective {
-            return;
-        }
-        let scan_count = if is_selective {
-            usize::MAX
-        } else {
-            state.pace.scale_search(SCAN_COUNT)
+        known.iter().for_each(|&relay| self.add_peer(relay, true));
+        let mut scan_count = match self.lost {
+            0 => state.pace.scale_search(SCAN_COUNT),
+            _ => usize::MAX,
         };
-        for relays in [&region.relays.stages, &region.relays.workers] {
+        let mut max_depth = usize::MAX;
+        for (depth, peers) in state.network.iter_neighbors(key) {
+            if peers.len() < relays.len() / 2 && peers.len() <= SCAN_COUNT {
+                let neighbors = state
+                    .sampler
+                    .scan(peers)
+                    .filter(|peer| !known.contains(peer));
+                neighbors.for_each(|&peer| self.add_peer(peer, false));
+                max_depth = depth;
+                break;
+            }
+            scan_count = scan_count.max(2 * SCAN_COUNT);
+        }
+        let has_dense_source = source
+            .and_then(|source| state.index.get(source))
+            .is_some_and(|relay| relay.shape.is_dense());
+        let offered = cells & relays.counts.select_positive();
+        for (relays, is_stage) in [(&relays.stages, true), (&relays.workers, false)] {
+            let may_connect =
+                is_stage || self.demand.connection_rounds < self.demand.max_backlog_rounds;
+            self.quotas[0] = if may_connect && !has_dense_source || !is_large {
+                self.quotas[0].max(state.pace.scale_search(CANDIDATE_COUNT))
+            } else {
+                0
+            };
             for relay in state.sampler.scan(relays).take(scan_count) {
-                if relay.cells & cells != 0 && !known.contains(&relay.key) {
-                    self.add_relay(relay, false);
+                if self.quotas[0] == 0
+                    && offered & !self.result.copies[0].whole == 0
+                    && scan_count <= SCAN_COUNT
+                {
+                    break;
+                }
+                if relay.cells & cells != 0
+                    && !known.contains(&relay.key)
+                    && (is_stage || self.get_depth(relay.key) < max_depth)
+                {
+                    self.add_relay(relay, false, is_stage);
                 }
             }
-            self.quotas[0] = self.quotas[0].max(CANDIDATE_COUNT / 2);
         }
     }
 
-    fn add_relay(&mut self, relay: &Member, is_known: bool) {
+    /// Adds `peer` if it relays some of the cells.
+    fn add_peer(&mut self, peer: PeerKey, is_known: bool) {
+        let Demand {
+            state,
+            key,
+            region,
+            cells,
+            ..
+        } = *self.demand;
+        if let Some(request) = state.index.get(peer)
+            && request.version == state.index[key].version
+            && request.role != Role::Leaf
+            && let Some((index, entry)) = request.find_entry(region)
+            && entry.get_offered() & cells != 0
+        {
+            let relay = Member {
+                key: peer,
+                entry: index,
+                is_dense: request.shape.is_dense(),
+                cells: entry.get_offered(),
+                held: entry.held,
+            };
+            self.add_relay(&relay, is_known, is_known);
+        }
+    }
+
+    /// Adds a relay that can be a source, or that has bytes which the others lack. One that
+    /// `is_known` takes no quota.
+    fn add_relay(&mut self, relay: &Member, is_known: bool, is_connection_free: bool) {
         let Demand {
             state,
             key,
@@ -305,8 +336,20 @@ impl Collector<'_> {
             } else {
                 relay.held
             };
-        let has_new_cells = cells & relay.cells & !copies.whole != 0;
-        if (self.quotas[level] == 0 || usable == 0) && !has_new_cells || relay.key == key {
+        let has_quota = is_known || self.quotas[level] > 0;
+        let is_available = has_quota && usable != 0 && {
+            self.result.work_count += 1;
+            self.quotas[level] -= usize::from(!is_known && self.lost == 0);
+            let connection_rounds = if is_connection_free {
+                0.0
+            } else {
+                self.demand.connection_rounds
+            };
+            state.network.get_uplink(relay.key).get_backlog_s() / state.pace.round_s
+                + connection_rounds
+                < self.demand.max_backlog_rounds
+        };
+        if !is_available && cells & relay.cells & !copies.whole == 0 || relay.key == key {
             return;
         }
         let mut points = Points::MAX;
@@ -326,25 +369,20 @@ impl Collector<'_> {
                 .filter(|&points| points != 0)
                 .unwrap_or(sample.select_within(cells));
             // Beyond the quota, a relay matters only if it has bytes that the others lack.
-            let probes = match self.quotas[level] {
-                0 if !is_known => Sample::select_probes(within & !copies.points, 3),
+            let probes = match has_quota {
+                false => Sample::select_probes(within & !copies.points, 3),
                 _ if state.pace.scale_search(2) == 2 => within,
                 _ => Sample::select_probes(within, 4),
             };
-            self.result.work_count += 1;
+            self.result.work_count += 2;
             points = sample.select_covered(selection, probes);
-            if points != 0 || self.quotas[level] > 0 && (!subtracted.is_empty() || self.lost != 0) {
+            if points != 0 || has_quota && (!subtracted.is_empty() || self.lost != 0) {
                 points |= sample.select_covered(selection, within & !probes);
             }
-            if points == 0
-                && self.quotas[level] > 0
-                && self.has_lost_bytes(relay.held & self.lost, selection)
-            {
+            if points == 0 && has_quota && self.has_lost_bytes(relay.held & self.lost, selection) {
                 points = within & within.wrapping_neg();
             }
             if points == 0 {
-                self.quotas[level] -=
-                    usize::from(self.quotas[level] > 0 && self.lost == 0 && !is_known);
                 return;
             }
         }
@@ -352,12 +390,10 @@ impl Collector<'_> {
         (candidate.held, candidate.points, candidate.is_dense) =
             (candidate.offered & relay.held, points, is_dense);
         self.record_copies(&candidate, candidate.offered);
-        let is_admissible =
-            candidate.backlog_rounds < self.demand.max_backlog_rounds && self.quotas[level] > 0;
-        if usable & candidate.offered != 0 && (is_admissible || !is_dense) {
+
+        if usable & candidate.offered != 0 && (is_available || !is_dense) {
             self.result.list.push(candidate);
         }
-        self.quotas[level] -= usize::from(self.quotas[level] > 0 && !is_known);
     }
 
     /// Counts the bytes that a waiter with a wider selection needs as copied. If the narrower one came
@@ -521,5 +557,31 @@ impl Collector<'_> {
             }
         }
         self.result.list.retain(|candidate| candidate.offered != 0);
+    }
+
+    /// Keeps only the nearest and least loaded dense relays if there are thousands of requests.
+    fn limit_relays(&mut self, source: Option<PeerKey>) {
+        let is_optional = |candidate: &Candidate| {
+            candidate.is_dense && candidate.kind != Kind::Holder && Some(candidate.key) != source
+        };
+        let (list, limit) = (
+            &mut self.result.list,
+            self.demand.state.pace.scale_search(CANDIDATE_COUNT),
+        );
+        let excess_count = list
+            .iter()
+            .filter(|candidate| is_optional(candidate))
+            .count()
+            .saturating_sub(limit);
+        if excess_count > 0 {
+            let get_cost = |candidate: &Candidate| {
+                candidate.backlog_rounds + f64::from(!self.history.is_connected(candidate.key))
+                    - candidate.depth as f64
+            };
+            list.sort_by_cached_key(|candidate| {
+                (is_optional(candidate), (get_cost(candidate) * 64.0) as i64)
+            });
+            list.truncate(list.len() - excess_count);
+        }
     }
 }

@@ -61,6 +61,17 @@ pub fn get_first_copy_value(
     RARITY_ROUNDS / 2.0 * waiter_count.log2() + RARITY_ROUNDS * price * (1.0 - replica_count.log2())
 }
 
+/// Returns the cost of a new connection from `key` to a worker. A region with few relays offers no
+/// choice.
+pub fn get_connection_rounds(state: &State, key: PeerKey, region: &Region) -> f64 {
+    let connection_count = state.histories[key].get_connections().len();
+    if region.relays.len() > candidates::CANDIDATE_COUNT {
+        OVERHEAD_ROUNDS * connection_count as f64
+    } else {
+        0.0
+    }
+}
+
 /// A constraint on the first source of a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum First {
@@ -132,6 +143,12 @@ impl<'a> Router<'a> {
     pub fn find_route(&self, entry: EntryIndex, cells: CellMask, first: First) -> Option<Route> {
         let id = self.request.get_entry(entry).region;
         let region = self.state.index.find_region(self.request.version, id)?;
+        if cells & region.relays.counts.select_positive() == 0
+            && !self.has_free_holder((id, region), cells)
+        {
+            self.work_count.set(self.work_count.get() + 1);
+            return None;
+        }
         let (cells, subtracted) = self.select_remainder(id, cells);
         let collect = |cells, source| {
             let demand = Demand {
@@ -141,11 +158,12 @@ impl<'a> Router<'a> {
                 cells,
                 subtracted: &subtracted,
                 max_backlog_rounds: self.budget.rounds,
+                connection_rounds: get_connection_rounds(self.state, self.key, region),
                 allows_cut_through: self.allows_cut_through,
             };
             let candidates = Candidates::collect(&demand, region, source);
             self.work_count
-                .set(self.work_count.get() + candidates.work_count + candidates.list.len());
+                .set(self.work_count.get() + candidates.work_count + 2 * candidates.list.len());
             candidates
         };
         let offered = match first {
@@ -193,6 +211,19 @@ impl<'a> Router<'a> {
             self.add_legs(&mut route, (id, region), &candidates);
         }
         (route.cost < self.budget.rounds).then_some(route)
+    }
+
+    /// Returns whether the budget may admit a holder of `cells`. Most searches end here.
+    fn has_free_holder(&self, (id, region): (RegionId, &Region), cells: CellMask) -> bool {
+        let replicas = self.version.get_replicas(id).iter();
+        replicas
+            .filter(|replica| (replica.intact | replica.damaged) & cells != 0)
+            .any(|replica| {
+                let uplink = self.state.network.get_uplink(replica.holder);
+                let value = get_first_copy_value(self.version, (id, region), cells, uplink.price);
+                uplink.get_backlog_s() / self.state.pace.round_s - value.max(0.0)
+                    < self.budget.rounds
+            })
     }
 
     /// Returns some of `cells` for which the same relays have been exhausted, and their selections.
@@ -390,9 +421,8 @@ impl<'a> Router<'a> {
         } else if !is_connected
             && state.network.get_owner(candidate.key) == candidate.key
             && !is_holder
-            && step.region.relays.len() > candidates::CANDIDATE_COUNT
         {
-            cost += OVERHEAD_ROUNDS * history.get_connections().len() as f64;
+            cost += get_connection_rounds(state, self.key, step.region);
         }
         let (relays, waiters) = (&step.region.relays, &step.region.waiters);
         let copy_share = f64::from(relays.counts.select_smallest(cells).1 + 1)
