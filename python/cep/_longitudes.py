@@ -13,19 +13,22 @@ from cep.errors import InvalidRequestError
 # The units of the CF conventions, such as `degrees_east` and `degreeE`.
 _EAST_UNITS = re.compile(r"deg(rees?)?[_ ]?e(ast)?")
 _NORTH_UNITS = re.compile(r"deg(rees?)?[_ ]?n(orth)?")
-_LONGITUDE_WORDS = {"lon", "lons", "long", "longitude", "longitudes"}
+_LONGITUDE_WORDS = {"lon", "lons", "longitude", "longitudes"}
+# A full circle, and the columns that a global grid may repeat.
+_MAX_SPAN_DEGREES = 400
 
 
 def find_period(coordinate: xr.DataArray) -> float | None:
     """Returns a full circle in the units of `coordinate`, or None unless it is a longitude."""
-    units = _get_attribute(coordinate, "units")
+    units, name = _get_attribute(coordinate, "units"), str(coordinate.name).lower()
     if not _may_be_angle(coordinate):
         return None
     is_longitude = (
         _EAST_UNITS.fullmatch(units)
         or _get_attribute(coordinate, "standard_name") in ("longitude", "grid_longitude")
         or _get_attribute(coordinate, "long_name") == "longitude"
-        or _LONGITUDE_WORDS.intersection(re.split(r"[^a-z]", str(coordinate.name).lower()))
+        or _LONGITUDE_WORDS.intersection(re.split(r"[^a-z]", name))
+        or name == "long"
     )
     if not is_longitude or _NORTH_UNITS.fullmatch(units):
         return None
@@ -89,7 +92,7 @@ def match_longitudes(
     west, east = west - tolerance, east + tolerance
     # A range that contains the whole grid keeps it as it is, also with a column at each bound.
     contains_grid = np.all((west <= values) & (values <= east))
-    shifts = np.zeros(values.shape) if contains_grid else (values - west) // period * period
+    shifts = np.zeros(values.shape) if contains_grid else np.floor((values - west) / period) * period
     return values - shifts <= east, shifts
 
 
@@ -116,9 +119,13 @@ def _get_attribute(coordinate: xr.DataArray, name: str) -> str:
 
 def _may_be_angle(coordinate: xr.DataArray) -> bool:
     units = _get_attribute(coordinate, "units")
-    return coordinate.dtype.kind in "iuf" and (
-        not units or bool(re.match(r"(arc_?)?deg|rad|°", units))
-    )
+    if coordinate.dtype.kind not in "iuf":
+        return False
+    if units:
+        return bool(re.match(r"(arc_?)?deg|rad|°", units))
+    # An axis with a wider span holds something else, such as the numbers of its columns.
+    is_axis = coordinate.ndim == 1 and coordinate.size > 0
+    return not (is_axis and float(coordinate.max()) - float(coordinate.min()) > _MAX_SPAN_DEGREES)
 
 
 def _may_be_longitude(coordinate: xr.DataArray) -> bool:

@@ -43,8 +43,9 @@ def test_longitude_ranges(longitudes: list[float], label: slice, expected: list[
     np.testing.assert_array_equal(selected, np.array(expected, "f4"))
 
 
-def test_longitudes_in_other_units_do_not_wrap() -> None:
-    dataset = xr.Dataset(coords={"lon": ("lon", [0, 400, 800, 1200], {"units": "km"})})
+@pytest.mark.parametrize("attributes", [{"units": "km"}, {}])
+def test_longitudes_in_other_units_do_not_wrap(attributes: dict[str, str]) -> None:
+    dataset = xr.Dataset(coords={"lon": ("lon", [0, 400, 800, 1200], attributes)})
     assert list(find_indexes(dataset, {"lon": slice(300, 900)}, {})["lon"]) == [1, 2]
 
 

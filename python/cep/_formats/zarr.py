@@ -29,7 +29,7 @@ from zarr.storage import MemoryStore, StorePath
 from cep._formats import EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._indexes import compress_indexes, convert_to_indexer, split_by_chunk
 from cep._storage import Read, Storage, execute_reads
-from cep.errors import InvalidRequestError
+from cep.errors import CepError, InvalidRequestError
 
 # A shard's index has an offset and a length for each inner chunk, and by default a checksum.
 _INDEX_ENTRY_BYTES = 16
@@ -176,9 +176,9 @@ def open_zarr(storage: Storage, url: str, group_path: str) -> Iterator[EncodedDa
     store = _StorageStore(storage, url)
     try:
         group = zarr.open_group(store, mode="r")
+    except CepError:
+        raise
     except (FileNotFoundError, ValueError) as error:
-        if not type(error).__module__.startswith("zarr"):
-            raise
         raise InvalidRequestError(
             f"{url} is a directory, but not a Zarr group ({error}); "
             f"for several NetCDF files, pass a pattern such as {url}/*.nc"
