@@ -92,7 +92,9 @@ def match_longitudes(
     west, east = west - tolerance, east + tolerance
     # A range that contains the whole grid keeps it as it is, also with a column at each bound.
     contains_grid = np.all((west <= values) & (values <= east))
-    shifts = np.zeros(values.shape) if contains_grid else np.floor((values - west) / period) * period
+    shifts = (
+        np.zeros(values.shape) if contains_grid else np.floor((values - west) / period) * period
+    )
     return values - shifts <= east, shifts
 
 
