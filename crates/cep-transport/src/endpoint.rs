@@ -132,6 +132,8 @@ pub struct Endpoint {
     /// Separate, so that a server's backlog does not delay its connections to the schedulers.
     outbound_handshakes: Arc<HandshakeLimit>,
     inbound_handshakes: Arc<HandshakeLimit>,
+    /// Connections of [`Service::Data`] that the next request may use.
+    pub idle_sources: crate::IdleConnections,
     revocations: SharedRevocations,
 }
 
@@ -146,6 +148,7 @@ impl Endpoint {
             server_config: Arc::new(server_config),
             outbound_handshakes: Arc::new(HandshakeLimit::new()),
             inbound_handshakes: Arc::new(HandshakeLimit::new()),
+            idle_sources: Default::default(),
             revocations,
         })
     }

@@ -14,6 +14,7 @@ mod frame;
 mod handshake_limit;
 mod heartbeat;
 mod identity;
+mod idle;
 mod listener;
 mod local_address;
 mod path;
@@ -31,6 +32,7 @@ pub use error::Error;
 pub use frame::{FrameReader, FrameWriter};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
 pub use identity::{Identity, Role, validate_name};
+pub use idle::IdleConnections;
 pub use listener::{bind_listener, get_descriptor_limit};
 pub use local_address::{
     AddressError, find_reachable_ip, is_loopback_text, resolve_local_address,

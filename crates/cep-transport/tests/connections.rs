@@ -192,3 +192,32 @@ fn malformed_or_repeated_scheduler_addresses_are_rejected() {
         Err(ConfigError::DuplicateScheduler(_))
     ));
 }
+
+#[tokio::test]
+async fn an_idle_connection_is_reused_only_for_its_address_and_while_it_is_open() {
+    let endpoint = create_endpoint(&create_authority(), Role::Node);
+    let (outbound, inbound) = connect_pair(&endpoint, &endpoint, Service::Data).await;
+    let (outbound, mut inbound) = (outbound.unwrap(), inbound.unwrap());
+    let (idle, address) = (&endpoint.idle_sources, outbound.peer_address);
+    idle.insert(address, outbound);
+    assert!(idle.take(inbound.peer_address).is_none());
+    let mut outbound = idle.take(address).unwrap();
+    assert!(idle.take(address).is_none());
+    outbound.writer.send(&7_u8).await.unwrap();
+    assert_eq!(inbound.reader.read::<u8>().await.unwrap(), 7);
+    drop(inbound);
+    assert!(outbound.reader.read::<u8>().await.is_err());
+    idle.insert(address, outbound);
+    assert!(idle.take(address).is_none());
+}
+
+#[tokio::test]
+async fn an_idle_connection_closes_after_its_timeout() {
+    let endpoint = create_endpoint(&create_authority(), Role::Node);
+    let (outbound, inbound) = connect_pair(&endpoint, &endpoint, Service::Data).await;
+    let outbound = outbound.unwrap();
+    endpoint
+        .idle_sources
+        .insert(outbound.peer_address, outbound);
+    assert!(inbound.unwrap().reader.read::<u8>().await.is_err());
+}

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cep_core::worker::{PathError, PlannedPull};
+use cep_core::worker::{Completion, PathError, PlannedPull};
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
 use cep_transport::{Connection, FrameReader, FrameWriter};
 use rustc_hash::FxHashMap;
@@ -57,23 +57,59 @@ pub(super) struct SentPull {
     pub is_stored: bool,
 }
 
+const TAKEN_ONCE: &str = "the connection is taken only after the exchange";
+
+/// The use of a connection by one receiver. If that completes, the connection goes to the next one.
+struct Exchange<'a> {
+    receiver: &'a Arc<Receiver>,
+    address: SocketAddr,
+    /// `None` after a failure.
+    connection: Option<Connection>,
+    sent_pulls: FxHashMap<u64, SentPull>,
+    /// Whether every request was a pull, so that `sent_pulls` has all that are unanswered.
+    is_reusable: bool,
+}
+
+impl Drop for Exchange<'_> {
+    fn drop(&mut self) {
+        if let Some(connection) = self.connection.take()
+            && self.is_reusable
+            && self.sent_pulls.is_empty()
+            && self.receiver.inspect(|worker| worker.get_completion()) == Some(Completion::Complete)
+        {
+            self.receiver
+                .endpoint
+                .idle_sources
+                .insert(self.address, connection);
+        }
+    }
+}
+
 /// Connects, and runs until the connection fails. No slowness of the source ends it.
 pub(super) async fn exchange_messages(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
     requests: mpsc::UnboundedReceiver<SourceRequest>,
 ) -> Result<Infallible, SourceError> {
-    let mut connection = connect_source(&receiver.endpoint, address).await?;
-    receiver.update(|worker, now| worker.handle_activity(now, address));
-    let mut store_tasks = StoreTasks::new();
-    let Err(error) = run_connection(
+    let connection = match receiver.endpoint.idle_sources.take(address) {
+        // It is no evidence that the source still runs.
+        Some(connection) => connection,
+        None => {
+            let connection = connect_source(&receiver.endpoint, address).await?;
+            receiver.update(|worker, now| worker.handle_activity(now, address));
+            connection
+        }
+    };
+    let mut exchange = Exchange {
         receiver,
         address,
-        &mut connection,
-        requests,
-        &mut store_tasks,
-    )
-    .await;
+        connection: Some(connection),
+        sent_pulls: FxHashMap::default(),
+        is_reusable: true,
+    };
+    let mut store_tasks = StoreTasks::new();
+    let Err(error) = run_connection(&mut exchange, requests, &mut store_tasks).await;
+    let mut connection = exchange.connection.take().expect(TAKEN_ONCE);
     // The failure ends all pulls, and responses that have arrived must not be pulled again.
     while store_tasks.join_next().await.is_some() {}
     if let SourceError::Corrupt(check) = &error {
@@ -83,20 +119,24 @@ pub(super) async fn exchange_messages(
 }
 
 async fn run_connection(
-    receiver: &Arc<Receiver>,
-    address: SocketAddr,
-    Connection { reader, writer, .. }: &mut Connection,
+    exchange: &mut Exchange<'_>,
     mut requests: mpsc::UnboundedReceiver<SourceRequest>,
     store_tasks: &mut StoreTasks,
 ) -> Result<Infallible, SourceError> {
-    let mut sent_pulls: FxHashMap<u64, SentPull> = FxHashMap::default();
+    let (receiver, address, sent_pulls) = (
+        exchange.receiver,
+        exchange.address,
+        &mut exchange.sent_pulls,
+    );
+    let Connection { reader, writer, .. } = exchange.connection.as_mut().expect(TAKEN_ONCE);
     let (mut reported_at, mut needs_flush) = (Instant::now(), false);
     loop {
         tokio::select! {
             biased;
             request = requests.recv() => {
                 let request = request.ok_or(SourceError::Stopped)?;
-                queue_request(receiver, writer, &mut sent_pulls, request)?;
+                exchange.is_reusable &= matches!(request, SourceRequest::Pull(_));
+                queue_request(receiver, writer, sent_pulls, request)?;
                 needs_flush = true;
             }
             result = writer.flush(), if needs_flush => {
@@ -110,7 +150,7 @@ async fn run_connection(
                     receiver.update(|worker, now| worker.handle_activity(now, address));
                     continue;
                 };
-                if let Some(response) = handle_message(receiver, address, &mut sent_pulls, message, payload)? {
+                if let Some(response) = handle_message(receiver, address, sent_pulls, message, payload)? {
                     response.store(receiver, store_tasks)?;
                     // tokio polls timers and other sockets only after dozens of a task's turns.
                     if reported_at.elapsed() >= MAX_TURN_DURATION {
