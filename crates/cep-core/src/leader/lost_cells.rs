@@ -23,8 +23,11 @@ impl Leader {
         }
     }
 
-    /// Sends the lists that are due. Returns whether more are.
+    /// Sends some of the lists that are due. Returns whether more may be.
     pub(super) fn send_lost_cells(&mut self, now: Duration) -> bool {
+        if self.planner.has_orphans() {
+            return true;
+        }
         for _ in 0..MAX_TIMERS_PER_STEP {
             let Some((time, session_id)) = self.timers.pop_front_if(|(time, _)| *time <= now)
             else {
@@ -35,6 +38,7 @@ impl Leader {
             let Some(session) = session.filter(|session| session.timer == time) else {
                 continue;
             };
+            let mut needs_search = false;
             if matches!(
                 session.kind,
                 SessionKind::Receiver {
@@ -46,13 +50,18 @@ impl Leader {
                 let had_lost_cells =
                     std::mem::replace(&mut session.has_lost_cells, !cells.is_empty());
                 // In one list, cells may be lost only because their holders have yet to attach.
-                if had_lost_cells && session.has_lost_cells {
+                needs_search = had_lost_cells && session.has_lost_cells;
+                if needs_search {
                     self.planner.assign_lost_cells(now, session.peer);
                 }
                 let notice = Notice::Worker(WorkerCommand::LostCells(cells));
                 self.outputs.push_back(Output::Notice(session_id, notice));
             }
             self.schedule_lost_cells(now, session_id);
+            // One search can take milliseconds.
+            if needs_search {
+                break;
+            }
         }
         true
     }

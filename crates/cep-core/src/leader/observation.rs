@@ -78,12 +78,12 @@ impl Leader {
         let mut total = TotalProgress::default();
         for &(request, requested_bytes) in requests {
             let session = self.get_session(Subject::Request(request));
-            if let Some(progress) =
-                session.and_then(|session| self.planner.get_request_status(session.peer))
+            if let Some((held_bytes, bytes_per_s)) =
+                session.and_then(|session| self.planner.get_download(session.peer))
             {
                 total.requested_bytes += requested_bytes;
-                total.held_bytes += progress.held_bytes.min(requested_bytes);
-                total.download_bytes_per_s += progress.download_bytes_per_s;
+                total.held_bytes += held_bytes.min(requested_bytes);
+                total.download_bytes_per_s += bytes_per_s;
             }
         }
         total
@@ -102,6 +102,11 @@ impl Leader {
             .chain(workers)
             .map(|session| (session.subject, session.location.clone()))
             .collect()
+    }
+
+    /// Returns whether a snapshot that has been read is waiting to be indexed.
+    pub fn is_indexing(&self) -> bool {
+        self.planner.is_indexing()
     }
 
     /// Returns whether `node` has a session.

@@ -42,21 +42,26 @@ impl Planner {
         }))
     }
 
+    /// Returns the bytes that a receiver holds, and those that it receives per second.
+    pub fn get_download(&self, peer: PeerId) -> Option<(u64, u64)> {
+        let (state, key) = (&self.state, self.find_receiver(peer)?);
+        let meter = state.network.get_download_meter(key);
+        let bytes_per_s = meter.get_throughput(state.now, state.pace.round_s) as u64;
+        Some((self.held_bytes.get(key).copied().unwrap_or(0), bytes_per_s))
+    }
+
     /// Returns the progress of a receiver, and what limits it.
     pub fn get_request_status(&self, peer: PeerId) -> Option<RequestProgress> {
         let (state, key) = (&self.state, self.find_receiver(peer)?);
         let account = &state.assignments[key];
+        let (held_bytes, download_bytes_per_s) = self.get_download(peer)?;
         Some(RequestProgress {
-            held_bytes: self.held_bytes.get(key).copied().unwrap_or(0),
+            held_bytes,
             assigned_bytes: account.assigned_bytes,
             source_count: count_distinct(
                 account.assignments.iter().map(|active| active.get_source()),
             ),
-            download_bytes_per_s: state
-                .network
-                .get_download_meter(key)
-                .get_throughput(state.now, state.pace.round_s)
-                as u64,
+            download_bytes_per_s,
             bottleneck: self.find_bottleneck(key),
         })
     }
