@@ -28,6 +28,9 @@ pub struct Arguments {
     /// End the run at this virtual time, to examine its start.
     #[arg(long, value_parser = cep_layout::parse_duration)]
     time_limit: Option<Duration>,
+    /// The interval of the timeline. The default is a tenth of the floor.
+    #[arg(long, value_parser = cep_layout::parse_duration)]
+    timeline_interval: Option<Duration>,
     /// Delay the leader's commands by its CPU time, which makes the run nondeterministic.
     #[arg(long)]
     charge_cpu_time: bool,
@@ -68,6 +71,7 @@ pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
         window_share: arguments.window_share,
         has_locations: arguments.locations,
         time_limit: arguments.time_limit.unwrap_or(Duration::MAX),
+        timeline_interval: arguments.timeline_interval,
         scheduler: arguments.planner.build_options(arguments.charge_cpu_time)?,
     };
     for path in &arguments.workloads {

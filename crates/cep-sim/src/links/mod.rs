@@ -66,6 +66,8 @@ pub struct Options {
     pub has_locations: bool,
     /// Ends the run at this virtual time, even if workers are incomplete.
     pub time_limit: Duration,
+    /// The interval of [`Summary::timeline`]. The default is a tenth of the floor.
+    pub timeline_interval: Option<Duration>,
     pub scheduler: SchedulerOptions,
 }
 
@@ -77,6 +79,7 @@ impl Default for Options {
             window_share: None,
             has_locations: true,
             time_limit: Duration::MAX,
+            timeline_interval: None,
             scheduler: SchedulerOptions::default(),
         }
     }

@@ -19,6 +19,7 @@ use super::Dataset;
 pub const ELECTION_TIME: Duration = Duration::from_secs(1);
 /// The virtual time of a step, so that the clock advances even if no CPU time is charged.
 const MIN_STEP_TIME: Duration = Duration::from_micros(10);
+const SNAPSHOT_CALL: &str = "handle_report (snapshot)";
 /// The name in every credential.
 const OWNER: &str = "model";
 
@@ -150,6 +151,13 @@ impl Scheduler {
         self.has_work || self.budget.is_some() || !self.inbox.is_empty()
     }
 
+    /// Returns the number of snapshots that all leaders have read, or `None` while one is unindexed.
+    pub fn count_indexed_snapshots(&self) -> Option<u64> {
+        let is_indexing = self.leader.as_ref().is_some_and(Leader::is_indexing);
+        let calls = self.usage.planner_calls.get(SNAPSHOT_CALL);
+        (!is_indexing).then(|| calls.map_or(0, |calls| calls.count))
+    }
+
     /// Returns when to call [`Self::run_step`], or `None` during an election.
     pub fn poll_timeout(&self) -> Option<Duration> {
         let timeout = self.leader.as_ref()?.poll_timeout();
@@ -206,7 +214,7 @@ impl Scheduler {
             Input::Report(report) => {
                 self.usage.report_count += u64::from(matches!(report, Report::Worker(_)));
                 let name = match report {
-                    Report::Worker(WorkerReport::Snapshot(_)) => "handle_report (snapshot)",
+                    Report::Worker(WorkerReport::Snapshot(_)) => SNAPSHOT_CALL,
                     _ => "handle_report",
                 };
                 self.measure_call(name, |_, now| leader.handle_report(now, session, report));

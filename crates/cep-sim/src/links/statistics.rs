@@ -40,7 +40,7 @@ pub struct Summary {
     pub slowest_workers: Vec<(String, f64, f64, f64)>,
     /// The time that each holder's uplink has spent sending.
     pub holder_upload_s: Vec<f64>,
-    /// For each tenth of the floor, the percentages of the capacity that was used: of the holders'
+    /// For each timeline interval, the percentages of the capacity that was used: of the holders'
     /// uplinks, the workers' uplinks, the workers' downlinks, and the racks' downlinks.
     pub timeline: Vec<[u32; 4]>,
     pub completion_s: BTreeMap<String, f64>,
@@ -71,7 +71,11 @@ impl Simulation<'_> {
     }
 
     fn get_interval_s(&self) -> f64 {
-        (self.workload.get_floor_s() / INTERVALS_PER_FLOOR).max(0.01)
+        let default_s = self.workload.get_floor_s() / INTERVALS_PER_FLOOR;
+        let interval = self.options.timeline_interval;
+        interval
+            .map_or(default_s, |interval| interval.as_secs_f64())
+            .max(0.01)
     }
 
     pub(super) fn record_sample(&mut self) {

@@ -26,8 +26,10 @@ pub struct Measurements {
     /// The longest time from a source's death until an orphaned assignment has a new source for
     /// some of its cells. Assignments without a live holder are left out.
     reassign_ms: f64,
-    /// The time from an election until the leader has read every snapshot and has no work left.
+    /// The time from an election until the leader has read and indexed every snapshot.
     rebuild_ms: Option<f64>,
+    /// The time from an election until every session has attached and the leader has no work left.
+    idle_ms: Option<f64>,
     #[serde(flatten)]
     usage: SchedulerUsage,
 }
@@ -75,6 +77,8 @@ struct Load<'a> {
     scheduler_timer: Option<Duration>,
     /// The time of the last election, and the sessions that have not attached since.
     rebuild: Option<(Duration, usize)>,
+    /// The time of the last election, and the count of snapshots that includes every worker's since.
+    indexing: Option<(Duration, u64)>,
     measurements: Measurements,
 }
 
@@ -100,6 +104,7 @@ pub fn measure_leader(
         scheduler: Scheduler::new(dataset, options),
         scheduler_timer: None,
         rebuild: None,
+        indexing: None,
         measurements: Measurements::default(),
     };
     load.scheduler.elect_leader(Duration::ZERO);
@@ -168,6 +173,10 @@ impl Load<'_> {
             }
             Event::Fault(index) => self.start_fault(index),
             Event::Election => {
+                let workers = self.hosts[self.workload.holders.len()..].iter();
+                let worker_count = workers.filter(|host| host.session.is_some()).count() as u64;
+                let earlier_count = self.scheduler.count_indexed_snapshots();
+                self.indexing = earlier_count.map(|count| (now, count + worker_count));
                 self.scheduler.elect_leader(now);
                 self.rebuild = Some((now, self.sessions.len()));
                 (0..self.hosts.len()).for_each(|host| self.register_host(host));
@@ -217,6 +226,13 @@ impl Load<'_> {
         }
         let is_rebuilt = |(_, count): &mut (_, usize)| *count == 0 && !self.scheduler.is_busy();
         if let Some((start, _)) = self.rebuild.take_if(is_rebuilt) {
+            self.measurements.idle_ms = Some((now - start).as_secs_f64() * 1e3);
+        }
+        let indexed_count = self.scheduler.count_indexed_snapshots();
+        if let Some((start, _)) = self
+            .indexing
+            .take_if(|(_, count)| indexed_count >= Some(*count))
+        {
             self.measurements.rebuild_ms = Some((now - start).as_secs_f64() * 1e3);
         }
     }

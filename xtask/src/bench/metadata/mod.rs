@@ -36,12 +36,13 @@ const HEADLINE_CASES: [Case; 2] = [
     (Variant::Mixed, 1.0, Scope::Faults),
     (Variant::Files, 1.0, Scope::SealOnly),
 ];
-const FURTHER_CASES: [Case; 10] = [
+const FURTHER_CASES: [Case; 11] = [
     (Variant::Files, 1.0, Scope::Faults),
     (Variant::Basins, 1.0, Scope::Faults),
     (Variant::Irregular, 1.0, Scope::Faults),
     (Variant::Mixed, 0.1, Scope::Faults),
     (Variant::Mixed, 4.0, Scope::Faults),
+    (Variant::Mixed, 10.0, Scope::Faults),
     (Variant::Mixed, 0.1, Scope::Naive),
     (Variant::Mixed, 1.0, Scope::Naive),
     (Variant::Mixed, 4.0, Scope::Naive),
