@@ -300,7 +300,11 @@ impl Worker {
         if self.coverage.is_complete() {
             Some(Completion::Complete)
         } else {
-            (self.report.ends_request && self.report.state == ReportState::Confirmed)
+            let is_blocked = || match &self.stream {
+                Some(stream) => self.is_waiting_for_report(stream),
+                None => self.report.is_exhaustive,
+            };
+            (self.report.state == ReportState::Confirmed && is_blocked())
                 .then_some(Completion::Unavailable)
         }
     }

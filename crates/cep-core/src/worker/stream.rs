@@ -156,14 +156,13 @@ impl Worker {
         self.stream.is_some() && !self.get_readable_offsets().is_empty()
     }
 
-    /// Returns whether the consumer is waiting for a byte among the positions `reported`. It first
-    /// waits for relays, which the leader assigns only once the window has reached their cells.
-    pub(super) fn is_waiting_for(&self, now: Duration, reported: &RangeSet) -> bool {
-        let has_waited = |stream: &Stream| now >= stream.consumed_at + PROBE_TIMEOUT;
-        self.stream.as_ref().is_some_and(has_waited)
+    /// Returns whether the consumer is waiting for a reported byte. It first waits for relays, which
+    /// the leader assigns only once the window has reached their cells.
+    pub(super) fn is_waiting_for_report(&self, stream: &Stream) -> bool {
+        self.checked_at >= stream.consumed_at + PROBE_TIMEOUT
             && !self.has_readable_bytes()
             && find_first_missing(&self.coverage)
-                .is_some_and(|byte| reported.contains(byte.position))
+                .is_some_and(|byte| self.report.contains(byte.position))
     }
 
     pub(super) fn has_window_moved(&self) -> bool {

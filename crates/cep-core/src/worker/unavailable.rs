@@ -21,8 +21,15 @@ pub struct UnavailableExtent {
 pub(super) struct Report {
     groups: Vec<(UnavailableReason, RangeSet)>,
     pub state: ReportState,
-    /// Whether it has every missing selected byte, or the one that a stream is waiting for.
-    pub ends_request: bool,
+    /// Whether it has every missing selected byte.
+    pub is_exhaustive: bool,
+}
+
+impl Report {
+    pub fn contains(&self, position: u64) -> bool {
+        let mut sets = self.groups.iter().map(|(_, positions)| positions);
+        sets.any(|positions| positions.contains(position))
+    }
 }
 
 impl Worker {
@@ -70,17 +77,12 @@ impl Worker {
         }
         self.report = Report::default();
         if !groups.is_empty() {
-            let reported = groups.iter().flat_map(|(_, positions)| positions).collect();
-            let ends_request = if self.stream.is_some() {
-                self.is_waiting_for(now, &reported)
-            } else {
-                let rest = self.coverage.get_missing().subtract(&reported);
-                !self.coverage.is_verifying() && !self.has_selected_leaf(&rest)
-            };
+            let sets = groups.iter().map(|(_, positions)| positions);
+            let rest = sets.fold(self.coverage.get_missing(), |rest, set| rest.subtract(set));
             self.report = Report {
                 groups,
                 state: self.availability.get_report_state(now, &self.coverage),
-                ends_request,
+                is_exhaustive: !self.coverage.is_verifying() && !self.has_selected_leaf(&rest),
             };
         }
     }
