@@ -97,13 +97,18 @@ VARIANTS: dict[str, list[Variant]] = {
     "worker-kills": [kill_tenth("worker")],
     "all-kills": [kill_host("leader"), kill_tenth("holder"), kill_tenth("worker")],
 }
-KINDS = [*generate.KINDS, "family", *VARIANTS]
+KINDS = [*generate.KINDS, "family", "spread-hotspot", *VARIANTS]
 
 
 def build_workload(kind: str, scale_name: str, seed: int) -> Workload:
     """Return the workload of any kind in KINDS, including those of `generate.py`."""
     if kind == "family":
         return family.build_workload(scale_name, seed)
+    if kind == "spread-hotspot":
+        base, rng = generate.build_workload("hotspot", scale_name, seed), random.Random(seed)
+        limit_s = generate.SCALES[scale_name].nominal_s
+        workers = [replace(w, start_s=round(rng.uniform(0, limit_s), 3)) for w in base.workers]
+        return replace(base, name=f"{kind}-{scale_name}", workers=workers)
     if kind not in VARIANTS:
         return generate.build_workload(kind, scale_name, seed)
     workload, rng = generate.build_workload("mixed", scale_name, seed), random.Random(f"{seed}")
