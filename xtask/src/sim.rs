@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Replace the random faults by a scenario with many workers and too little of one resource.
     #[arg(long, value_name = "SCENARIO", value_parser = create_overload_parser())]
     overload: Option<Overload>,
+    /// Make most workers ordered streams, with consumers that are slow or block.
+    #[arg(long)]
+    streams: bool,
 }
 
 fn create_overload_parser() -> impl TypedValueParser<Value = Overload> {
@@ -45,6 +48,7 @@ pub fn run_seeds(arguments: &Arguments) -> bool {
                 seed,
                 bug: None,
                 overload: arguments.overload,
+                has_streams: arguments.streams,
                 is_traced,
             })
         })

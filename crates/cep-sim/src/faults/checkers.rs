@@ -79,7 +79,11 @@ impl World {
         } else {
             self.list_unavailable(process)
         };
-        let missing = self.list_missing(process);
+        // A stream that is answered must have delivered every byte before a reported one.
+        let awaited = self
+            .find_awaited_leaf(process)
+            .filter(|_| outcome != Outcome::Complete);
+        let missing = awaited.unwrap_or_else(|| self.list_missing(process));
         self.expect_empty(
             Promise::Integrity,
             process,
@@ -210,7 +214,8 @@ impl World {
             .keys()
             .filter(|&&relay| self.is_working_relay(relay));
         let relayed: Leaves = relays
-            .flat_map(|&relay| self.get_store(relay).held.intersect(&unreported))
+            .map(|&relay| self.get_store(relay))
+            .flat_map(|store| store.held.subtract(&store.discarded).intersect(&unreported))
             .collect();
         self.record_supply(process, &relayed);
         let Some(run) = &mut self.get_receiver(process).run else {
@@ -272,7 +277,12 @@ impl World {
         } else {
             STALL_LIMIT
         };
-        let since = self.last_progress.max(self.faults_end_at);
+        let jobs = self
+            .hosts
+            .iter()
+            .filter_map(|host| host.job.as_ref()?.stream.as_ref());
+        let blockage_ends = jobs.map(|stream| stream.blockage.end);
+        let since = blockage_ends.fold(self.last_progress.max(self.faults_end_at), Duration::max);
         if self.network.now > since + limit {
             let detail = format!(
                 "the requests of hosts {waiting:?} have made no progress since {since:.3?}"
@@ -306,7 +316,13 @@ impl World {
     }
 
     /// Reports a violation unless `leaves` is empty. `claim` says what `process` does with them.
-    fn expect_empty(&mut self, promise: Promise, process: ProcessId, claim: &str, leaves: &Leaves) {
+    pub fn expect_empty(
+        &mut self,
+        promise: Promise,
+        process: ProcessId,
+        claim: &str,
+        leaves: &Leaves,
+    ) {
         if let Some(run) = leaves.ranges().first() {
             let (segment, first_leaf, host) = (
                 get_key_segment(run.start),

@@ -13,6 +13,7 @@ use super::dataset::{Leaves, Query};
 use super::network::{HostId, ProcessId};
 use super::resources::Disk;
 use super::server::QueuedPull;
+use super::stream::StreamJob;
 
 /// The leaves that a holder, worker or stage has stored.
 #[derive(Clone, Default)]
@@ -24,11 +25,14 @@ pub struct Store {
     pub retired: Leaves,
     /// The leaves in a worker's synced journal.
     pub durable: Leaves,
+    /// The leaves that a stream no longer stores. They stay in `held`.
+    pub discarded: Leaves,
 }
 
 /// The history of a worker's request.
 pub struct Job {
     pub query: Query,
+    pub stream: Option<StreamJob>,
     pub accepts_connections: bool,
     /// How long the worker relays after its output is complete.
     pub linger: Duration,

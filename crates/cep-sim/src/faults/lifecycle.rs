@@ -12,6 +12,7 @@ use super::host::{Job, get_address};
 use super::network::{Event, NEVER, ProcessId};
 use super::receiver::count_selected_bytes;
 use super::scheduler::VERSION;
+use super::stream::Consumer;
 use super::world::World;
 use super::{Counter, InjectedBug};
 
@@ -29,6 +30,8 @@ pub struct Run {
     unverified: Leaves,
     next_verification_at: Duration,
     next_sync_at: Duration,
+    /// Set for an ordered stream.
+    pub consumer: Option<Consumer>,
     pub outcome: Option<Outcome>,
     /// The end of lingering, once the outcome is confirmed.
     exit_at: Duration,
@@ -49,7 +52,7 @@ impl World {
     pub fn start_worker(&mut self, process: ProcessId) {
         let (now, host) = (self.network.now, self.network.get_host(process));
         let job = self.get_job(process);
-        let query = job.query.clone();
+        let (query, stream) = (job.query.clone(), job.stream.clone());
         let registration = WorkerRegistration {
             request: RequestId(host as u64),
             version: VERSION,
@@ -59,7 +62,7 @@ impl World {
         self.start_receiver(process, query, Registration::Worker(registration));
         self.hosts[host].store.held = Leaves::new();
         let mut unverified = self.hosts[host].store.durable.clone();
-        if self.has_bug(InjectedBug::IgnoreJournal) {
+        if stream.is_some() || self.has_bug(InjectedBug::IgnoreJournal) {
             unverified = Leaves::new();
         }
         if !unverified.is_empty() {
@@ -77,11 +80,15 @@ impl World {
             unverified,
             next_verification_at: now,
             next_sync_at: now + SYNC_INTERVAL,
+            consumer: None,
             outcome: None,
             exit_at: NEVER,
             supplied_at: RangeMap::new(),
             reported_at: RangeMap::new(),
         });
+        if let Some(stream) = stream {
+            self.start_stream(process, stream);
+        }
         self.last_progress = now;
     }
 

@@ -22,6 +22,7 @@ mod schedule;
 mod scheduler;
 mod server;
 mod session;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod world;
@@ -50,6 +51,8 @@ pub enum Promise {
     NoResend,
     /// After the last fault, requests make progress until they are complete or answered.
     Liveness,
+    /// A stream stores no more than its window.
+    BoundedWindow,
     /// No state machine panics.
     NoPanic,
 }
@@ -69,6 +72,8 @@ pub enum InjectedBug {
     ForgetHolderAddresses,
     /// A restarted worker ignores its journal.
     IgnoreJournal,
+    /// A stream pulls everything at once.
+    IgnoreWindow,
     /// A worker tells a second leader that it needs nothing, and then stays silent. It also sends
     /// no direct pull, which would make up for that.
     SkipSnapshotAfterFailover,
@@ -113,6 +118,8 @@ pub struct Options {
     pub bug: Option<InjectedBug>,
     /// Replaces the random faults.
     pub overload: Option<Overload>,
+    /// Whether most workers are ordered streams, with consumers that are slow or block.
+    pub has_streams: bool,
     /// Whether every event is printed to standard error.
     pub is_traced: bool,
 }
@@ -157,6 +164,10 @@ pub enum Counter {
     DirectPulls,
     StagedPulls,
     CachedPulls,
+    /// Pulls beyond the window of a stream, which test a holder.
+    DiscardedPulls,
+    /// The times that a stream has discarded consumed leaves.
+    WindowSteps,
     Handshakes,
     /// Periodic checks that found a report in an [`Overload`] scenario.
     OverloadReports,

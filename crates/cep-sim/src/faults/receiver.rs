@@ -160,6 +160,7 @@ impl World {
             .worker
             .set_upload_load(upload_load);
         self.advance_store(process);
+        self.advance_consumer(process);
         while let Some(action) = self.get_receiver(process).worker.poll_action(now) {
             self.execute_action(process, action);
         }
@@ -314,6 +315,13 @@ impl World {
             .zip(&delivery.outcomes)
             .flat_map(list_served)
             .collect();
+        if pull.blocks.iter().any(|block| !block.is_stored) {
+            self.increment(Counter::DiscardedPulls);
+            return self
+                .get_receiver(process)
+                .worker
+                .handle_delivery(now, &delivery);
+        }
         self.record_delivery(process, &served);
         let receiver = self.get_receiver(process);
         delivery.selected_bytes = count_selected_bytes(&receiver.layout, &served);

@@ -190,10 +190,11 @@ impl World {
             }
             let requested = join_leaves(block.segment, &block.leaves);
             let stored = requested.intersect(&store.held);
-            let served = stored.subtract(&store.retired);
+            let served = stored.subtract(&store.retired).subtract(&store.discarded);
             all_served = all_served.union(&served);
             let reason = match self.get_relay_state(queued, std::slice::from_ref(block)) {
                 _ if served == requested => return BlockOutcome::Complete,
+                _ if !stored.intersect(&store.discarded).is_empty() => Absence::Unready,
                 RelayState::Ready if served != stored => Absence::Damaged,
                 RelayState::Ready => Absence::NotHeld,
                 _ => Absence::Unready,

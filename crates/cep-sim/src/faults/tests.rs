@@ -53,6 +53,34 @@ fn fixed_seeds_keep_every_promise_and_reach_every_mechanism() {
     }
 }
 
+fn run_streams(seed: u64, bug: Option<InjectedBug>) -> Result<Counts, Violation> {
+    run_simulation(Options {
+        seed,
+        bug,
+        has_streams: true,
+        ..Options::default()
+    })
+}
+
+#[test]
+fn streams_keep_every_promise() {
+    let run = |seed| run_streams(seed, None).unwrap_or_else(|violation| panic!("{violation}"));
+    let reached: Counts = SEEDS.flat_map(run).collect();
+    for counter in [Counter::DiscardedPulls, Counter::WindowSteps] {
+        assert!(
+            reached.contains_key(&counter),
+            "no seed reaches {counter:?}"
+        );
+    }
+}
+
+#[test]
+fn window_checker_detects_a_stream_that_stores_everything() {
+    let mut violations =
+        SEEDS.filter_map(|seed| run_streams(seed, Some(InjectedBug::IgnoreWindow)).err());
+    assert!(violations.any(|violation| violation.promise == Promise::BoundedWindow));
+}
+
 #[test]
 fn every_request_completes_under_overload() {
     for (name, overload) in Overload::ALL {

@@ -16,6 +16,7 @@ use super::receiver::Receiver;
 use super::schedule::{generate_fault, sample_log_uniform};
 use super::scheduler::Cluster;
 use super::session::SessionClient;
+use super::stream::StreamJob;
 use super::{Counter, Counts, InjectedBug, Options, Promise, Violation};
 
 /// The holders have registered by this time. Workers and faults start afterwards.
@@ -111,12 +112,13 @@ impl World {
         for _ in 0..self.rng.random_range(worker_counts) {
             let rng = &mut self.rng;
             let is_shared = rng.random_bool(if is_hotspot { 0.9 } else { 0.4 });
-            let job = Job {
+            let mut job = Job {
                 query: if is_shared {
                     shared_query.clone()
                 } else {
                     self.dataset.generate_query(rng)
                 },
+                stream: None,
                 accepts_connections: rng.random_bool(0.9),
                 linger: Duration::from_secs(if rng.random() {
                     0
@@ -130,6 +132,9 @@ impl World {
             let upload_bytes_per_s =
                 sample_log_uniform(rng, if is_hotspot { 1e4..4e4 } else { 2e4..1e6 });
             let start_time = SETUP_TIME + arrival_window.mul_f64(rng.random());
+            if self.options.has_streams && rng.random_bool(0.7) {
+                job.stream = Some(StreamJob::generate(rng, start_time));
+            }
             self.add_host(upload_bytes_per_s, start_time).job = Some(job);
         }
     }
