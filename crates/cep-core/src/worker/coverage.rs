@@ -171,7 +171,7 @@ impl Coverage {
         }
     }
 
-    fn resolve(&mut self, positions: Range<u64>) {
+    pub fn resolve(&mut self, positions: Range<u64>) {
         self.missing.remove(positions.clone());
         self.unverified.remove(positions.clone());
         self.resolved.insert(positions);

@@ -202,6 +202,7 @@ impl Worker {
     pub fn handle_lost(&mut self, segment: SegmentId, leaves: &RangeSet) {
         if !leaves.is_empty() {
             self.coverage.add_missing(segment, leaves);
+            self.resolve_consumed();
             self.reporter.request_snapshot();
         }
     }

@@ -145,6 +145,20 @@ impl Worker {
         }
     }
 
+    /// Ends the need for missing leaves that the consumer has already taken.
+    pub(super) fn resolve_consumed(&mut self) {
+        if let Some(stream) = &self.stream {
+            let needed = self
+                .coverage
+                .positions
+                .select_from_packed_offset(stream.cursor);
+            let consumed = self.coverage.get_missing().subtract(&needed);
+            consumed
+                .iter()
+                .for_each(|range| self.coverage.resolve(range));
+        }
+    }
+
     /// Returns the packed offset before which the store must discard its bytes.
     pub fn get_retained_offset(&self) -> u64 {
         let first = self.stream.as_ref().and_then(|stream| stream.steps.front());

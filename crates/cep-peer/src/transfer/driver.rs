@@ -380,6 +380,10 @@ impl Driver {
 
     /// Publishes the output. Returns false if some leaves must be pulled again first.
     async fn finish_output(&mut self) -> Result<bool, Error> {
+        if self.is_stream() {
+            self.summary.unavailable = UnavailableRanges::default();
+            return Ok(true);
+        }
         self.join_disk_tasks().await?;
         let store = self.store.clone();
         let has_index = matches!(
@@ -396,9 +400,7 @@ impl Driver {
         };
         match run_blocking(finish).await {
             Ok(()) => {
-                if !self.is_stream() {
-                    self.summary.durable_bytes = self.summary.requested_bytes;
-                }
+                self.summary.durable_bytes = self.summary.requested_bytes;
                 self.summary.unavailable = UnavailableRanges::default();
                 Ok(true)
             }

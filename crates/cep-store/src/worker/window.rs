@@ -1,7 +1,7 @@
 //! The store of an ordered stream, which has only a window of the requested bytes in memory.
 //!
 //! The worker decides which bytes are in the window. The block index keeps counting discarded
-//! leaves as held, so that the store is complete once every byte has passed through it.
+//! leaves as held; only its entries say what can be read.
 
 use std::collections::BTreeMap;
 use std::io;
