@@ -173,9 +173,11 @@ impl World {
             return;
         };
         let leaves = self.sample_leaves(&self.hosts[host].store.held.clone());
+        let consumed = leaves.intersect(&self.list_consumed(process));
         let store = &mut self.hosts[host].store;
+        store.discarded = store.discarded.union(&consumed);
         (store.held, store.durable) = (
-            store.held.subtract(&leaves),
+            store.held.subtract(&leaves).union(&consumed),
             store.durable.subtract(&leaves),
         );
         store.corrupt = store.corrupt.subtract(&leaves);

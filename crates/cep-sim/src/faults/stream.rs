@@ -102,7 +102,9 @@ impl World {
         if retained_offset > old_offset {
             let retained =
                 find_packed_leaves(&self.dataset, &receiver.layout, retained_offset..u64::MAX);
-            store.discarded = receiver.query.leaves.subtract(&retained);
+            store.discarded = store
+                .discarded
+                .union(&receiver.query.leaves.subtract(&retained));
             self.increment(Counter::WindowSteps);
         }
         self.last_progress = now;
@@ -126,6 +128,17 @@ impl World {
                 &stored,
             );
         }
+    }
+
+    /// Returns the leaves of which the consumer has taken every byte. A download has none.
+    pub fn list_consumed(&self, process: ProcessId) -> Leaves {
+        let receiver = &self.receivers[&process];
+        let consumer = receiver.run.as_ref().and_then(|run| run.consumer.as_ref());
+        let rest = consumer.map_or(0, |consumer| consumer.cursor)..u64::MAX;
+        receiver
+            .query
+            .leaves
+            .subtract(&find_packed_leaves(&self.dataset, &receiver.layout, rest))
     }
 
     /// Returns the leaf of the next byte for the consumer, or none if `process` is no stream.
