@@ -123,8 +123,8 @@ impl Positions {
         next.is_some_and(|leaf| leaf < leaves.end)
     }
 
-    /// Returns the positions from the leaf of the byte at `packed_offset` on, in the order of files
-    /// and offsets.
+    /// Returns the positions of the leaves with a packed byte at or after `packed_offset`. They may
+    /// include unselected leaves.
     pub fn select_from_packed_offset(&self, packed_offset: u64) -> RangeSet {
         let Some((file, offset)) = self.layout.locate_packed_offset(packed_offset) else {
             return RangeSet::new();
@@ -139,14 +139,13 @@ impl Positions {
         let started =
             &records[count_before(offset - offset % MAX_SEGMENT_BYTES)..count_before(offset + 1)];
         let mut positions = RangeSet::new();
-        for record in started
-            .iter()
-            .filter(|record| record.extent.bounds().end > offset)
-        {
-            positions.push(
-                self.locate(record)
-                    .to_positions(&(offset / LEAF_BYTES..u64::MAX)),
-            );
+        for record in started {
+            if let Some(next) = self.layout.get_selected_extent(record.id).find_next(offset) {
+                positions.push(
+                    self.locate(record)
+                        .to_positions(&(next / LEAF_BYTES..u64::MAX)),
+                );
+            }
         }
         let later = records.get(count_before(offset + 1));
         positions
