@@ -322,6 +322,7 @@ impl Dispatcher {
 
     /// Assigns some of the cells of `key` that only relays can serve, whatever else it has queued.
     pub fn assign_lost_cells(&mut self, state: &mut State, key: PeerKey) {
+        let (mut work_count, max_work_count) = (0, search::get_max_work_count(state));
         for _ in 0..4 {
             let (request, storage) = (&state.index[key], &state.get_version(key).storage);
             let mut router = Router::new(state, key);
@@ -330,7 +331,7 @@ impl Dispatcher {
             let route = state
                 .sampler
                 .scan(&request.open_entries)
-                .take_while(|_| !is_full && router.work_count.get() < 1024)
+                .take_while(|_| !is_full && work_count + router.work_count.get() < max_work_count)
                 .find_map(|&index| {
                     let entry = request.get_entry(index);
                     let offered = state
@@ -343,6 +344,7 @@ impl Dispatcher {
                         entry.get_needed() & offered & !storage.get_stored_cells(entry.region);
                     (cells != 0).then(|| router.find_route(index, cells, First::Any))?
                 });
+            work_count += router.work_count.get();
             let Some(draft) = route.map(|route| router.create_draft(&route)) else {
                 break;
             };

@@ -17,6 +17,11 @@ const RESULT_COUNT: usize = 3;
 /// The number of one region's waiters that are compared.
 const WAITER_COUNT: usize = 12;
 
+/// Returns the work after which the search of a receiver ends.
+pub fn get_max_work_count(state: &State) -> usize {
+    state.pace.scale_search(2 * VISIT_COUNT)
+}
+
 /// Returns the best admitted route of some needed cells of `key`.
 pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
     let (router, request) = (Router::new(state, key), &state.index[key]);
@@ -24,7 +29,7 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
         return None;
     }
     let visit_count = state.pace.scale_search(VISIT_COUNT);
-    let max_work_count = state.pace.scale_search(2 * VISIT_COUNT);
+    let max_work_count = get_max_work_count(state);
     let routes = state
         .sampler
         .sample(&request.open_entries, visit_count)
