@@ -149,14 +149,36 @@ impl<'a> Router<'a> {
             self.work_count.set(self.work_count.get() + 1);
             return None;
         }
-        let (cells, subtracted) = self.select_remainder(id, cells);
+        // Cells without a source must not hide the others of their region.
+        let mut rest = cells;
+        let groups = std::iter::from_fn(|| {
+            let group = (rest != 0).then(|| self.select_remainder(id, rest))?;
+            rest &= !group.0;
+            Some(group)
+        });
+        groups
+            .take(MAX_RELAY_COUNT)
+            .find_map(|(cells, subtracted)| {
+                self.find_group_route(entry, region, (cells, &subtracted), first)
+            })
+    }
+
+    /// Returns the best route of `cells`, of which the `subtracted` selections have arrived.
+    fn find_group_route(
+        &self,
+        entry: EntryIndex,
+        region: &Region,
+        (cells, subtracted): (CellMask, &[&Selection]),
+        first: First,
+    ) -> Option<Route> {
+        let id = self.request.get_entry(entry).region;
         let collect = |cells, source| {
             let demand = Demand {
                 state: self.state,
                 key: self.key,
                 region: id,
                 cells,
-                subtracted: &subtracted,
+                subtracted,
                 max_backlog_rounds: self.budget.rounds,
                 connection_rounds: get_connection_rounds(self.state, self.key, region),
                 allows_cut_through: self.allows_cut_through,
@@ -198,7 +220,7 @@ impl<'a> Router<'a> {
             legs: SmallVec::from_elem(choice.leg, 1),
             cost: choice.leg.cost,
             score: choice.score,
-            remainder_share: self.get_remainder_share(id, cells, &subtracted),
+            remainder_share: self.get_remainder_share(id, cells, subtracted),
             // The edges of thousands of slightly different ranges would saturate their holders.
             needs_fallback: !choice.leg.is_holder
                 && (!self.state.index[choice.leg.source].shape.is_dense()
@@ -236,11 +258,8 @@ impl<'a> Router<'a> {
         if cells & history.select_remainders(id) == 0 {
             return (cells, SmallVec::new());
         }
-        let cell = cells::take_cells(
-            cells,
-            self.state.sampler.draw_index(CellMask::BITS as usize) as u32,
-            1,
-        );
+        let index = self.state.sampler.draw_index(cells.count_ones() as usize);
+        let cell = cells::take_cells(cells & !cells::take_cells(cells, 0, index as u32), 0, 1);
         let (mut cells, mut selections) = (cells, SmallVec::new());
         for exclusion in history.iter_exhaustions(id) {
             if exclusion.cells & cell == 0 {

@@ -394,3 +394,15 @@ fn an_idle_planner_has_no_timeout() {
     }
     assert_eq!(cluster.planner.poll_timeout(), None);
 }
+
+#[test]
+fn remainders_without_a_source_do_not_delay_the_other_cells_of_their_region() {
+    const CELL_BYTES: u64 = 16_384;
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    add_worker(&mut cluster, 0..100);
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.damage_bytes(PeerId(0), 100..CELL_BYTES);
+    let worker = add_worker(&mut cluster, 0..8 * CELL_BYTES);
+    assert!(!cluster.run_until_complete(Duration::from_secs(2)));
+    assert_eq!(cluster.receivers[&worker].missing, (100..CELL_BYTES).into());
+}
