@@ -152,6 +152,9 @@ impl Worker {
             running.revoke(&running.positions.subtract(&kept.unwrap_or_default()));
         }
         for pull in planned.into_iter().filter(|pull| pull.is_due) {
+            if pull.is_probe {
+                self.release_for_probe(pull.address, &pull.positions);
+            }
             self.add_assignment(ActiveAssignment::direct(pull));
         }
     }

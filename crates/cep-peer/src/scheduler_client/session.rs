@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::PeerId;
 use cep_messages::admin::{AdminCall, WorkerOrigin};
 use cep_messages::cache::CacheCommand;
@@ -103,6 +104,14 @@ impl Session {
         };
         self.leader = leader;
         event
+    }
+
+    /// Returns whether a replica is answering as the leader, whether or not it has attached this session.
+    pub fn has_leader(&self) -> bool {
+        let view = self.client.view.borrow();
+        view.leader
+            .as_ref()
+            .is_some_and(|leader| leader.link.last_received().elapsed() < LEASE_TIMEOUT)
     }
 
     /// Sends `report` if the events returned so far leave the session attached.

@@ -24,7 +24,8 @@ use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The interval of syncs and progress events. Received bytes are durable within a second.
 const SYNC_INTERVAL: Duration = Duration::from_millis(450);
-/// A request without an acknowledgement after this time should be retried later.
+/// A request with neither an acknowledgement nor a leader after this time should be retried later.
+/// With a leader that is merely slow, the stall timeout applies.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(22);
 /// The registration gets this long even if the startup, which may hash a large existing output,
 /// has used up [`ACKNOWLEDGEMENT_TIMEOUT`].
@@ -260,16 +261,17 @@ impl Driver {
 
     fn handle_tick(&mut self, deadline: Instant) -> Result<(), Error> {
         if !self.is_registered && Instant::now() >= deadline {
-            if !self.was_acknowledged {
+            if self.was_acknowledged {
+                self.attachment
+                    .receiver
+                    .update(|worker, _| worker.handle_earlier_acknowledgement());
+                self.is_registered = true;
+                self.announce_acknowledgement()?;
+            } else if !self.attachment.session.has_leader() {
                 return Err(Error::retry(format_args!(
                     "no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}"
                 )));
             }
-            self.attachment
-                .receiver
-                .update(|worker, _| worker.handle_earlier_acknowledgement());
-            self.is_registered = true;
-            self.announce_acknowledgement()?;
         }
         self.requeue_lost_leaves();
         if !self.is_syncing
@@ -305,6 +307,7 @@ impl Driver {
                 .iter()
                 .map(|&node| holders.get_name(node))
                 .sorted()
+                .dedup()
                 .collect(),
             duration,
         };

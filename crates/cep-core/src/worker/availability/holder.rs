@@ -69,10 +69,16 @@ pub(super) struct Holder {
 }
 
 impl Holder {
-    /// Returns a holder without evidence since `started_at`.
-    pub fn new(started_at: Duration, seed: u64) -> Self {
+    /// Returns a holder without evidence since `started_at`. If its path `is_suspect`, its
+    /// heartbeats count only once it has answered this worker.
+    pub fn new(started_at: Duration, seed: u64, is_suspect: bool) -> Self {
         let fraction = f64::from(FxBuildHasher.hash_one(seed) as u16) / f64::from(u16::MAX);
         Self {
+            path: if is_suspect {
+                PathState::Suspect
+            } else {
+                PathState::Open
+            },
             evidence_at: started_at,
             silent_from: started_at,
             probe_phase: (PROBE_INTERVAL / 2).mul_f64(fraction),
@@ -82,7 +88,7 @@ impl Holder {
 
     pub fn set_address(&mut self, address: SocketAddr) {
         if self.address.replace(address) != Some(address) {
-            (self.path, self.probed_at) = (PathState::Open, None);
+            (self.path, self.probed_at) = (self.path.min(PathState::Suspect), None);
             (self.probe_count, self.error_count) = (0, 0);
         }
     }
@@ -93,11 +99,11 @@ impl Holder {
         now: Duration,
         query_at: Duration,
         ages: HeartbeatAges,
+        path_delay: Duration,
         is_saturated: bool,
     ) {
         let received_at = query_at.saturating_sub(ages.received);
-        let delay = ages.sent.saturating_sub(ages.received);
-        self.silent_from = self.silent_from.max(received_at + delay * 2);
+        self.silent_from = self.silent_from.max(received_at + path_delay * 2);
         if is_saturated {
             self.saturated_at = self.saturated_at.max(Some(received_at));
         }

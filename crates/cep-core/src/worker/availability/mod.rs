@@ -57,6 +57,8 @@ pub(super) struct Availability {
     answered_query_at: Duration,
     observed_at: Duration,
     congested_at: Option<Duration>,
+    /// Whether any connection has timed out, so that a partition may hide a further holder.
+    has_timed_out: bool,
     /// The end of the last period in which this process's timers were late.
     resumed_at: Duration,
     /// The time of the leader's last list of lost cells, or of the attachment.
@@ -87,7 +89,7 @@ impl Availability {
     pub fn add_holdings(&mut self, node: NodeId, positions: &RangeSet) {
         let holder = self.holders.entry(node).or_insert_with(|| {
             self.watched_nodes.push(node);
-            Holder::new(self.started_at, self.seed ^ node.0)
+            Holder::new(self.started_at, self.seed ^ node.0, self.has_timed_out)
         });
         holder.positions = holder.positions.union(positions);
     }
@@ -160,7 +162,13 @@ impl Availability {
                 (age.unwrap_or(Some(timely)), self.holders.get_mut(node))
             {
                 let is_saturated = reply.saturated_nodes.contains(node);
-                holder.handle_heartbeat(now, sent_at, age, is_saturated);
+                // A replica that was paused has delayed the heartbeat itself.
+                let path_delay = if age.sent <= reply.healthy_duration {
+                    age.sent.saturating_sub(age.received)
+                } else {
+                    Duration::ZERO
+                };
+                holder.handle_heartbeat(now, sent_at, age, path_delay, is_saturated);
             }
         }
     }
@@ -196,6 +204,7 @@ impl Availability {
     ) {
         // An earlier silence has caused no error, so the source was only slow then.
         let failed_at = heard_at.max(now.saturating_sub(CONFIRMATION_DELAY));
+        self.has_timed_out |= error == PathError::Timeout;
         for holder in self.holders.values_mut() {
             if holder.address == Some(address) {
                 holder.handle_pull_error(now, failed_at);
@@ -237,6 +246,10 @@ impl Availability {
     /// Records the positions that the holder at `address` lists as intact.
     pub fn handle_holdings(&mut self, address: SocketAddr, intact: &RangeSet) {
         for holder in self.find_holders(address) {
+            // A pull would show the recovery too, but may wait in a long queue.
+            for run in holder.unlisted.intersect(intact) {
+                holder.negative_replies.withdraw(&run);
+            }
             holder.unlisted = holder.positions.subtract(intact);
         }
     }

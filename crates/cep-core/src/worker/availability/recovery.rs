@@ -29,6 +29,8 @@ pub struct DirectPull {
     pub priority: u8,
     /// Whether the pull may start now. One that is running continues in any case.
     pub is_due: bool,
+    /// Whether it takes the place of a ping, and counts as failed if it is not sent.
+    pub is_probe: bool,
 }
 
 /// The result of one check. Direct pulls that it does not list must end.
@@ -127,6 +129,7 @@ impl Recovery {
         let Some(address) = holder.address else {
             return;
         };
+        let is_probe = holder.has_failed_pull();
         let mut add_pull = |positions: RangeSet, priority, is_due| {
             self.direct_pulls
                 .extend((!positions.is_empty()).then_some(DirectPull {
@@ -135,9 +138,10 @@ impl Recovery {
                     positions,
                     priority,
                     is_due,
+                    is_probe,
                 }));
         };
-        if holder.has_failed_pull() {
+        if is_probe {
             return add_pull(unsupported.clone(), TEST_PRIORITY, is_probe_due);
         }
         if is_probe_due {
