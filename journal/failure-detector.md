@@ -56,3 +56,18 @@ The first version failed 29 of 30,000 simulator seeds, and 8 of 200 in `holder-l
 After these, 60,000 seeds had no violation. In `holder-link`, 5 of 200 seeds still made no progress for 120 s: the
 model's unbounded queue of 10 to 50 kB/s held responses whose leaves relays had delivered meanwhile. None ended as
 unavailable.
+
+The chaos checker and 100,000 seeds then found these, which `chaos-checker.md` describes:
+
+| Fault | Fix |
+|---|---|
+| A replica confirmed the silence after a heartbeat that was 12 s late | The silence must last longer by twice that delay, unless the replica's own pause caused it |
+| The heartbeats of a starved holder stopped, because the task that fed them queued behind pulls | CPU time of the other threads counts as progress too. The runtime's own counters advance only every 61 polls, which is about one turn of the queue |
+| Congestion was forgotten 20 s after the last scheduler had died | It lasts until a fast reply |
+| A holder that appeared behind a partition counted as alive | After any kernel timeout, a new holder must answer once |
+| A slow leader led to status 4 after 22 s | While a leader answers, only the stall timeout applies |
+| A probe was counted but not sent, because a slow stage owed all missing leaves | The probe makes the oldest of those pulls late |
+| A recovered file stayed reported while the pull that would show it was queued | A list of holdings that has the file again withdraws the reply |
+
+Left: in seed 82,682 a restarted holder's first response fails its proof, so an intact leaf in it stays reported until the
+next probe, 8 s later. An earlier probe would make the rate depend on failures.

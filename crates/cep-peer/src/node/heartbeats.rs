@@ -1,20 +1,57 @@
 //! Sends a holder's heartbeats to every replica.
 //!
 //! They have their own thread and connections, so a backlog of pulls or reports cannot delay them.
-//! They stop while the serving runtime does not run at all.
+//! They stop while the other threads do not run at all.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cep_core::worker::PROBE_INTERVAL;
 use cep_layout::NodeId;
 use cep_messages::liveness::{NODE_HEARTBEAT_INTERVAL, NodeHeartbeat};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::server::RangeServer;
 use crate::{Error, SchedulerClient};
+
+/// The CPU time in one heartbeat interval that idle timers do not reach, and a starved server does.
+const MIN_BUSY_CPU_TIME: Duration = Duration::from_millis(1);
+
+/// Notices from the heartbeat thread that the others run, however long their task queues are.
+struct CpuMonitor {
+    checked_at: Instant,
+    cpu_time: Duration,
+    busy_at: Instant,
+}
+
+impl CpuMonitor {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            checked_at: now,
+            cpu_time: Duration::ZERO,
+            busy_at: now,
+        }
+    }
+
+    /// Returns when the threads other than the caller were last seen to use the CPU.
+    fn find_busy_time(&mut self) -> Instant {
+        if self.checked_at.elapsed() >= NODE_HEARTBEAT_INTERVAL {
+            let [own, total] = [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime]
+                .map(|clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default());
+            let previous = std::mem::replace(&mut self.cpu_time, total.saturating_sub(own));
+            self.checked_at = Instant::now();
+            if self.cpu_time >= previous + MIN_BUSY_CPU_TIME {
+                self.busy_at = self.checked_at;
+            }
+        }
+        self.busy_at
+    }
+}
 
 /// Sends the heartbeats of `node` until the result is dropped. Call it on the serving runtime.
 pub(super) fn start_heartbeats(
@@ -34,9 +71,11 @@ pub(super) fn start_heartbeats(
     };
     let (sender, samples) = watch::channel(create_sample(false));
     let (replicas, mut closure) = (client.get_replicas(), samples.clone());
+    let monitor = Mutex::new(CpuMonitor::new());
     let get_heartbeat = Arc::new(move || {
         let (sampled_at, heartbeat) = *samples.borrow();
-        (sampled_at.elapsed() < PROBE_INTERVAL).then_some(heartbeat)
+        let ran_at = sampled_at.max(monitor.lock().find_busy_time());
+        (ran_at.elapsed() < PROBE_INTERVAL).then_some(heartbeat)
     });
     let describe = |error| Error::failed("start the heartbeat thread", error);
     let runtime = tokio::runtime::Builder::new_current_thread()

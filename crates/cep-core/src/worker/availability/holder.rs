@@ -251,10 +251,10 @@ impl Holder {
 
     /// Returns whether connections are failing repeatedly while neither link was congested. The
     /// kernel also times out a flow that other flows starve.
-    pub fn has_repeated_errors(&self, now: Duration, congested_at: Option<Duration>) -> bool {
-        let congested_at = congested_at.max(self.saturated_at);
+    pub fn has_repeated_errors(&self, now: Duration, congested_until: Option<Duration>) -> bool {
+        let congested_until = congested_until.max(self.saturated_at);
         self.error_count >= FAILURE_COUNT
             && now < self.error_at + CONFIRMATION_DELAY
-            && congested_at.is_none_or(|time| now >= time + UNAVAILABLE_THRESHOLD)
+            && congested_until.is_none_or(|time| now.saturating_sub(time) >= UNAVAILABLE_THRESHOLD)
     }
 }

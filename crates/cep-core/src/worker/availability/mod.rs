@@ -56,7 +56,8 @@ pub(super) struct Availability {
     /// The time of the latest query that any replica has answered, and that a healthy one has.
     answered_query_at: Duration,
     observed_at: Duration,
-    congested_at: Option<Duration>,
+    /// The end of the last congestion, which is the maximum until a fast reply has shown it.
+    congested_until: Option<Duration>,
     /// Whether any connection has timed out, so that a partition may hide a further holder.
     has_timed_out: bool,
     /// The end of the last period in which this process's timers were late.
@@ -144,9 +145,11 @@ impl Availability {
         // Only the first reply measures the link. A later one may come from a slow replica.
         if sent_at > self.answered_query_at {
             self.answered_query_at = sent_at;
-            if now >= sent_at + CONGESTED_ROUND_TRIP {
-                self.congested_at = Some(now);
-            }
+            self.congested_until = if now >= sent_at + CONGESTED_ROUND_TRIP {
+                Some(Duration::MAX)
+            } else {
+                self.congested_until.min(Some(sent_at))
+            };
         }
         if reply.healthy_duration >= CONFIRMATION_DELAY {
             self.observed_at = self.observed_at.max(sent_at);

@@ -63,7 +63,7 @@ impl Availability {
         let is_confirmed = |holder: &Holder| {
             is_healthy
                 && (holder.is_silent_at(self.observed_at)
-                    || holder.has_repeated_errors(now, self.congested_at))
+                    || holder.has_repeated_errors(now, self.congested_until))
         };
         if now < self.relayed_at + PROBE_INTERVAL {
             ReportState::Pending

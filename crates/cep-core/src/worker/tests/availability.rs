@@ -108,6 +108,24 @@ fn failed_path_is_reported_although_the_holder_sends_heartbeats() {
 }
 
 #[test]
+fn congestion_lasts_until_a_fast_reply_of_a_replica() {
+    let mut scenario = Scenario::new();
+    scenario.replica_round_trip = Some(Duration::from_millis(200));
+    scenario.run(Duration::from_secs(4), &serve_all);
+    scenario.replica_round_trip = None;
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    scenario.wait_for_report(&serve_all);
+
+    scenario.run(Duration::from_secs(60), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
+
+    scenario.replica_round_trip = Some(Duration::ZERO);
+    scenario.run(Duration::from_secs(30), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}
+
+#[test]
 fn timeout_of_a_relay_reveals_a_holder_behind_the_same_partition() {
     let mut scenario = Scenario::new();
     for source in [1, 2] {
