@@ -105,3 +105,32 @@ or 720 workers at the rates of scale `wide`.
 The shorter queue therefore applies only to an uplink that is 4 times slower than the download. Samples
 of 250 ms had reported the token bucket's burst as the link's rate, so the largest requests did not
 look urgent until it was too late. 96 and 320 KiB did not differ, and 192 KiB was chosen.
+
+## Gigabit links with a queue in the network
+
+On virtual machines whose links are limited in a tunnel, the send queue sees no backlog. A pull that waits in front of a busy source
+is then never deferred, and fills the receiver's window. `hotspot` with 28 workers at 1 Gbit/s, one run each; plain TCP takes 17.8 s.
+
+| Variant | Makespan, s |
+|---|---|
+| Queue target 42 ms | 27.0, 24.5 |
+| Pulls of at most 256 KiB | 26.1 |
+| BBR | 27.4 |
+| The send queue counts unacknowledged bytes, up to 20 ms | 29.4 |
+| Queue target 80 ms | 20.8 |
+| 120 ms | 20.8, 20.3, 19.7 |
+| 200 ms | 17.7 |
+
+The target now grows from 42 ms at 16 MB/s to 200 ms at 112 MB/s, and the size of a pull stays that of 42 ms. Slower links keep
+the short target, because their queues hold too few frames for TCP to control incast.
+
+## A link that other programs fill
+
+A link serves its queue in order, so 12 KiB of backlog beside 8 bulk flows got 13 of 96 Mbit/s. Delay cannot tell that from a
+slow link, so the send queue compares the interface's counter with its own bytes. While others send, it allows 100 ms of the link.
+
+16 workers then get 21 to 42 Mbit/s, and not the 64 of equal flows. 16 plain TCP flows that start at the same moment get 13 to 34.
+`ss` shows why: the kernel lets each flow queue two packets, and some of the older flows have much larger ones. Larger windows changed
+nothing (36.0, 36.8, 37.5), and BBR gave 16. More would need more connections per receiver, which is no fair share.
+
+Other cep processes on the same host count as other programs. Their responses are then ordered only within each connection. That cost was not measured.

@@ -1,0 +1,75 @@
+# Pulls or streams, and the CPU time per byte
+
+## Problem
+
+A fan-out at 4 MB/s per worker took 30 CPU seconds per GB, and at 1 Gbit/s 5 to 8 in the workers alone. The plan was to
+replace pulls by streams with credit, one event loop per peer, and one client for direct and scheduled reads.
+
+## Roofline
+
+| Rate | Floor of a worker that also relays, in CPU seconds per GB |
+|---|---|
+| 1 Gbit/s | TCP in and out 0.7, AES-GCM both ways 0.2, verification 0.2, the write and the relay's read 0.5: 1.6. On virtual machines that return free memory to their host, plain TCP with a write takes 2.4 to 4.9 |
+| 4 MB/s on the testbed | Plain TCP with a write takes 13 to 19 on the whole machine, most of it in the kernel's shaping and forwarding |
+
+## Why pulls stayed
+
+A trace of one worker at 4 MB/s showed 3.8 wake-ups and 6.8 `recvfrom` calls per pull of 32 KiB, and one request. The
+wake-ups came from packets, and the calls from rustls, which reads 4 KiB at a time. A stream removes neither. It
+replaces the request by a grant of credit, which must be about as frequent, because the window is only five pulls. It also cannot
+use the hashes that came from other sources. So streams were not built, and the costs below the protocol were removed. A pull now takes 2.3
+wake-ups and 2.1 `recvfrom` calls, on a worker that also relays one.
+
+## Each change
+
+`hotspot` at scale `small` on an idle 32-core virtual machine, one run each. CPU seconds per GB, of the machine and of the workers.
+
+| Variant | Ratio | Machine | Workers |
+|---|---|---|---|
+| Before, two other seeds on another machine | 1.10, 1.11 | 31.9, 32.4 | 22.2, 22.5 |
+| One task per connection, proofs folded in place, one read per backlog; not measured separately | 1.10 | 32.9 | 22.8 |
+| Also `SO_RCVLOWAT` for the rest of a frame, whose header has its own TLS record (kept) | 1.11 | 28.5 | 19.3 |
+| Also pulls of at least 32 KiB | 1.11 | 27.6 | 18.3 |
+| Also pulls of 64 KiB | 1.21 | 20.8 | 13.1 |
+| Also pulls of 64 KiB, from relays only | 1.19 | 20.1 | 12.6 |
+
+`basins` went from 54.1 to 44.9 with the kept changes, at the same ratio. After the new planner and failure detector it
+took 51.3 and 50.6, against 51.6 and 51.4 before all of them.
+
+A wrong result: the first run on a fresh machine, which was the old build, took 38.1 and 30.7, and suggested a gain of 37%.
+That run pays for the first touch of 10 GB. The first run at scale `fast` is likewise 50% slower, whichever build it has.
+
+Only larger pulls reach 0.6 times the old cost. The link model reproduces their loss (1.10 to 1.22), so it was used to
+look for a rule that avoids it. None does: the loss follows the number of pulls saved.
+
+| Rule for pulls of twice the size | Pulls, thousands | Ratio |
+|---|---|---|
+| Never | 318 | 1.10 |
+| After a response that waited less than 3 ms in its source | 251 | 1.17 |
+| Less than 30 ms | 215 | 1.19 |
+| Not in the first 4 MiB or the last 8 MiB | 212 | 1.17 |
+| Always, with the base window doubled | | 1.18 |
+
+## At 1 Gbit/s
+
+28 workers on virtual machines with 2 cores, `hotspot`. Runs differ by about 1 CPU second per GB with the state of the host's memory.
+
+- Clearing new pages of the page cache was 45% of one worker's profile. Dropping the output from the cache 256 MiB behind
+  the writes took 2.9 seconds per GB, where its neighbors in the series took 3.0 and 3.7. It was not kept: late children and the
+  user's program would read from the disk.
+- One event loop in place of the pool took 2.6 to 2.9 against 2.75 on `hotspot`, 5.8 against 6.5 on `basins`, and 9.8 against 10.1 at scale `fast`.
+  That did not justify moving connections between runtimes as the rate grows.
+- Relaying from verified buffers would save the `pread`, which is 1 to 3% of the profile. Stopping at the anchor would save 15
+  of the 650 compressions of a pull of 32 KiB, and let a wrong local hash admit a block. Neither was built.
+
+## Sparse strides
+
+4 bytes of every 2,880 make a journal of 100 times the payload. Three things hid progress: the final check, whose estimate
+ignored the journal (32 s under load); the last fsync of up to 1 GB; and a connection that always had data, so that tokio polled
+its timers only every few seconds. Fixing the first left a stall of 2.4 s, the second 3.5 s on another machine, and the third 0.6 s.
+
+## Reads into memory
+
+Page faults of the intermediate buffer and of the result were 42% of a direct read of 16 MiB. Reusing that buffer, together with
+smaller blocks for small reads, took Python's read from 1.3 to 0.7 times that of HTTP. The two clients were not merged: the direct one needs none of a worker's
+state, and was not the cause.
