@@ -4,12 +4,12 @@
 
 The five promises must hold under every fault, and the authors' own tests share the authors'
 assumptions. The checker was written from the promises and the command line alone, before the
-product first ran. It has to judge local clusters and real machines alike.
+product first ran. It has to check local clusters and real machines alike.
 
 ## Design
 
-- **Injection, recording and judging are separate.** A fault is recorded with its *effect*: what it
-  entitles the product to do. The judge reads only effects, so faults may overlap at random, and no
+- **Injection, recording and checking are separate.** A fault is recorded with its *effect*: what it
+  entitles the product to do. The checker reads only effects, so faults may overlap at random, and no
   scenario needs its own expected result. Scripted scenarios, one at a time, would give about two
   faults per minute, because an outage must last 30 s. Concurrent loops give 70 per minute and cluster.
 - **On real machines the launchers observe the faults**, by UDP heartbeats and by their own restarts.
@@ -50,7 +50,7 @@ defects were put into a copy of the product. Each was detected in one run of at 
 | A long-lived client lost the schedulers: two replicas had been replaced at new addresses, and the third failed | 2 of 40 clusters | Every replica announces all addresses |
 | Reports after up to 34.2 s of a holder whose reads blocked during an election | 3 in 20,000 faults. Listing all delays above 26.5 s showed that nearly all had a blocked disk | A blocked read dates the evidence back, and shortens the wait |
 | Reports after up to 35.7 s: no leader, a long backlog, and a holder that answers probes but has an empty or blocked disk | 3 in 23,700 faults | Without a leader, a worker pulls one leaf of each segment ahead of its backlog |
-| After that fix, only the sampled leaves of a deleted file were reported | Read in a timeline; the judge did not flag it (see below) | A denied sample is followed by the rest of its segment |
+| After that fix, only the sampled leaves of a deleted file were reported | Read in a timeline; the checker did not flag it (see below) | A denied sample is followed by the rest of its segment |
 | A Python read failed after 31.6 s: its holder had lost its state, all schedulers restarted, and five more faults of replicas followed | Once in 49,500 faults, in a repetition of seed 13, after four new seeds (26,851 faults) had been clean | The scheduler faults were incidental: the holder had three node IDs, whose denials were confirmed in turn (`unavailability.md`) |
 
 The later findings occur about once in 5,000 to 10,000 faults, so a clean run of 4,000 says little:
@@ -105,7 +105,7 @@ so a copy of the checker gave it 12 times the weight: 600 to 700 cuts in two run
 | a644a8d | 2 late reports | A holder died behind the cut, and its cells were then claimed (36.0 s). A holder denied a range, and was cut off before it could confirm that (33.5 s) |
 | ebe55db | 0 | |
 
-The 33.5 s were at first taken for an error of the judge, on the guess that the holder's damaged state had
+The 33.5 s were at first taken for an error of the checker, on the guess that the holder's damaged state had
 left the range servable. The holder's log and the reason in the report showed otherwise.
 
 ## Mistakes and limits
@@ -124,10 +124,10 @@ left the range servable. The holder's log and the reason in the report showed ot
   a stall is worth knowing about. It fires when machines are overloaded (`real-machines.md`), and it
   fired once at 32.2 s when the only holder returned for 0.9 s: that restarts the worker's clock
   without a byte. The report came 20.1 s after the second loss; `unavailability.md` has the fix.
-- The judge times the reports that are made, and stalls. It misses a range that should have been
+- The checker times the reports that are made, and stalls. It misses a range that should have been
   reported while others made progress, if its holder returns or its worker is killed first: from
   outside it is not known which bytes a worker has.
-- For the same reason a relay is not counted as a reachable source when a report is judged.
+- For the same reason a relay is not counted as a reachable source when a report is checked.
 - Chains are shown per request: a worker is killed after it has both received 1 MB from relays and
   sent 1 MB. Whether it forwarded a cell that it was still receiving cannot be seen from outside.
 - Not covered: a worker whose own disk blocks, and the override with a survivor whose disk is old.
@@ -153,7 +153,7 @@ CPU starvation uses SIGSTOP and SIGCONT, driven by the process's CPU clock. That
 loops. Like a quota, and unlike a low priority, it stops the heartbeat thread too.
 
 A `stalled` event could hide a missing report: the holder returns after 35 s, no report is ever made, and so none is late.
-The judge therefore checks each stall for requested bytes without a holder. That check found the first defect below.
+The checker therefore checks each stall for requested bytes without a holder. That check found the first defect below.
 
 ### Findings in the new detector
 

@@ -38,7 +38,7 @@ The code changed between the steps, so the rows do not isolate the effect of sca
 - The election is not the cost of a failover at this size: the new leader served after about 1 s. The
   dip that followed was not diagnosed. A new leader that does not know which connections are open, and
   so chooses new pairs, would explain it, and so would the simultaneous loss of 120 relays.
-- The judge flagged reports of unavailable ranges in three of these runs (19, 6 and 157), because no
+- The checker flagged reports of unavailable ranges in three of these runs (19, 6 and 157), because no
   fault was recorded that justified them; heartbeats between all pairs do not suit this size. They
   cluster on a few machines. For some, the infrastructure itself listed missing links, and 57 concern
   machines that lost power. The others are unexplained. Every one of these requests completed.
@@ -48,7 +48,7 @@ The code changed between the steps, so the rows do not isolate the effect of sca
 
 ## 6,000 workers on one machine
 
-The testbed runs this scale but records no lines, so the judge cannot read its runs. `run_local.sh`
+The testbed runs this scale but records no lines, so the checker cannot read its runs. `run_local.sh`
 starts 203 launchers in one network namespace instead, each with its own loopback address.
 
 The first attempt had one launcher thread per worker. With the workers' own threads that exceeded
@@ -56,7 +56,7 @@ the machine's 32,768 process IDs: 8,554 runs of `cep get` failed to start a thre
 the machine could not fork, and the run proved nothing. Its leader was never killed either, because
 a failed lookup of the leader was ignored. A rehearsal at a tenth of the size had used 2,350 threads,
 which I had wrongly taken as enough margin. Now one thread supervises all workers of a launcher
-(1,333 threads at a tenth), a failed lookup is recorded, and the judge checks requests in parallel.
+(1,333 threads at a tenth), a failed lookup is recorded, and the checker processes requests in parallel.
 The full size still peaks at 28,700 threads on the machine, more than twice the extrapolation. It has
 no violation, and neither had the same workload on 19 machines.
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs a workload with MACHINE_COUNT launchers on this machine, and judges their records.
+# Runs a workload with MACHINE_COUNT launchers on this machine, and checks their records.
 # Each launcher has its own loopback address, in a private network namespace. Requires root.
 #
 # Usage: run_local.sh BINARY_DIRECTORY WORKLOAD.json NEW_DIRECTORY MACHINE_COUNT SETUP_SECONDS \

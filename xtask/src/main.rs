@@ -3,8 +3,8 @@
 mod bench;
 mod blackbox;
 mod chaos;
+mod checker;
 mod fleet;
-mod judge;
 mod sim;
 mod usage;
 

@@ -28,8 +28,8 @@ use crate::blackbox::network::Host;
 use crate::blackbox::output::OutputStatus;
 use crate::blackbox::record::{Event, Recorder, Request};
 use crate::blackbox::service::Service;
-use crate::judge::history::{AttemptHistory, History};
-use crate::judge::{RECORD_FILE_NAME, read_cluster_records};
+use crate::checker::history::{AttemptHistory, History};
+use crate::checker::{RECORD_FILE_NAME, read_cluster_records};
 
 const SCHEDULER_COUNT: usize = 3;
 const HOLDER_COUNT: u64 = 16;

@@ -1,6 +1,6 @@
 //! Drives the `cep` executable from outside and records what it answers.
 //!
-//! Nothing here or in `judge` uses a crate of the product: the only inputs are the command line
+//! Nothing here or in `checker` uses a crate of the product: the only inputs are the command line
 //! interface, the output files and the byte counters of network interfaces.
 
 pub mod attempt;

@@ -190,7 +190,7 @@ pub struct Fault {
     pub effect: Effect,
 }
 
-/// What a fault entitles the product to do. The judge reads this, and not the fault's kind.
+/// What a fault entitles the product to do. The checker reads this, and not the fault's kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Effect {

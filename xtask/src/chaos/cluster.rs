@@ -24,7 +24,7 @@ use crate::blackbox::dataset::Version;
 use crate::blackbox::network::{Host, Network};
 use crate::blackbox::record::{ActiveFault, Effect, Event, Recorder};
 use crate::blackbox::service::{Service, wait_until};
-use crate::judge::RECORD_FILE_NAME;
+use crate::checker::RECORD_FILE_NAME;
 
 const HOLDER_COUNT: usize = 6;
 const WORKER_COUNT: usize = 12;

@@ -1,4 +1,4 @@
-//! `cargo xtask chaos`: injects faults into local clusters under load, then judges the records.
+//! `cargo xtask chaos`: injects faults into local clusters under load, then checks the records.
 
 mod cluster;
 mod damage;
@@ -29,8 +29,8 @@ use rand::seq::IndexedRandom;
 
 use crate::blackbox::cli::retry_operation;
 use crate::blackbox::record::Event;
-use crate::judge::history::History;
-use crate::judge::{Verdict, read_cluster_records};
+use crate::checker::history::History;
+use crate::checker::{Verdict, read_cluster_records};
 use cluster::Cluster;
 use detector_faults::DetectorEpisode;
 use environment::Environment;

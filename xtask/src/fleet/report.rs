@@ -1,4 +1,4 @@
-//! Judges the records of all machines, and summarizes the timings.
+//! Checks the records of all machines, and summarizes the timings.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use serde_json::{Value, json};
 
 use crate::blackbox::record::{Event, Record};
-use crate::judge::history::History;
-use crate::judge::{Verdict, read_cluster_records};
+use crate::checker::history::History;
+use crate::checker::{Verdict, read_cluster_records};
 
 /// Prints the timings and then the verdict. Returns whether there is no violation.
 pub fn print_report(directories: &[PathBuf]) -> anyhow::Result<bool> {

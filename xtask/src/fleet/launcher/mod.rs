@@ -22,7 +22,7 @@ use crate::blackbox::network::Host;
 use crate::blackbox::record::{
     ActiveFault, Effect, Event, Record, Recorder, get_time, read_records,
 };
-use crate::judge::RECORD_FILE_NAME;
+use crate::checker::RECORD_FILE_NAME;
 
 /// The arguments of `cargo xtask fleet launch`.
 #[derive(clap::Args)]

@@ -15,7 +15,7 @@ use crate::blackbox::record::{
     Client, Effect, Event, Exit, Line, Record, Request, UnavailableRange,
 };
 
-/// Everything that the judge knows about one cluster.
+/// Everything that the checker knows about one cluster.
 #[derive(Default)]
 pub struct History {
     pub schedulers: Vec<String>,

@@ -1,6 +1,6 @@
 //! Checks the record of a run against each promise of `docs/guarantees.md`.
 //!
-//! The judge is a pure function of the records, so it does not matter who injected the faults, or
+//! The checker is a pure function of the records, so it does not matter who injected the faults, or
 //! on how many machines.
 
 mod availability;

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::Scenario;
-use crate::judge::Promise::{BoundedSilence, DurableRequests, Interface, NoFalseReport};
+use crate::checker::Promise::{BoundedSilence, DurableRequests, Interface, NoFalseReport};
 
 /// Returns a request without a byte from 1 to 60 s, with `stalled` events at `times_s`.
 fn create_stall(times_s: &[f64]) -> Scenario {
