@@ -96,6 +96,11 @@ pub fn collect_cells(masks: impl Iterator<Item = (RegionId, CellMask)>) -> Range
         .collect()
 }
 
+/// Returns the share of the non-empty `cells` that is in `subset`.
+pub fn get_share(cells: CellMask, subset: CellMask) -> f64 {
+    f64::from((cells & subset).count_ones()) / f64::from(cells.count_ones())
+}
+
 /// Returns up to `count` of `cells`, ascending from bit `first_bit` and wrapping around.
 pub fn take_cells(cells: CellMask, first_bit: u32, count: u32) -> CellMask {
     let mut rest = cells.rotate_right(first_bit);

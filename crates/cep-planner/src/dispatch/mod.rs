@@ -19,6 +19,7 @@ use crate::peers::PeerKey;
 use crate::routing::{
     self, Budget, Draft, First, MAX_ASSIGNMENT_COUNT, RECOVERY_BUDGET_ROUNDS, Router,
 };
+use crate::routing::{create_draft, extend_route, find_route};
 use crate::state::State;
 
 /// The number of holders that one step serves at most. It serves half as many receivers.
@@ -307,12 +308,12 @@ impl Dispatcher {
                         break;
                     };
                     let router = Router::for_replacement(state, key, budget_rounds);
-                    let Some(route) = router.find_route(entry, cells, First::Any) else {
+                    let Some(route) = find_route(&router, entry, cells, First::Any) else {
                         is_complete = false;
                         break;
                     };
                     let draft =
-                        router.extend_route(&route, assignment.pieces.iter().map(select_needed));
+                        extend_route(&router, &route, assignment.pieces.iter().map(select_needed));
                     self.issue(state, key, &draft);
                 }
             }
@@ -342,10 +343,10 @@ impl Dispatcher {
                         .select_positive();
                     let cells =
                         entry.get_needed() & offered & !storage.get_stored_cells(entry.region);
-                    (cells != 0).then(|| router.find_route(index, cells, First::Any))?
+                    (cells != 0).then(|| find_route(&router, index, cells, First::Any))?
                 });
             work_count += router.work_count.get();
-            let Some(draft) = route.map(|route| router.create_draft(&route)) else {
+            let Some(draft) = route.map(|route| create_draft(&router, &route)) else {
                 break;
             };
             self.issue(state, key, &draft);

@@ -7,6 +7,7 @@ use crate::cells::{CellMask, RegionId};
 use crate::index::{EntryIndex, Member, Region, Role};
 use crate::peers::PeerKey;
 use crate::routing::{self, Budget, Draft, First, Route, Router};
+use crate::routing::{create_draft, extend_route, find_route};
 use crate::state::State;
 
 /// The number of a receiver's entries, or of a holder's regions, that one search visits, and the
@@ -35,10 +36,15 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
         .sample(&request.open_entries, visit_count)
         .take_while(|_| router.work_count.get() < max_work_count)
         .filter_map(|&index| {
-            router.find_route(index, request.get_entry(index).get_needed(), First::Any)
+            find_route(
+                &router,
+                index,
+                request.get_entry(index).get_needed(),
+                First::Any,
+            )
         });
     let best = select_best(routes.take(state.pace.scale_search(RESULT_COUNT)))?;
-    Some(router.create_draft(&best))
+    Some(create_draft(&router, &best))
 }
 
 fn select_best(routes: impl Iterator<Item = Route>) -> Option<Route> {
@@ -57,11 +63,10 @@ pub fn evaluate_offer(
         .filter(|(_, entry)| entry.get_needed() != 0)?;
     let router = Some(Router::new(state, key))
         .filter(|router| router.budget.has_window && state.peers.contains(source))?;
-    Some(router.create_draft(&router.find_route(
-        index,
-        entry.get_needed(),
-        First::Offered(source),
-    )?))
+    Some(create_draft(
+        &router,
+        &find_route(&router, index, entry.get_needed(), First::Offered(source))?,
+    ))
 }
 
 /// Returns the waiter with the highest budget that needs what `relay` offers in `region`.
@@ -182,8 +187,13 @@ pub fn search_receivers(
     proposals.sort_unstable_by(|left, right| right.value.total_cmp(&left.value));
     proposals.iter().find_map(|proposal| {
         let router = Router::new(state, proposal.key);
-        let route = router.find_route(proposal.entry, proposal.cells, First::Offered(holder))?;
-        Some((proposal.key, router.create_draft(&route)))
+        let route = find_route(
+            &router,
+            proposal.entry,
+            proposal.cells,
+            First::Offered(holder),
+        )?;
+        Some((proposal.key, create_draft(&router, &route)))
     })
 }
 
@@ -265,6 +275,6 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
     let router = Router::for_replacement(state, key, budget_rounds);
     let last = unshared.clone().rfind(|&(_, cells)| cells != 0);
     let route =
-        last.and_then(|(entry, cells)| router.find_route(entry, cells, First::Except(source)));
-    Some(route.map(|route| router.extend_route(&route, unshared)))
+        last.and_then(|(entry, cells)| find_route(&router, entry, cells, First::Except(source)));
+    Some(route.map(|route| extend_route(&router, &route, unshared)))
 }

@@ -1,0 +1,387 @@
+//! Collects the holders of some cells of one receiver, and a sample of their relays.
+
+use cep_layout::Selection;
+use smallvec::SmallVec;
+
+use super::candidates::{Candidate, Candidates, Copies};
+use super::router::{CANDIDATE_COUNT, Router, get_connection_rounds};
+use crate::cells::{CellMask, RegionId};
+use crate::index::{EntryIndex, Member, Region, Role};
+use crate::network::MAX_PRICE;
+use crate::peers::PeerKey;
+use crate::sample::{self, Points, Sample};
+use crate::state::State;
+
+/// The number of a region's relays that are scanned, unless no holder has the cells.
+const SCAN_COUNT: usize = 256;
+
+struct Collector<'a> {
+    router: &'a Router<'a>,
+    state: &'a State,
+    id: RegionId,
+    region: &'a Region,
+    cells: CellMask,
+    /// The selections of the relays that have sent all that they have of `cells`.
+    subtracted: &'a [&'a Selection],
+    connection_rounds: f64,
+    result: Candidates,
+    /// The cells that no holder may be asked for.
+    lost: CellMask,
+    /// The cells that some source holds, and that a dense one holds which is not suspect.
+    held: CellMask,
+    healthy: CellMask,
+    /// The number of relays that may still be compared, for each entry of `result.copies`.
+    quotas: SmallVec<[usize; 2]>,
+}
+
+/// Returns the candidates for `cells`. Only the relay `source` is certain to be among them.
+pub fn collect_candidates(
+    router: &Router<'_>,
+    (id, cells): (RegionId, CellMask),
+    subtracted: &[&Selection],
+    source: Option<PeerKey>,
+) -> Candidates {
+    let (state, region) = (router.state, router.get_region(id));
+    let mut result = Candidates::default();
+    for location in [(0, 0.0)]
+        .into_iter()
+        .chain(state.network.iter_locations(router.key))
+    {
+        let mut copies = Copies::default();
+        (copies.depth, copies.price) = location;
+        result.copies.push(copies);
+    }
+    let quota = state.pace.scale_search(CANDIDATE_COUNT);
+    let mut collector = Collector {
+        router,
+        state,
+        id,
+        region,
+        cells,
+        subtracted,
+        connection_rounds: get_connection_rounds(state, router.key, region),
+        quotas: SmallVec::from_elem(quota, result.copies.len()),
+        result,
+        lost: cells,
+        held: 0,
+        healthy: 0,
+    };
+    collector.add_holders();
+    if cells & region.relays.counts.select_positive() != 0 {
+        collector.add_relays(source);
+    }
+    if subtracted.is_empty() {
+        collector.add_earlier_waiters();
+    }
+    collector.withdraw_cached_cells();
+    collector.add_last_resorts();
+    collector.limit_relays(source, quota);
+    router.add_work(1 + 2 * collector.result.list.len());
+    collector.result
+}
+
+impl Collector<'_> {
+    fn create_candidate(
+        &self,
+        key: PeerKey,
+        entry: Option<EntryIndex>,
+        cells: CellMask,
+    ) -> Candidate {
+        let (router, now) = (self.router, self.state.now);
+        let offered = self.cells & cells & router.get_allowed_cells(key, self.id);
+        Candidate {
+            key,
+            entry,
+            depth: self.get_depth(key),
+            offered,
+            held: offered,
+            planned: CellMask::MAX,
+            points: Points::MAX,
+            is_dense: true,
+            is_suspect: router.network.is_suspect(now, key) || router.history.is_suspect(now, key),
+            backlog_rounds: router.network.get_backlog_s(key, router.key) / self.state.pace.round_s,
+        }
+    }
+
+    fn get_depth(&self, key: PeerKey) -> usize {
+        match self.result.copies.len() {
+            1 => 0,
+            _ => self.state.network.get_common_depth(key, self.router.key),
+        }
+    }
+
+    fn get_sample(&mut self) -> &Sample {
+        let (layout, sampler) = (&self.router.version.layout, &self.state.sampler);
+        let (selection, cells) = (&self.router.request.selection, (self.id, self.cells));
+        let draw = || Sample::draw(layout, sampler, selection, self.subtracted, cells);
+        self.result.sample.get_or_insert_with(draw)
+    }
+
+    fn record_copies(&mut self, candidate: &Candidate) {
+        self.held |= candidate.held;
+        if !candidate.is_suspect {
+            self.healthy |= candidate.held * CellMask::from(candidate.is_dense);
+            self.result.record_copies(candidate);
+        }
+    }
+
+    fn add_holders(&mut self) {
+        let version = self.router.version;
+        for replica in version.get_replicas(self.id) {
+            if replica.intact & self.cells != 0 {
+                let mut holder = self.create_candidate(replica.holder, None, replica.intact);
+                holder.planned = version.select_planned(holder.key, self.id, holder.offered);
+                self.lost &= !holder.offered;
+                self.record_copies(&holder);
+                self.result.list.push(holder);
+            }
+        }
+    }
+
+    /// Adds the latest connections, the peers of a small location, and then other relays.
+    fn add_relays(&mut self, source: Option<PeerKey>) {
+        let (state, pace, relays) = (self.state, &self.state.pace, &self.region.relays);
+        let is_large = relays.len() > CANDIDATE_COUNT;
+        if is_large && self.subtracted.is_empty() && self.lost == 0 {
+            self.result.copies[0].whole |= relays.dense_counts.select_positive();
+        }
+        let mut known = SmallVec::<[PeerKey; CANDIDATE_COUNT]>::from_iter(source);
+        if is_large && source.is_none() {
+            let count = pace.scale_search(2 * CANDIDATE_COUNT).min(CANDIDATE_COUNT);
+            let connections = self.router.history.get_connections();
+            known.extend(connections.iter().rev().take(count).copied());
+        }
+        known.iter().for_each(|&relay| self.add_peer(relay, true));
+        let mut scan_count = match self.lost {
+            0 => pace.scale_search(SCAN_COUNT),
+            _ => usize::MAX,
+        };
+        let mut max_depth = usize::MAX;
+        for (depth, peers) in state.network.iter_neighbors(self.router.key) {
+            if peers.len() < relays.len() / 2 && peers.len() <= SCAN_COUNT {
+                let peers = state.sampler.scan(peers).filter(|key| !known.contains(key));
+                peers.for_each(|&peer| self.add_peer(peer, false));
+                max_depth = depth;
+                break;
+            }
+            scan_count = scan_count.max(2 * SCAN_COUNT);
+        }
+        let source = source.and_then(|source| state.index.get(source));
+        let needs_relays = source.is_none_or(|relay| !relay.shape.is_dense());
+        let offered = self.cells & relays.counts.select_positive();
+        for (relays, is_stage) in [(&relays.stages, true), (&relays.workers, false)] {
+            let may_connect = is_stage || self.connection_rounds < self.router.budget.rounds;
+            self.quotas[0] = match may_connect && needs_relays || !is_large {
+                true => self.quotas[0].max(pace.scale_search(CANDIDATE_COUNT)),
+                false => 0,
+            };
+            for relay in state.sampler.scan(relays).take(scan_count) {
+                let has_all_cells = offered & !self.result.copies[0].whole == 0;
+                if self.quotas[0] == 0 && has_all_cells && scan_count <= SCAN_COUNT {
+                    break;
+                }
+                let is_new = relay.cells & self.cells != 0 && !known.contains(&relay.key);
+                if is_new && (is_stage || self.get_depth(relay.key) < max_depth) {
+                    self.add_relay(relay, false, is_stage);
+                }
+            }
+        }
+    }
+
+    /// Adds the peer `key` if it relays some of the cells.
+    fn add_peer(&mut self, key: PeerKey, is_known: bool) {
+        if let Some(request) = self.state.index.get(key)
+            && request.version == self.router.request.version
+            && request.role != Role::Leaf
+            && let Some((index, entry)) = request.find_entry(self.id)
+            && entry.get_offered() & self.cells != 0
+        {
+            let relay = Member {
+                key,
+                entry: index,
+                is_dense: request.shape.is_dense(),
+                cells: entry.get_offered(),
+                held: entry.held,
+            };
+            self.add_relay(&relay, is_known, is_known);
+        }
+    }
+
+    /// Adds a relay that can be a source, or that has bytes which the others lack. One that
+    /// `is_known` takes no quota.
+    fn add_relay(&mut self, relay: &Member, is_known: bool, is_connection_free: bool) {
+        let (router, depth) = (self.router, self.get_depth(relay.key));
+        let level = self
+            .result
+            .copies
+            .partition_point(|copies| copies.depth <= depth)
+            - 1;
+        let usable = self.cells & [relay.held, relay.cells][usize::from(router.allows_cut_through)];
+        let has_quota = is_known || self.quotas[level] > 0;
+        let is_available = has_quota && usable != 0 && {
+            router.add_work(1);
+            self.quotas[level] -= usize::from(!is_known && self.lost == 0);
+            let backlog_s = router.network.get_uplink(relay.key).get_backlog_s();
+            let connection_rounds = self.connection_rounds * f64::from(!is_connection_free);
+            backlog_s / self.state.pace.round_s + connection_rounds < router.budget.rounds
+        };
+        let has_new_cells = self.cells & relay.cells & !self.result.copies[level].whole != 0;
+        if !is_available && !has_new_cells || relay.key == router.key {
+            return;
+        }
+        let is_dense = relay.is_dense && self.subtracted.is_empty();
+        let points = match is_dense {
+            true => Points::MAX,
+            false => self.measure_points(relay, level, has_quota),
+        };
+        if points != 0 {
+            let mut candidate = self.create_candidate(relay.key, Some(relay.entry), relay.cells);
+            candidate.held &= relay.held;
+            (candidate.points, candidate.is_dense) = (points, is_dense);
+            self.record_copies(&candidate);
+            if usable & candidate.offered != 0 && (is_available || !is_dense) {
+                self.result.list.push(candidate);
+            }
+        }
+    }
+
+    /// Returns the points of a sparse relay. Without a quota, it matters only if it has bytes that
+    /// the other relays of its `level` lack.
+    fn measure_points(&mut self, relay: &Member, level: usize, has_quota: bool) -> Points {
+        self.router.add_work(2);
+        let (state, cells, copied) = (self.state, self.cells, self.result.copies[level].points);
+        let is_recovery = has_quota && (!self.subtracted.is_empty() || self.lost != 0);
+        let (selection, sample) = (&state.index[relay.key].selection, self.get_sample());
+        let scope = Some(sample.select_within(relay.cells)).filter(|&points| points != 0);
+        let scope = scope.unwrap_or(sample.select_within(cells));
+        let probes = match has_quota {
+            false => Sample::select_probes(scope & !copied, 3),
+            true if state.pace.get_load_factor() < 2.0 => scope,
+            true => Sample::select_probes(scope, 4),
+        };
+        let mut points = sample.select_covered(selection, probes);
+        if points != 0 || is_recovery {
+            points |= sample.select_covered(selection, scope & !probes);
+        }
+        if points == 0 && has_quota && self.has_lost_bytes(relay.held & self.lost, selection) {
+            return scope & scope.wrapping_neg();
+        }
+        points
+    }
+
+    /// Returns whether `selection` has any of the bytes that the receiver still needs in `cells`.
+    /// Only a few relays are tried for bytes that are too few for the sample.
+    fn has_lost_bytes(&self, cells: CellMask, selection: &Selection) -> bool {
+        let (own_selection, subtracted) = (&self.router.request.selection, self.subtracted);
+        let mut runs = self.router.version.layout.iter_runs(self.id, cells);
+        subtracted.len() < CANDIDATE_COUNT / 2
+            && runs.any(|run| {
+                let needed = sample::subtract_selections(&run, own_selection, subtracted);
+                let extent = selection.get_extent(run.file);
+                extent.is_some_and(|extent| needed.count_overlap(extent, run.offsets) > 0)
+            })
+    }
+
+    /// Counts the cells as copied whose first copy should go to another waiter. A stage exists for
+    /// lack of other relays. If a narrow selection preceded a wider one, a scarce holder would send
+    /// the edges of every run separately, each with its proof.
+    fn add_earlier_waiters(&mut self) {
+        let (state, request, waiters) = (self.state, self.router.request, &self.region.waiters);
+        let whole = &mut self.result.copies[0].whole;
+        if request.role != Role::Stage && self.cells & !*whole != 0 {
+            waiters
+                .stages
+                .iter()
+                .for_each(|stage| *whole |= stage.cells);
+        }
+        let is_scarce = |key| state.network.get_uplink(key).price > MAX_PRICE / 2.0;
+        let mut holders = self
+            .result
+            .list
+            .iter()
+            .filter(|source| source.entry.is_none());
+        if request.shape.is_dense() || !holders.any(|holder| is_scarce(holder.key)) {
+            return;
+        }
+        let count = state.pace.scale_search(CANDIDATE_COUNT);
+        for waiter in state.sampler.sample(&waiters.workers, count) {
+            let other = &state.index[waiter.key];
+            if waiter.cells & self.cells & !self.result.copies[0].whole != 0
+                && other.role == Role::Relay
+                && other.shape.density > 1.02 * request.shape.density
+            {
+                let sample = self.get_sample();
+                let probes = Sample::select_probes(sample.select_within(waiter.cells), 4);
+                if probes != 0 && sample.select_covered(&other.selection, probes) == probes {
+                    self.result.copies[0].whole |= waiter.cells;
+                }
+            }
+        }
+    }
+
+    /// Keeps the holders from sending the cells of a usable cache, unless they are nearer, or the
+    /// version's caches would together be slower.
+    fn withdraw_cached_cells(&mut self) {
+        let network = &self.state.network;
+        for relay in &self.region.relays.stages {
+            if relay.cells & self.cells != 0
+                && let Some(cache_count) = self.state.caches.count_siblings(relay.key)
+            {
+                let cache = self.create_candidate(relay.key, Some(relay.entry), relay.cells);
+                let cache_rate = network.get_uplink(cache.key).bytes_per_s * cache_count as f64;
+                for holder in self.result.list.iter_mut().filter(|_| !cache.is_suspect) {
+                    // The prior of an unmeasured link can exceed the caches' measured rates by far.
+                    let meter = network.find_upload_meter(holder.key);
+                    let is_slower =
+                        meter.and_then(|meter| meter.get_measured_rate()) <= Some(cache_rate);
+                    if holder.entry.is_none() && holder.depth <= cache.depth && is_slower {
+                        holder.offered &= !cache.offered;
+                        holder.held = holder.offered;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Restricts suspect sources to the cells without a healthy one, and adds the holders with
+    /// damaged copies of the cells without any.
+    fn add_last_resorts(&mut self) {
+        for source in self
+            .result
+            .list
+            .iter_mut()
+            .filter(|source| source.is_suspect)
+        {
+            source.held &= !self.healthy;
+            source.offered = source.held;
+        }
+        for replica in self.router.version.get_replicas(self.id) {
+            let cells = replica.damaged & self.cells & !self.held;
+            if cells != 0 {
+                let mut holder = self.create_candidate(replica.holder, None, cells);
+                holder.is_suspect = true;
+                self.result.list.push(holder);
+            }
+        }
+        self.result.list.retain(|source| source.offered != 0);
+    }
+
+    /// Keeps `source`, and the nearest and least loaded dense relays up to `limit`.
+    fn limit_relays(&mut self, source: Option<PeerKey>, limit: usize) {
+        let (list, history) = (&mut self.result.list, self.router.history);
+        let is_optional = |relay: &Candidate| {
+            relay.is_dense && relay.entry.is_some() && Some(relay.key) != source
+        };
+        let count = list.iter().filter(|relay| is_optional(relay)).count();
+        if count > limit {
+            list.sort_by_cached_key(|relay| {
+                let rounds = relay.backlog_rounds + f64::from(!history.is_connected(relay.key));
+                (
+                    is_optional(relay),
+                    ((rounds - relay.depth as f64) * 64.0) as i64,
+                )
+            });
+            list.truncate(list.len() + limit - count);
+        }
+    }
+}

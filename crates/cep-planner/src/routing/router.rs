@@ -1,0 +1,125 @@
+//! The receiver of a search: its budget, the size of its assignments, and what it may wait for.
+
+use std::cell::Cell;
+
+use cep_layout::GROUP_BYTES;
+
+use super::budget::Budget;
+use crate::assignments::LATE_ROUNDS;
+use crate::cells::{CellMask, RegionId};
+use crate::history::History;
+use crate::index::{EntryIndex, Region, Request};
+use crate::network::Network;
+use crate::peers::PeerKey;
+use crate::state::State;
+use crate::version::Version;
+
+/// The number of relays that are compared per level of locations, and of the latest connections.
+pub const CANDIDATE_COUNT: usize = 16;
+/// The cost per open connection of another one, and per queued assignment of half of one. It bounds
+/// the handshakes of a peer and the leader's work per byte.
+pub const OVERHEAD_ROUNDS: f64 = 0.05;
+/// The longest wait for cells that a relay is still receiving. A relay defers a pull for longer.
+pub const MAX_WAIT_S: f64 = 5.0;
+
+/// Returns whether an assignment has enough blocks to be pipelined, and is short enough for a child
+/// to wait for it. An overloaded leader never turns it on, since its searches cost more.
+pub fn allows_cut_through(state: &State) -> bool {
+    let assignment_s = state.pace.get_assignment_s();
+    let byte_count = assignment_s * state.network.worker_bytes_per_s / state.pace.overload_factor;
+    byte_count >= state.settings.cut_through_blocks * GROUP_BYTES as f64
+        && assignment_s < MAX_WAIT_S
+}
+
+/// Returns the cost of a new connection from `key` to a worker. A region with few relays offers no
+/// choice.
+pub fn get_connection_rounds(state: &State, key: PeerKey, region: &Region) -> f64 {
+    let connection_count = state.histories[key].get_connections().len();
+    OVERHEAD_ROUNDS * connection_count as f64 * f64::from(region.relays.len() > CANDIDATE_COUNT)
+}
+
+pub struct Router<'a> {
+    pub state: &'a State,
+    pub network: &'a Network,
+    pub key: PeerKey,
+    pub request: &'a Request,
+    pub version: &'a Version,
+    pub history: &'a History,
+    pub budget: Budget,
+    pub is_replacement: bool,
+    pub allows_cut_through: bool,
+    /// The work of its searches so far, in examined relays.
+    pub work_count: Cell<usize>,
+}
+
+impl<'a> Router<'a> {
+    pub fn new(state: &'a State, key: PeerKey) -> Self {
+        let budget = Budget::compute(state, key);
+        Self {
+            state,
+            network: &state.network,
+            key,
+            request: &state.index[key],
+            version: state.get_version(key),
+            history: &state.histories[key],
+            budget,
+            is_replacement: false,
+            allows_cut_through: !budget.is_small && allows_cut_through(state),
+            work_count: Cell::new(0),
+        }
+    }
+
+    /// Returns a router for cells that an earlier assignment had. It uses only sources that hold them.
+    pub fn for_replacement(state: &'a State, key: PeerKey, budget_rounds: f64) -> Self {
+        let mut router = Self::new(state, key);
+        router.budget.rounds = budget_rounds;
+        (router.is_replacement, router.allows_cut_through) = (true, false);
+        router
+    }
+
+    pub fn add_work(&self, count: usize) {
+        self.work_count.set(self.work_count.get() + count);
+    }
+
+    /// Returns a region in which the receiver has an entry.
+    pub fn get_region(&self, id: RegionId) -> &'a Region {
+        let region = self.state.index.find_region(self.request.version, id);
+        region.expect("every entry has a region")
+    }
+
+    /// Returns the cells of `region` that `source` may be asked for.
+    pub fn get_allowed_cells(&self, source: PeerKey, region: RegionId) -> CellMask {
+        let now = self.state.now;
+        !self.history.get_excluded_cells(now, source, region)
+    }
+
+    /// Returns the size of an assignment from `source`.
+    pub fn get_target_bytes(&self, source: PeerKey) -> f64 {
+        if self.budget.is_small || self.is_replacement {
+            return f64::INFINITY;
+        }
+        let upload_rate = self.network.get_uplink(source).bytes_per_s;
+        let rate = self.network.get_download_rate(self.key).min(upload_rate);
+        rate * self.state.pace.get_assignment_s()
+    }
+
+    pub fn count_cells(&self, byte_count: f64) -> u32 {
+        ((byte_count / self.request.shape.cell_bytes).round() as u32).max(1)
+    }
+
+    /// Iterates over the assignments under which `relay` is on time to receive some `cells` of its
+    /// `entry` by `deadline`: those cells, and the time.
+    pub fn iter_arrivals(
+        &self,
+        (relay, entry): (PeerKey, EntryIndex),
+        cells: CellMask,
+        deadline: f64,
+    ) -> impl Iterator<Item = (CellMask, f64)> {
+        let earliest_due_at = self.state.now - LATE_ROUNDS * self.state.pace.round_s;
+        let parents = self.state.assignments[relay].assignments.iter();
+        parents
+            .filter(move |parent| (earliest_due_at..=deadline).contains(&parent.due_at))
+            .map(move |parent| (parent.get_cells(entry) & cells, parent.due_at))
+            .filter(|&(cells, _)| cells != 0)
+    }
+}
