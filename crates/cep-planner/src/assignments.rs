@@ -125,13 +125,8 @@ impl std::ops::Index<PeerKey> for Assignments {
 
 impl Assignments {
     pub fn add_peer(&mut self, now: f64, key: PeerKey) {
-        self.accounts.insert(
-            key,
-            Account {
-                active_at: now,
-                ..Account::default()
-            },
-        );
+        self.accounts.insert(key, Account::default());
+        self.accounts[key].active_at = now;
     }
 
     /// Removes a peer that has no assignments, and returns the receivers that it was serving.
@@ -173,11 +168,8 @@ impl Assignments {
         }
         assignment.due_at = assignment.due_at.max(now + duration_s);
         for piece in &assignment.pieces {
-            index.set_assigned(
-                key,
-                piece.entry,
-                index[key].get_entry(piece.entry).assigned | piece.cells,
-            );
+            let assigned = index[key].get_entry(piece.entry).assigned;
+            index.set_assigned(key, piece.entry, assigned | piece.cells);
         }
         self.accounts[key].assignments.push(assignment);
     }
@@ -209,11 +201,8 @@ impl Assignments {
             account.active_at = now;
             for piece in &assignment.pieces {
                 let others = account.assignments.iter();
-                index.set_assigned(
-                    key,
-                    piece.entry,
-                    others.fold(0, |cells, other| cells | other.get_cells(piece.entry)),
-                );
+                let cells = others.fold(0, |cells, other| cells | other.get_cells(piece.entry));
+                index.set_assigned(key, piece.entry, cells);
             }
         }
         removed
@@ -228,10 +217,8 @@ impl Assignments {
     ) -> SmallVec<[(PeerKey, RegionId); 4]> {
         let (account, mut sources) = (&mut self.accounts[key], SmallVec::new());
         for assignment in &mut account.assignments {
-            let (old_bytes, first_piece) = (
-                count_bytes(&assignment.pieces),
-                assignment.pieces.first().copied(),
-            );
+            let old_bytes = count_bytes(&assignment.pieces);
+            let first_piece = assignment.pieces.first().copied();
             assignment.pieces.retain(|piece| {
                 piece.cells &= index[key].get_entry(piece.entry).missing;
                 piece.cells != 0
@@ -279,16 +266,10 @@ impl Assignments {
     ) {
         let stalled_since = now - STALLED_ROUNDS * pace.round_s;
         for (key, account) in &mut self.accounts {
-            for assignment in account
-                .assignments
-                .iter_mut()
-                .filter(|assignment| assignment.due_at < now)
-            {
-                let is_silent = network
-                    .get_download_meter(key)
-                    .updated_at
-                    .max(assignment.due_at)
-                    < silent_since;
+            let assignments = account.assignments.iter_mut();
+            for assignment in assignments.filter(|assignment| assignment.due_at < now) {
+                let reported_at = network.get_download_meter(key).updated_at;
+                let is_silent = reported_at.max(assignment.due_at) < silent_since;
                 let is_late_in_network = network.is_measured
                     && !is_silent
                     && assignment.is_late_downstream(now, pace, network);
@@ -296,18 +277,13 @@ impl Assignments {
                     if is_late_in_network {
                         network.record_late_bytes(&load.path, load.byte_count);
                     }
-                    let has_capacity =
-                        network
-                            .find_upload_meter(load.path.uplink)
-                            .is_some_and(|meter| {
-                                meter.report_expected_since > stalled_since && !meter.is_saturated()
-                            });
+                    let meter = network.find_upload_meter(load.path.uplink);
+                    let has_capacity = meter.is_some_and(|meter| {
+                        meter.report_expected_since > stalled_since && !meter.is_saturated()
+                    });
                     if is_silent {
-                        network.remove_load(
-                            &std::mem::take(&mut load.path),
-                            load.byte_count,
-                            false,
-                        );
+                        let path = std::mem::take(&mut load.path);
+                        network.remove_load(&path, load.byte_count, false);
                     } else if has_capacity && assignment.due_at < stalled_since {
                         network.release_uplink(&mut load.path, load.byte_count);
                     }

@@ -8,7 +8,7 @@ use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
 use rustc_hash::FxHashMap;
 
 use crate::cells::{self, CellCounts, CellMask, RegionId};
-use crate::index::{Region, Role};
+use crate::index::{EntryIndex, Region, Role};
 use crate::peers::PeerKey;
 use crate::state::{Output, State};
 
@@ -59,10 +59,8 @@ fn take_slice(masks: &mut Masks, mut cell_count: u64) -> Masks {
 }
 
 fn count_cells(masks: &[(RegionId, CellMask)]) -> u64 {
-    masks
-        .iter()
-        .map(|(_, cells)| u64::from(cells.count_ones()))
-        .sum()
+    let counts = masks.iter().map(|(_, cells)| cells.count_ones());
+    counts.map(u64::from).sum()
 }
 
 /// Returns whether the waiters of `region` cannot supply each other in the remaining time.
@@ -111,16 +109,11 @@ impl Stages {
         let holders: Vec<_> = holders
             .filter_map(|holder| Some((holder, get_spare_bytes(state, holder)?)))
             .collect();
-        let (hot_cells, copy_count) = if holders.is_empty() {
-            Default::default()
-        } else {
-            self.find_hot_cells(state, id)
-        };
-        let version = &state.versions[&id];
-        if hot_cells.is_empty() {
+        let found = (!holders.is_empty()).then(|| self.find_hot_cells(state, id));
+        let Some((hot_cells, copy_count @ 1..)) = found else {
             return;
-        }
-        let cell_bytes = (1u64 << version.layout.manifest.cell_shift()) as f64;
+        };
+        let cell_bytes = (1u64 << state.versions[&id].layout.manifest.cell_shift()) as f64;
         let hot_count = count_cells(&hot_cells) as f64;
         let total_spare_bytes: f64 = holders.iter().map(|&(_, bytes)| bytes).sum();
         let (mut pending, mut fair_count) = (hot_cells.repeat(copy_count as usize), 0.0);
@@ -131,10 +124,8 @@ impl Stages {
             let cell_count = (fair_count.round() - previous_count)
                 .min(hot_count)
                 .min(spare_bytes / MIN_SEND_COUNT / cell_bytes) as u64;
-            let mut slice = take_slice(
-                &mut pending,
-                cell_count.min(self.count_free_cells(state, holder, id)),
-            );
+            let free_count = self.count_free_cells(state, holder, id);
+            let mut slice = take_slice(&mut pending, cell_count.min(free_count));
             let share = state.versions[&id].storage.find_share(holder);
             for (region, cells) in &mut slice {
                 *cells &= !share.map_or(0, |share| share.get_mask(*region));
@@ -173,10 +164,8 @@ impl Stages {
             .filter_map(|(index, region, cells)| {
                 let waiter_count = region.waiters.counts.select_largest(cells).1;
                 let target = (waiter_count / FAN_OUT).max(if waiter_count < 16 { 1 } else { 2 });
-                let staged = self
-                    .copies
-                    .get(&(id, index))
-                    .map(|counts| counts.select_above((target / 2).saturating_sub(1)));
+                let staged = self.copies.get(&(id, index));
+                let staged = staged.map(|counts| counts.select_above(target.max(2) / 2 - 1));
                 let cells = cells & !staged.unwrap_or(0);
                 (cells != 0 && needs_upload(state, region)).then(|| {
                     copy_count = copy_count.max(target);
@@ -191,160 +180,104 @@ impl Stages {
     pub fn stage_unreachable_cells(&mut self, state: &mut State, key: PeerKey) {
         let (request, version) = (&state.index[key], state.get_version(key));
         let is_reachable = |peer: PeerKey| state.histories[key].count_failures(peer) < 2;
-        let mut failed_sources = state.histories[key].iter_failed_sources();
+        let is_blocked = |source| !is_reachable(source) && state.index.get(source).is_none();
         if request.role == Role::Stage
-            || failed_sources
-                .all(|source| is_reachable(source) || state.index.get(source).is_some())
+            || !state.histories[key].iter_failed_sources().any(is_blocked)
         {
             return;
         }
-        drop(failed_sources);
         let is_usable = |stage: &&Stage| {
             stage.version == request.version
                 && is_reachable(stage.holder)
                 && stage.peer.is_none_or(is_reachable)
         };
-        let staged = cells::collect_cells(
-            self.stages
-                .iter()
-                .filter(is_usable)
-                .flat_map(|stage| stage.cells.iter().copied()),
-        );
-        let mut masks: Masks = request
-            .open_entries
-            .iter()
-            .map(|&index| {
-                let entry = request.get_entry(index);
-                let reachable = version
-                    .get_replicas(entry.region)
-                    .iter()
-                    .filter(|replica| is_reachable(replica.holder));
-                let cells = entry.get_needed()
-                    & version.storage.get_stored_cells(entry.region)
-                    & !cells::get_mask(&staged, entry.region);
-                (
-                    entry.region,
-                    reachable.fold(cells, |cells, replica| cells & !replica.intact),
-                )
-            })
-            .filter(|&(_, cells)| cells != 0)
-            .take(MAX_REGION_COUNT)
-            .collect();
+        let usable = self.stages.iter().filter(is_usable);
+        let staged = cells::collect_cells(usable.flat_map(|stage| stage.cells.iter().copied()));
+        let select_unreachable = |&index: &EntryIndex| {
+            let entry = request.get_entry(index);
+            let mut cells = entry.get_needed() & version.storage.get_stored_cells(entry.region);
+            for replica in version.get_replicas(entry.region) {
+                cells &= !(replica.intact * CellMask::from(is_reachable(replica.holder)));
+            }
+            cells &= !cells::get_mask(&staged, entry.region);
+            (cells != 0).then_some((entry.region, cells))
+        };
+        let masks = request.open_entries.iter().filter_map(select_unreachable);
+        let mut masks: Masks = masks.take(MAX_REGION_COUNT).collect();
         let (id, holders) = (request.version, state.peers.list_holders());
-        let reachable = state
-            .sampler
-            .scan(&holders)
-            .copied()
-            .filter(|&holder| !masks.is_empty() && is_reachable(holder));
-        if let Some(holder) = reachable
-            .take(16)
-            .max_by_key(|&holder| self.count_free_cells(state, holder, id))
-        {
-            let cell_count = self.count_free_cells(state, holder, id).div_ceil(2);
-            self.start_stage(state, holder, id, take_slice(&mut masks, cell_count));
+        let holders = state.sampler.scan(&holders).copied();
+        let reachable = holders.filter(|&holder| !masks.is_empty() && is_reachable(holder));
+        let count_free_cells = |&holder: &PeerKey| self.count_free_cells(state, holder, id);
+        if let Some(holder) = reachable.take(16).max_by_key(count_free_cells) {
+            let slice = take_slice(&mut masks, count_free_cells(&holder).div_ceil(2));
+            self.start_stage(state, holder, id, slice);
         }
     }
 
-    fn start_stage(
-        &mut self,
-        state: &mut State,
-        holder: PeerKey,
-        version: VersionId,
-        masks: Masks,
-    ) {
-        let (cells, layout) = (
-            cells::collect_cells(masks.into_iter()),
-            &state.versions[&version].layout,
-        );
-        let runs = layout
-            .iter_masks(&cells)
-            .flat_map(|(region, cells)| layout.iter_runs(region, cells));
+    fn start_stage(&mut self, state: &mut State, key: PeerKey, version: VersionId, masks: Masks) {
+        let cells = cells::collect_cells(masks.into_iter());
+        let layout = &state.versions[&version].layout;
+        let masks = layout.iter_masks(&cells);
+        let runs = masks.flat_map(|(region, cells)| layout.iter_runs(region, cells));
         let items = runs.map(|run| {
-            SelectionItem::new(
-                run.file,
-                Some(
-                    layout
-                        .manifest
-                        .get_segment_extent(run.segment)
-                        .clip(run.offsets),
-                ),
-            )
+            let extent = layout.manifest.get_segment_extent(run.segment);
+            SelectionItem::new(run.file, Some(extent.clip(run.offsets)))
         });
         // The selection is invalid if the cells have no bytes or too many unrelated strides.
         let Ok(selection) = Selection::new(items) else {
             return;
         };
-        let stage_id =
-            state.term << u32::BITS | state.allocate_sequence_number() & u64::from(u32::MAX);
-        let index = self.get_or_insert_stage(state.now, holder, version, stage_id);
+        let sequence = state.allocate_sequence_number() & u64::from(u32::MAX);
+        let stage_id = state.term << u32::BITS | sequence;
+        let index = self.touch_stage(state.now, (key, version, stage_id));
         self.set_cells(state, index, &cells);
-        state.send(
-            holder,
-            Output::Holder(StageCommand::Start {
-                stage_id,
-                version,
-                selection,
-            }),
-        );
+        let command = StageCommand::Start {
+            stage_id,
+            version,
+            selection,
+        };
+        state.send(key, Output::Holder(command));
     }
 
-    fn get_or_insert_stage(
-        &mut self,
-        now: f64,
-        holder: PeerKey,
-        version: VersionId,
-        id: u64,
-    ) -> usize {
-        let found = self
-            .stages
-            .iter()
-            .position(|stage| (stage.holder, stage.version, stage.id) == (holder, version, id));
-        found.unwrap_or_else(|| {
+    /// Marks the stage with a holder, a version and an ID as used, and returns its index.
+    fn touch_stage(&mut self, now: f64, name: (PeerKey, VersionId, u64)) -> usize {
+        let is_named = |stage: &Stage| (stage.holder, stage.version, stage.id) == name;
+        let index = self.stages.iter().position(is_named).unwrap_or_else(|| {
             self.stages.push(Stage {
-                holder,
-                version,
+                holder: name.0,
+                version: name.1,
                 peer: None,
-                id,
+                id: name.2,
                 cells: Masks::new(),
                 last_used_at: now,
             });
             self.stages.len() - 1
-        })
+        });
+        self.stages[index].last_used_at = now;
+        index
     }
 
     fn set_cells(&mut self, state: &State, index: usize, cells: &RangeSet) {
         let stage = &mut self.stages[index];
-        stage.cells = state.versions[&stage.version]
-            .layout
-            .iter_masks(cells)
-            .collect();
+        let layout = &state.versions[&stage.version].layout;
+        stage.cells = layout.iter_masks(cells).collect();
         for &(region, cells) in &stage.cells {
-            self.copies
-                .entry((stage.version, region))
-                .or_default()
-                .add(cells);
+            let counts = self.copies.entry((stage.version, region));
+            counts.or_default().add(cells);
         }
     }
 
     /// Records that the receiver `key` has registered for a stage, and returns the one it replaces.
     pub fn attach(&mut self, state: &State, key: PeerKey, stage_id: u64) -> Option<PeerKey> {
-        let index = self.get_or_insert_stage(
-            state.now,
-            state.network.get_owner(key),
-            state.index[key].version,
-            stage_id,
-        );
-        self.stages[index].last_used_at = state.now;
+        let (holder, version) = (state.network.get_owner(key), state.index[key].version);
+        let index = self.touch_stage(state.now, (holder, version, stage_id));
         self.stages[index].peer.replace(key)
     }
 
     /// Records the cells of a stage that an earlier leader has started.
     pub fn adopt_cells(&mut self, state: &State, key: PeerKey, cells: &RangeSet) {
-        if let Some(index) = self
-            .stages
-            .iter()
-            .position(|stage| stage.peer == Some(key) && stage.cells.is_empty())
-        {
+        let is_unknown = |stage: &Stage| stage.peer == Some(key) && stage.cells.is_empty();
+        if let Some(index) = self.stages.iter().position(is_unknown) {
             self.set_cells(state, index, cells);
         }
     }
@@ -352,20 +285,16 @@ impl Stages {
     /// Stops the stages whose cells nobody needs, and returns their receivers.
     pub fn stop_unused(&mut self, state: &mut State) -> Vec<PeerKey> {
         for stage in &mut self.stages {
-            let has_waiters = |&(region, cells): &(RegionId, CellMask)| {
-                let waiters = state
-                    .index
-                    .find_region(stage.version, region)
-                    .map(|region| &region.waiters);
-                waiters.is_some_and(|waiters| {
+            let has_waiters = |&(id, cells): &(RegionId, CellMask)| {
+                let region = state.index.find_region(stage.version, id);
+                region.is_some_and(|Region { waiters, .. }| {
                     !waiters.workers.is_empty() && waiters.counts.select_positive() & cells != 0
                 })
             };
-            if stage.peer.is_some_and(|peer| {
-                state.peers.contains(peer)
-                    && (!state.assignments[peer].children.is_empty()
-                        || stage.cells.iter().any(has_waiters))
-            }) {
+            if let Some(peer) = stage.peer.filter(|&peer| state.peers.contains(peer))
+                && (!state.assignments[peer].children.is_empty()
+                    || stage.cells.iter().any(has_waiters))
+            {
                 stage.last_used_at = state.now;
             }
         }
@@ -377,20 +306,15 @@ impl Stages {
     pub fn stop(&mut self, state: &mut State, predicate: impl Fn(&Stage) -> bool) -> Vec<PeerKey> {
         let stopped = self.remove(predicate);
         for stage in &stopped {
-            state.send(
-                stage.holder,
-                Output::Holder(StageCommand::Stop { stage_id: stage.id }),
-            );
+            let command = StageCommand::Stop { stage_id: stage.id };
+            state.send(stage.holder, Output::Holder(command));
         }
         stopped.iter().filter_map(|stage| stage.peer).collect()
     }
 
     /// Removes the stages that satisfy `predicate` without stopping them.
     pub fn remove(&mut self, predicate: impl Fn(&Stage) -> bool) -> Vec<Stage> {
-        let removed: Vec<_> = self
-            .stages
-            .extract_if(.., |stage| predicate(stage))
-            .collect();
+        let removed = Vec::from_iter(self.stages.extract_if(.., |stage| predicate(stage)));
         for stage in &removed {
             for &(region, cells) in &stage.cells {
                 let counts = self.copies.entry((stage.version, region)).or_default();

@@ -121,6 +121,17 @@ impl State {
         self.assignments.remove_peer(key)
     }
 
+    pub fn add_assignment(
+        &mut self,
+        key: PeerKey,
+        assignment: ActiveAssignment,
+        shares: impl IntoIterator<Item = (PeerKey, f64)>,
+    ) {
+        let tables = (&mut self.index, &mut self.network);
+        self.assignments
+            .insert(tables, self.now, key, assignment, shares);
+    }
+
     pub fn remove_assignments(
         &mut self,
         key: PeerKey,

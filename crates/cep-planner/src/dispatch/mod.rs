@@ -13,7 +13,7 @@ pub use outbox::collect_cells;
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
-use crate::assignments::ActiveAssignment;
+use crate::assignments::{ActiveAssignment, Piece};
 use crate::cells::RegionId;
 use crate::peers::PeerKey;
 use crate::routing::{
@@ -99,15 +99,11 @@ impl Dispatcher {
 
     /// Looks for a receiver of `source`, which has gained capacity or cells of `region`.
     pub fn offer_source(&mut self, state: &State, source: PeerKey, region: RegionId) {
-        if state
-            .peers
-            .get(source)
-            .is_some_and(|peer| peer.node.is_some())
-        {
+        let get_budget = |key| self.waiting.get(key).copied();
+        let peer = state.peers.get(source);
+        if peer.is_some_and(|peer| peer.node.is_some()) {
             self.queue_holder(state.now, source);
-        } else if let Some(key) =
-            search::search_children(state, source, region, |key| self.waiting.get(key).copied())
-        {
+        } else if let Some(key) = search::search_children(state, source, region, get_budget) {
             self.schedules[key].offer = Some((source, region));
             self.queue_offer(state.now, key);
         }
@@ -142,16 +138,11 @@ impl Dispatcher {
             }
         }
         let mut blocked = SmallVec::new();
-        for _ in 0..if self.holder_queue.is_empty() {
-            STEP_HOLDER_COUNT / 2
-        } else {
-            1
-        } {
+        let has_holders = !self.holder_queue.is_empty();
+        for _ in 0..[STEP_HOLDER_COUNT / 2, 1][usize::from(has_holders)] {
             if let Some(key) = self.receiver_queue.pop_front()
-                && let Some(queued_at) = self
-                    .schedules
-                    .get_mut(key)
-                    .and_then(|schedule| schedule.queued_at.take())
+                && let Some(schedule) = self.schedules.get_mut(key)
+                && let Some(queued_at) = schedule.queued_at.take()
             {
                 state.pace.record_queue_delay(state.now - queued_at);
                 self.serve_receiver(state, key);
@@ -171,13 +162,11 @@ impl Dispatcher {
         {
             return None;
         }
-        let mut versions = state.sampler.sample(&state.active_versions, 4);
-        let found = versions.find_map(|&version| {
-            search::search_receivers(state, holder, version, &|key| {
-                self.waiting.contains_key(key)
-            })
-        });
-        drop(versions);
+        let is_waiting = |key| self.waiting.contains_key(key);
+        let versions = state.sampler.sample(&state.active_versions, 4).copied();
+        let found = versions
+            .into_iter()
+            .find_map(|id| search::search_receivers(state, holder, id, &is_waiting));
         let schedule = &mut self.schedules[holder];
         let Some((key, draft)) = found else {
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
@@ -230,9 +219,8 @@ impl Dispatcher {
         let count = state.assignments[key].assignments.len();
         for position in 0..count.min(MAX_ASSIGNMENT_COUNT.saturating_sub(count)) {
             if let Some(draft) = search::search_second_source(state, key, position) {
-                state
-                    .assignments
-                    .postpone_sharing(key, position, state.now + state.pace.round_s);
+                let time = state.now + state.pace.round_s;
+                state.assignments.postpone_sharing(key, position, time);
                 draft.inspect(|draft| self.issue(state, key, draft));
             }
         }
@@ -262,18 +250,13 @@ impl Dispatcher {
 
     /// Replaces the assignments of one receiver whose source has been removed.
     pub fn replace_orphans(&mut self, state: &mut State) {
-        let Some(key) = self
-            .orphan_queue
-            .pop_front()
-            .filter(|&key| state.peers.contains(key))
-        else {
+        let key = self.orphan_queue.pop_front();
+        let Some(key) = key.filter(|&key| state.peers.contains(key)) else {
             return;
         };
         let assignments = state.assignments[key].assignments.iter();
-        let ids: Vec<_> = assignments
-            .filter(|active| is_orphan(state, active))
-            .map(|active| active.id)
-            .collect();
+        let orphans = assignments.filter(|active| is_orphan(state, active));
+        let ids: Vec<_> = orphans.map(|active| active.id).collect();
         let orphans = state.remove_assignments(key, |assignment| ids.contains(&assignment.id));
         orphans
             .iter()
@@ -298,11 +281,9 @@ impl Dispatcher {
                 (2 * MAX_ASSIGNMENT_COUNT).max(state.assignments[key].assignments.len() + 1);
             for piece in &assignment.pieces {
                 while state.assignments[key].assignments.len() < max_count {
-                    let select_needed = |piece: &crate::assignments::Piece| {
-                        (
-                            piece.entry,
-                            piece.cells & state.index[key].get_entry(piece.entry).get_needed(),
-                        )
+                    let select_needed = |piece: &Piece| {
+                        let needed = state.index[key].get_entry(piece.entry).get_needed();
+                        (piece.entry, piece.cells & needed)
                     };
                     let (entry, cells @ 1..) = select_needed(piece) else {
                         break;
@@ -335,12 +316,8 @@ impl Dispatcher {
                 .take_while(|_| !is_full && work_count + router.work_count.get() < max_work_count)
                 .find_map(|&index| {
                     let entry = request.get_entry(index);
-                    let offered = state
-                        .index
-                        .find_region(request.version, entry.region)?
-                        .relays
-                        .counts
-                        .select_positive();
+                    let relays = &router.get_region(entry.region).relays;
+                    let offered = relays.counts.select_positive();
                     let cells =
                         entry.get_needed() & offered & !storage.get_stored_cells(entry.region);
                     (cells != 0).then(|| find_route(&router, index, cells, First::Any))?
@@ -356,10 +333,8 @@ impl Dispatcher {
 }
 
 pub fn is_orphan(state: &State, assignment: &ActiveAssignment) -> bool {
-    assignment
-        .loads
-        .iter()
-        .any(|load| !state.peers.contains(load.source))
+    let mut sources = assignment.loads.iter().map(|load| load.source);
+    sources.any(|source| !state.peers.contains(source))
 }
 
 fn get_max_retry_s(state: &State) -> f64 {

@@ -25,15 +25,9 @@ impl Outbox {
         let (term, sequence) = (state.term, state.allocate_sequence_number());
         let id = AssignmentId { term, sequence };
         let mut assignment = ActiveAssignment::new(id, draft.pieces.clone(), state.now);
-        let loaded = || {
-            draft
-                .legs
-                .iter()
-                .enumerate()
-                .filter(|(index, leg)| *index == 0 || leg.share > 0.0)
-                .map(|(_, leg)| leg)
-        };
-        for leg in loaded() {
+        let fallbacks = draft.legs[1..].iter().filter(|leg| leg.share > 0.0);
+        let loaded = draft.legs[..1].iter().chain(fallbacks);
+        for leg in loaded.clone() {
             state.histories[key].record_connection(leg.source);
             if let Some(due_at) = leg.due_at {
                 // The relay must know its own assignment before the child's pull arrives.
@@ -52,18 +46,9 @@ impl Outbox {
                 }
             }
         }
-        let shares = loaded().map(|leg| (leg.source, leg.share));
-        state.assignments.insert(
-            (&mut state.index, &mut state.network),
-            state.now,
-            key,
-            assignment,
-            shares,
-        );
-        let mut sources = draft
-            .legs
-            .iter()
-            .filter_map(|leg| state.peers.get_source(leg.source));
+        state.add_assignment(key, assignment, loaded.map(|leg| (leg.source, leg.share)));
+        let legs = draft.legs.iter();
+        let mut sources = legs.filter_map(|leg| state.peers.get_source(leg.source));
         // The lowest rank passes the source's queue, and keeps the receiver's children waiting.
         let order = if draft.is_replacement || draft.is_small {
             0
@@ -94,11 +79,8 @@ impl Outbox {
     }
 
     pub fn list_unsent(&self, key: PeerKey) -> Vec<AssignmentId> {
-        let assignments = self
-            .commands
-            .get(&key)
-            .into_iter()
-            .flat_map(|commands| &commands.0);
+        let commands = self.commands.get(&key).into_iter();
+        let assignments = commands.flat_map(|commands| &commands.0);
         assignments.map(|assignment| assignment.id).collect()
     }
 
@@ -106,14 +88,12 @@ impl Outbox {
     pub fn flush(&mut self, state: &mut State, key: PeerKey) {
         if let Some((assignments, revocations)) = self.commands.remove(&key) {
             let report_interval_ms = (state.pace.round_s * 1000.0) as u32;
-            state.send(
-                key,
-                Output::Worker(WorkerCommand::Assign {
-                    assignments,
-                    revocations,
-                    report_interval_ms,
-                }),
-            );
+            let command = WorkerCommand::Assign {
+                assignments,
+                revocations,
+                report_interval_ms,
+            };
+            state.send(key, Output::Worker(command));
         }
     }
 }

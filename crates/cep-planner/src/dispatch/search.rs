@@ -4,10 +4,10 @@ use cep_layout::VersionId;
 use smallvec::SmallVec;
 
 use crate::cells::{CellMask, RegionId};
-use crate::index::{EntryIndex, Member, Region, Role};
+use crate::index::{Member, Region, Role};
 use crate::peers::PeerKey;
-use crate::routing::{self, Budget, Draft, First, Route, Router};
-use crate::routing::{create_draft, extend_route, find_route};
+use crate::routing::{self, Budget, Draft, First, Router};
+use crate::routing::{create_draft, extend_route, find_route, get_first_copy_value};
 use crate::state::State;
 
 /// The number of a receiver's entries, or of a holder's regions, that one search visits, and the
@@ -35,38 +35,22 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
         .sampler
         .sample(&request.open_entries, visit_count)
         .take_while(|_| router.work_count.get() < max_work_count)
-        .filter_map(|&index| {
-            find_route(
-                &router,
-                index,
-                request.get_entry(index).get_needed(),
-                First::Any,
-            )
-        });
-    let best = select_best(routes.take(state.pace.scale_search(RESULT_COUNT)))?;
+        .map(|&index| (index, request.get_entry(index).get_needed()))
+        .filter_map(|(index, cells)| find_route(&router, index, cells, First::Any))
+        .take(state.pace.scale_search(RESULT_COUNT));
+    let best = routes.min_by(|left, right| left.score.total_cmp(&right.score))?;
     Some(create_draft(&router, &best))
 }
 
-fn select_best(routes: impl Iterator<Item = Route>) -> Option<Route> {
-    routes.min_by(|left, right| left.score.total_cmp(&right.score))
-}
-
 /// Returns the route from the relay `source` to `key` in `region`, if it is admitted.
-pub fn evaluate_offer(
-    state: &State,
-    key: PeerKey,
-    source: PeerKey,
-    region: RegionId,
-) -> Option<Draft> {
-    let (index, entry) = state.index[key]
-        .find_entry(region)
-        .filter(|(_, entry)| entry.get_needed() != 0)?;
-    let router = Some(Router::new(state, key))
-        .filter(|router| router.budget.has_window && state.peers.contains(source))?;
-    Some(create_draft(
-        &router,
-        &find_route(&router, index, entry.get_needed(), First::Offered(source))?,
-    ))
+pub fn evaluate_offer(state: &State, key: PeerKey, source: PeerKey, id: RegionId) -> Option<Draft> {
+    let (index, entry) = state.index[key].find_entry(id)?;
+    let (router, cells) = (Router::new(state, key), entry.get_needed());
+    if cells == 0 || !router.budget.has_window || !state.peers.contains(source) {
+        return None;
+    }
+    let route = find_route(&router, index, cells, First::Offered(source))?;
+    Some(create_draft(&router, &route))
 }
 
 /// Returns the waiter with the highest budget that needs what `relay` offers in `region`.
@@ -76,60 +60,45 @@ pub fn search_children(
     region: RegionId,
     get_budget: impl Fn(PeerKey) -> Option<f64>,
 ) -> Option<PeerKey> {
-    let request = state
-        .index
-        .get(relay)
-        .filter(|request| request.role != Role::Leaf)?;
-    let (_, entry) = request.find_entry(region)?;
-    let offered = if routing::allows_cut_through(state) {
-        entry.get_offered()
-    } else {
-        entry.held
-    };
+    let request = state.index.get(relay)?;
+    let (_, entry) = request
+        .find_entry(region)
+        .filter(|_| request.role != Role::Leaf)?;
+    let offered = entry.held | (entry.assigned * u64::from(routing::allows_cut_through(state)));
     let backlog_rounds = state.network.get_uplink(relay).get_backlog_s() / state.pace.round_s;
     let has_locations = state.network.iter_locations(relay).next().is_some();
     let region = state.index.find_region(request.version, region)?;
-    let waiters = &region.waiters;
-    let count = state.pace.scale_search(2 * WAITER_COUNT).min(WAITER_COUNT)
-        * if has_locations { 8 } else { 1 };
-    let sampled = [&waiters.stages, &waiters.workers]
-        .into_iter()
-        .flat_map(|list| state.sampler.sample(list, count));
-    sampled
-        .filter(|waiter| waiter.cells & offered != 0)
-        .filter_map(|waiter| {
-            Some((
-                waiter.key,
-                get_budget(waiter.key).filter(|&rounds| rounds > backlog_rounds)?,
-            ))
-        })
-        .filter(|&(key, rounds)| {
-            request.role == Role::Stage
-                || rounds > backlog_rounds + routing::get_connection_rounds(state, key, region)
-                || state.histories[key].is_connected(relay)
-        })
-        .map(|(key, rounds)| {
-            (
-                key,
-                if has_locations {
-                    state.network.get_common_depth(key, relay)
-                } else {
-                    0
-                },
-                rounds,
-            )
-        })
-        .max_by(|left, right| left.1.cmp(&right.1).then(left.2.total_cmp(&right.2)))
-        .map(|(key, ..)| key)
+    let count = state.pace.scale_search(2 * WAITER_COUNT).min(WAITER_COUNT);
+    let count = if has_locations { 8 * count } else { count };
+    let is_admitted = |key, rounds: f64| {
+        request.role == Role::Stage
+            || rounds > backlog_rounds + routing::get_connection_rounds(state, key, region)
+            || state.histories[key].is_connected(relay)
+    };
+    let ranked =
+        sample_waiters(state, region, count, offered).filter_map(|&Member { key, .. }| {
+            let rounds = get_budget(key).filter(|&rounds| rounds > backlog_rounds)?;
+            let depth = has_locations.then(|| state.network.get_common_depth(key, relay));
+            is_admitted(key, rounds).then_some((depth, rounds, key))
+        });
+    let best = ranked.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+    Some(best?.2)
 }
 
-/// A receiver that a holder may serve next.
-struct Proposal {
-    key: PeerKey,
-    entry: EntryIndex,
+/// Iterates over those of `count` stages and `count` workers that need some of `cells`.
+fn sample_waiters<'a>(
+    state: &State,
+    region: &'a Region,
+    count: usize,
     cells: CellMask,
-    value: f64,
+) -> impl Iterator<Item = &'a Member> {
+    let lists = [&region.waiters.stages, &region.waiters.workers].into_iter();
+    let waiters = lists.flat_map(move |list| state.sampler.sample(list, count));
+    waiters.filter(move |waiter| waiter.cells & cells != 0)
 }
+
+/// A waiter that a holder may serve next, with the cells for it, and the surplus of its budget.
+type Proposal = (Member, f64);
 
 /// Returns the most valuable admitted route through `holder` in `version`, and its receiver.
 pub fn search_receivers(
@@ -139,10 +108,8 @@ pub fn search_receivers(
     is_waiting: &impl Fn(PeerKey) -> bool,
 ) -> Option<(PeerKey, Draft)> {
     let version = state.versions.get(&id)?;
-    let (share, regions) = (
-        version.storage.find_share(holder)?,
-        state.index.get_regions(id),
-    );
+    let share = version.storage.find_share(holder)?;
+    let regions = state.index.get_regions(id);
     let price = state.network.get_uplink(holder).price;
     let start = state.sampler.draw_index(share.len());
     let mut ranked: SmallVec<[_; VISIT_COUNT]> = (0..share.len().min(2 * VISIT_COUNT))
@@ -152,27 +119,18 @@ pub fn search_receivers(
             let demanded = Some(stored & region.waiters.counts.select_positive())
                 .filter(|&cells| cells != 0)?;
             let open = demanded & !region.relays.dense_counts.select_positive();
-            let planned = if open == 0 {
-                0
-            } else {
-                version.select_planned(holder, id, open)
-            };
+            let planned = (open != 0).then(|| version.select_planned(holder, id, open));
+            let planned = planned.unwrap_or(0);
             let uncopied = planned & !region.relays.counts.select_positive();
+            let get_value = || get_first_copy_value(version, (id, region), uncopied, price);
             let (cells, value) = match (uncopied, planned, open) {
-                (1.., ..) => (
-                    planned,
-                    routing::get_first_copy_value(version, (id, region), uncopied, price),
-                ),
+                (1.., ..) => (planned, get_value()),
                 (0, 1.., _) => (planned, 0.0),
                 (0, 0, 1..) => (open, -routing::UNPLANNED_SHARE * price),
                 (0, 0, 0) => (demanded, -price),
             };
-            Some((
-                value,
-                value + state.sampler.draw_fraction() / 2.0,
-                region,
-                cells,
-            ))
+            let rank = value + state.sampler.draw_fraction() / 2.0;
+            Some((value, rank, region, cells))
         })
         .collect();
     ranked.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
@@ -184,16 +142,11 @@ pub fn search_receivers(
         })
         .take(state.pace.scale_search(2 * RESULT_COUNT))
         .collect();
-    proposals.sort_unstable_by(|left, right| right.value.total_cmp(&left.value));
-    proposals.iter().find_map(|proposal| {
-        let router = Router::new(state, proposal.key);
-        let route = find_route(
-            &router,
-            proposal.entry,
-            proposal.cells,
-            First::Offered(holder),
-        )?;
-        Some((proposal.key, create_draft(&router, &route)))
+    proposals.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
+    proposals.iter().find_map(|(waiter, _)| {
+        let router = Router::new(state, waiter.key);
+        let route = find_route(&router, waiter.entry, waiter.cells, First::Offered(holder))?;
+        Some((waiter.key, create_draft(&router, &route)))
     })
 }
 
@@ -225,24 +178,14 @@ fn propose_receiver(
             Role::Relay if is_shared => 2.0 * f64::from(request.shape.density),
             _ => 0.0,
         };
-        let proposal = Proposal {
-            key: waiter.key,
-            entry: waiter.entry,
-            cells,
-            value: surplus,
-        };
-        (surplus > 0.0).then_some((proposal.value + relay_value, proposal))
+        (surplus > 0.0).then_some((
+            surplus + relay_value,
+            (Member { cells, ..*waiter }, surplus),
+        ))
     };
-    let lists = [&region.waiters.stages, &region.waiters.workers].into_iter();
-    let waiters = lists.flat_map(|list| state.sampler.sample(list, WAITER_COUNT));
-    let proposals = waiters
-        .filter(|waiter| waiter.cells & cells != 0)
-        .filter_map(propose);
-    Some(
-        proposals
-            .max_by(|left, right| left.0.total_cmp(&right.0))?
-            .1,
-    )
+    let proposals = sample_waiters(state, region, WAITER_COUNT, cells).filter_map(propose);
+    let best = proposals.max_by(|left, right| left.0.total_cmp(&right.0))?;
+    Some(best.1)
 }
 
 /// Returns a second route for the assignment at `position` of `key`, if its sources delay it. The
@@ -265,12 +208,9 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
     };
     let later = &account.assignments[position + 1..];
     let unshared = assignment.pieces.iter().map(|piece| {
-        (
-            piece.entry,
-            later.iter().fold(piece.cells, |cells, other| {
-                cells & !other.get_cells(piece.entry)
-            }),
-        )
+        let shared = later.iter().map(|other| other.get_cells(piece.entry));
+        let cells = shared.fold(piece.cells, |cells, shared| cells & !shared);
+        (piece.entry, cells)
     });
     let router = Router::for_replacement(state, key, budget_rounds);
     let last = unshared.clone().rfind(|&(_, cells)| cells != 0);

@@ -80,20 +80,15 @@ impl Default for Network {
 impl Network {
     /// Adds a peer that uses the links of `owner`. Call [`Self::set_location`] next.
     pub fn add_peer(&mut self, now: f64, key: PeerKey, owner: PeerKey, is_holder: bool) {
+        let priors = [self.worker_bytes_per_s, self.holder_bytes_per_s];
+        let ancestors =
+            (owner == key).then(|| self.topology.add_peer(now, key, std::iter::empty()));
         let endpoint = Endpoint {
             owner,
             is_holder,
-            uplink: Link::new(if is_holder {
-                self.holder_bytes_per_s
-            } else {
-                self.worker_bytes_per_s
-            }),
+            uplink: Link::new(priors[usize::from(is_holder)]),
             suspect_until: 0.0,
-            ancestors: if owner == key {
-                self.topology.add_peer(now, key, std::iter::empty())
-            } else {
-                Ancestors::new()
-            },
+            ancestors: ancestors.unwrap_or_default(),
         };
         self.endpoints.insert(key, endpoint);
         let meters = Meters {
@@ -115,11 +110,8 @@ impl Network {
     /// Removes a peer whose links no other peer uses.
     pub fn remove_peer(&mut self, key: PeerKey) {
         self.meters.remove(key);
-        if let Some(endpoint) = self
-            .endpoints
-            .remove(key)
-            .filter(|endpoint| endpoint.owner == key)
-        {
+        let endpoint = self.endpoints.remove(key);
+        if let Some(endpoint) = endpoint.filter(|endpoint| endpoint.owner == key) {
             self.topology.remove_peer(key, &endpoint.ancestors);
         }
     }
@@ -161,10 +153,8 @@ impl Network {
     /// Returns the number of locations that contain both peers.
     pub fn get_common_depth(&self, left: PeerKey, right: PeerKey) -> usize {
         let [left, right] = [left, right].map(|key| &self.get_endpoint(key).ancestors);
-        left.iter()
-            .zip(right)
-            .take_while(|(left, right)| left == right)
-            .count()
+        let pairs = left.iter().zip(right);
+        pairs.take_while(|(left, right)| left == right).count()
     }
 
     /// Iterates over the shared locations of `key`, each with its depth and the price of bytes that
@@ -185,10 +175,13 @@ impl Network {
 
     /// Returns the highest price of the links of locations from `source` to `receiver`.
     pub fn get_crossing_price(&self, source: PeerKey, receiver: PeerKey) -> f64 {
-        let links = self
-            .iter_crossings(source, receiver)
-            .filter_map(|crossing| self.topology.find_link(crossing));
+        let links = self.iter_shared_links(source, receiver);
         links.map(|link| link.price).fold(0.0, f64::max)
+    }
+
+    fn iter_shared_links(&self, source: PeerKey, receiver: PeerKey) -> impl Iterator<Item = &Link> {
+        let crossings = self.iter_crossings(source, receiver);
+        crossings.filter_map(|crossing| self.topology.find_link(crossing))
     }
 
     fn iter_crossings(&self, source: PeerKey, receiver: PeerKey) -> impl Iterator<Item = Crossing> {
@@ -204,37 +197,25 @@ impl Network {
 
     /// Returns the time in which the links from `source` to `receiver` drain their backlogs.
     pub fn get_backlog_s(&self, source: PeerKey, receiver: PeerKey) -> f64 {
+        let uplink_s = self.get_uplink(source).get_backlog_s();
         if !self.topology.has_groups() {
-            return self.get_uplink(source).get_backlog_s();
+            return uplink_s;
         }
-        let links = self
-            .iter_crossings(source, receiver)
-            .filter_map(|crossing| self.topology.find_link(crossing));
-        links
-            .map(Link::get_backlog_s)
-            .fold(self.get_uplink(source).get_backlog_s(), f64::max)
+        let links = self.iter_shared_links(source, receiver);
+        links.map(Link::get_backlog_s).fold(uplink_s, f64::max)
     }
 
-    /// Adds `byte_count` to the backlogs from `source` to `receiver`, and returns their links.
-    pub fn add_load(
-        &mut self,
-        now: f64,
-        source: PeerKey,
-        receiver: PeerKey,
-        byte_count: u64,
-    ) -> Path {
-        let Some(owner) = self.endpoints.get(source).map(|endpoint| endpoint.owner) else {
+    /// Adds `byte_count` to the backlogs from `source` to `key`, and returns their links.
+    pub fn add_load(&mut self, now: f64, source: PeerKey, key: PeerKey, byte_count: u64) -> Path {
+        let Some(uplink) = self.endpoints.get(source).map(|endpoint| endpoint.owner) else {
             return Path::default();
         };
-        if self.endpoints[owner].uplink.backlog_bytes == 0 {
-            self.meters[owner].upload.end_idle_time(now);
+        if self.endpoints[uplink].uplink.backlog_bytes == 0 {
+            self.meters[uplink].upload.end_idle_time(now);
         }
-        self.endpoints[owner].uplink.backlog_bytes += byte_count;
-        let crossings = self.iter_crossings(source, receiver).collect();
-        let path = Path {
-            uplink: owner,
-            crossings,
-        };
+        self.endpoints[uplink].uplink.backlog_bytes += byte_count;
+        let crossings = self.iter_crossings(source, key).collect();
+        let path = Path { uplink, crossings };
         self.update_crossings(&path, |shared| shared.link.backlog_bytes += byte_count);
         path
     }
@@ -272,26 +253,17 @@ impl Network {
     }
 
     pub fn record_upload(&mut self, now: f64, pace: &Pace, key: PeerKey, load: UploadLoad) {
-        let meters = &mut self.meters[key];
-        meters
-            .upload
-            .record_load(now, load, (3.0 * pace.round_s).max(0.5));
+        let (meters, window_s) = (&mut self.meters[key], (3.0 * pace.round_s).max(0.5));
+        meters.upload.record_load(now, load, window_s);
         if meters.failures.count < SUSPECT_FAILURE_COUNT {
             self.endpoints[key].suspect_until = 0.0;
         }
         self.update_upload_rate(key);
     }
 
-    pub fn record_download(
-        &mut self,
-        now: f64,
-        pace: &Pace,
-        key: PeerKey,
-        observation: Observation,
-    ) {
-        self.meters[key]
-            .download
-            .update(now, pace.round_s, self.worker_bytes_per_s, observation);
+    pub fn record_download(&mut self, now: f64, pace: &Pace, key: PeerKey, sample: Observation) {
+        let meter = &mut self.meters[key].download;
+        meter.update(now, pace.round_s, self.worker_bytes_per_s, sample);
     }
 
     pub fn record_failure(&mut self, now: f64, source: PeerKey) {
@@ -303,11 +275,8 @@ impl Network {
     }
 
     pub fn record_success(&mut self, source: PeerKey) {
-        if self
-            .meters
-            .get_mut(source)
-            .is_some_and(|meters| std::mem::take(&mut meters.failures).count > 0)
-        {
+        let meters = self.meters.get_mut(source);
+        if meters.is_some_and(|meters| std::mem::take(&mut meters.failures).count > 0) {
             self.endpoints[source].suspect_until = 0.0;
         }
     }
@@ -337,10 +306,7 @@ impl Network {
                     .clamp(ASSUMED_BYTES_PER_S[0], ASSUMED_BYTES_PER_S[1])
             }
         }
-        let holders = self
-            .endpoints
-            .iter()
-            .filter(|(_, endpoint)| endpoint.is_holder);
+        let holders = self.endpoints.iter().filter(|(_, peer)| peer.is_holder);
         let rates = holders.filter_map(|(key, _)| self.meters[key].upload.get_measured_rate());
         let holder_rate = pace::get_quantile(rates, PRIOR_QUANTILE).unwrap_or(0.0);
         self.holder_bytes_per_s = holder_rate.max(2.0 * self.worker_bytes_per_s);
@@ -349,10 +315,7 @@ impl Network {
     /// Updates every link, and makes the sources suspect that have work and have not reported for
     /// `silence_s`. Returns the rate of all uplinks together.
     pub fn update_links(&mut self, now: f64, pace: &Pace, silence_s: f64) -> f64 {
-        let owners = self
-            .endpoints
-            .iter()
-            .filter(|&(key, endpoint)| endpoint.owner == key);
+        let owners = self.endpoints.iter().filter(|(key, end)| end.owner == *key);
         let mut total_bytes_per_s = 0.0;
         for key in owners.map(|(key, _)| key).collect::<Vec<_>>() {
             self.update_upload_rate(key);
@@ -364,10 +327,8 @@ impl Network {
                 endpoint.suspect_until = now + 2.0 * silence_s;
             }
             total_bytes_per_s += endpoint.uplink.bytes_per_s;
-            self.topology.add_rates(
-                &endpoint.ancestors,
-                [endpoint.uplink.bytes_per_s, download_bytes_per_s],
-            );
+            let rates = [endpoint.uplink.bytes_per_s, download_bytes_per_s];
+            self.topology.add_rates(&endpoint.ancestors, rates);
         }
         self.topology.update_links(now, pace.round_s);
         total_bytes_per_s

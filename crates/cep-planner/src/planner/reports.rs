@@ -73,58 +73,33 @@ impl Planner {
                 && !dispatch::is_orphan(state, assignment)
         });
         let layout = &state.versions[&state.index[key].version].layout;
-        if state
-            .index
-            .set_cells(key, layout, &snapshot.missing_cells, &snapshot.held_cells)
-        {
+        let (missing, held) = (&snapshot.missing_cells, &snapshot.held_cells);
+        if state.index.set_cells(key, layout, missing, held) {
             self.index_queue.push_back(key);
         } else {
             self.dispatcher.queue_receiver(state.now, key);
         }
         for active in in_transit {
-            adopt_assignment(
-                state,
-                key,
-                (active.id, active.issued_at),
-                active.get_source(),
-                &dispatch::collect_cells(&active.pieces),
-            );
+            let (source, cells) = (active.get_source(), dispatch::collect_cells(&active.pieces));
+            adopt_assignment(state, key, (active.id, active.issued_at), source, &cells);
         }
         // Cells of further assignments are assigned again, which moves no byte twice.
         for assignment in snapshot.assignments.iter().take(3 * MAX_ASSIGNMENT_COUNT) {
-            let source = state
-                .peers
-                .find_key(assignment.source.peer)
-                .filter(|&source| state.peers.get_source(source).is_some());
-            adopt_assignment(
-                state,
-                key,
-                (assignment.id, state.now),
-                source.unwrap_or_default(),
-                &assignment.cells,
-            );
+            let source = state.peers.find_key(assignment.source.peer);
+            let source = source.filter(|&source| state.peers.get_source(source).is_some());
+            let (source, cells) = (source.unwrap_or_default(), &assignment.cells);
+            adopt_assignment(state, key, (assignment.id, state.now), source, cells);
         }
         if state.index[key].role == Role::Stage {
-            self.stages.adopt_cells(
-                state,
-                key,
-                &snapshot.missing_cells.union(&snapshot.held_cells),
-            );
+            self.stages.adopt_cells(state, key, &missing.union(held));
         }
     }
 
     fn apply_progress(&mut self, key: PeerKey, progress: &Progress) {
         let state = &mut self.state;
-        let previous_bytes = self
-            .held_bytes
-            .insert(key, progress.held_bytes)
-            .unwrap_or(0);
-        record_rates(
-            state,
-            key,
-            progress,
-            progress.held_bytes.saturating_sub(previous_bytes),
-        );
+        let old_bytes = self.held_bytes.insert(key, progress.held_bytes);
+        let new_bytes = progress.held_bytes.saturating_sub(old_bytes.unwrap_or(0));
+        record_rates(state, key, progress, new_bytes);
         let completed_masks = collect_masks(state, key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {
             state.index.complete_cells(key, region, cells);
@@ -159,11 +134,8 @@ impl Planner {
             self.dispatcher.outbox.flush(state, key);
         }
         self.queue_receiver(key);
-        let gained = self
-            .state
-            .sampler
-            .sample(&completed_masks, 2)
-            .map(|&(region, _)| (key, region));
+        let gained = self.state.sampler.sample(&completed_masks, 2);
+        let gained = gained.map(|&(region, _)| (key, region));
         for (source, region) in relieved_sources.into_iter().chain(gained) {
             self.dispatcher.offer_source(&self.state, source, region);
         }
@@ -185,10 +157,8 @@ fn adopt_assignment(
     let mut pieces = Pieces::new();
     for (region, cells) in collect_masks(state, key, cells) {
         let entry = state.index.get_or_insert_entry(key, region);
-        let (cells, cell_bytes) = (
-            cells & state.index[key].get_entry(entry).missing,
-            state.index[key].shape.cell_bytes as u64 + 1,
-        );
+        let cells = cells & state.index[key].get_entry(entry).missing;
+        let cell_bytes = state.index[key].shape.cell_bytes as u64 + 1;
         pieces.extend((cells != 0).then_some(Piece {
             entry,
             region,
@@ -198,13 +168,7 @@ fn adopt_assignment(
     }
     if !pieces.is_empty() {
         let assignment = ActiveAssignment::new(id, pieces, issued_at);
-        state.assignments.insert(
-            (&mut state.index, &mut state.network),
-            state.now,
-            key,
-            assignment,
-            [(source, 1.0)],
-        );
+        state.add_assignment(key, assignment, [(source, 1.0)]);
         state.histories[key].record_connection(source);
     }
 }
@@ -219,21 +183,16 @@ fn record_rates(state: &mut State, key: PeerKey, progress: &Progress, new_bytes:
             assignment.is_late_downstream(state.now, &state.pace, &state.network)
         }),
     };
-    state
-        .network
-        .record_download(state.now, &state.pace, key, observation);
+    let network = &mut state.network;
+    network.record_download(state.now, &state.pace, key, observation);
     if state.index[key].role != Role::Stage {
-        state
-            .network
-            .record_upload(state.now, &state.pace, key, progress.upload);
+        network.record_upload(state.now, &state.pace, key, progress.upload);
     }
 }
 
 fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
-    let assignment = state.assignments[key]
-        .assignments
-        .iter()
-        .find(|active| active.id == result.id);
+    let mut assignments = state.assignments[key].assignments.iter();
+    let assignment = assignments.find(|active| active.id == result.id);
     let has_failed = |shortfall: &Shortfall| shortfall.cause == ShortfallCause::Failed;
     if let Some(assignment) =
         assignment.filter(|_| result.source_bytes > 0 && !result.shortfalls.iter().any(has_failed))
@@ -258,14 +217,13 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
             ShortfallCause::Exhausted => f64::INFINITY,
         };
         for (region, cells) in collect_masks(state, key, &shortfall.cells) {
-            state.histories[key].add_exclusion(
-                region,
-                Exclusion {
-                    source,
-                    cells,
-                    until: state.now + duration_s,
-                },
-            );
+            let until = state.now + duration_s;
+            let exclusion = Exclusion {
+                source,
+                cells,
+                until,
+            };
+            state.histories[key].add_exclusion(region, exclusion);
             trim_exclusions(state, key, region);
         }
     }

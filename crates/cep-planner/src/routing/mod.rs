@@ -14,5 +14,5 @@ pub use budget::{Budget, MAX_ASSIGNMENT_COUNT, RECOVERY_BUDGET_ROUNDS, REPLACEME
 pub use chain::{First, find_route};
 pub use cost::{UNPLANNED_SHARE, get_first_copy_value};
 pub use extension::{create_draft, extend_route};
-pub use route::{Draft, Route};
+pub use route::Draft;
 pub use router::{Router, allows_cut_through, get_connection_rounds};
