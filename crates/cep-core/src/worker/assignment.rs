@@ -121,7 +121,7 @@ impl ActiveAssignment {
     /// Claims the blocks of the next pull of about `pull_bytes` from the source of `source_index`.
     ///
     /// A direct pull waits for positions that are in flight from another source. A range is reported
-    /// only after each of its holders has denied it, so each must get its turn at once.
+    /// only after each of its holders has sent a negative reply, so all are asked at once.
     pub fn claim_blocks(
         &mut self,
         source_index: usize,

@@ -126,8 +126,8 @@ impl Worker {
         }
         // Pulls may have become overdue, which frees window.
         self.may_pull |= !self.assignments.is_empty();
-        let recovery = self.availability.plan_recovery(now, &self.coverage);
-        for action in recovery.actions {
+        let plan = self.availability.plan_probes(now, &self.coverage);
+        for action in plan.actions {
             if let Action::ListHoldings(address) = action
                 && !self.open_source(now, address).take_probe(now)
             {
@@ -135,7 +135,7 @@ impl Worker {
             }
             self.actions.push_back(action);
         }
-        self.update_direct_pulls(recovery.direct_pulls);
+        self.update_direct_pulls(plan.direct_pulls);
         if self.is_acknowledged {
             self.update_report(now);
         }

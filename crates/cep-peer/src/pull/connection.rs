@@ -24,7 +24,7 @@ use crate::source::{connect_source, request_check, select_read_ahead};
 /// The shortest interval at which the arrival of part of a frame is reported as activity.
 const ACTIVITY_INTERVAL: Duration = Duration::from_millis(400);
 /// A connection yields to the event loop after a response that took this long to store.
-const MAX_TURN_DURATION: Duration = Duration::from_micros(500);
+const MAX_POLL_DURATION: Duration = Duration::from_micros(500);
 /// How long a source may take to check a block that has failed verification.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -152,8 +152,8 @@ async fn run_connection(
                 };
                 if let Some(response) = handle_message(receiver, address, sent_pulls, message, payload)? {
                     response.store(receiver, store_tasks)?;
-                    // tokio polls timers and other sockets only after dozens of a task's turns.
-                    if reported_at.elapsed() >= MAX_TURN_DURATION {
+                    // tokio polls timers and other sockets only after polling a task dozens of times.
+                    if reported_at.elapsed() >= MAX_POLL_DURATION {
                         tokio::task::yield_now().await;
                     }
                 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::addresses::ReplicaAddresses;
 use super::link::{Link, run_link};
-use super::locator::{Claim, Locator};
+use super::locator::{Announcement, Locator};
 use crate::Error;
 
 /// A link to the serving leader of one term.
@@ -136,10 +136,10 @@ impl Discovery {
                     self.addresses.configured().iter().position(is_leader)
                 };
                 self.addresses.handle_leadership(leadership);
-                self.locator.handle_claim(
+                self.locator.handle_announcement(
                     now,
                     index,
-                    Claim {
+                    Announcement {
                         term: *term,
                         is_serving: *is_serving,
                         leader,

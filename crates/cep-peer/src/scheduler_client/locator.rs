@@ -25,7 +25,7 @@ const MAX_STANDBY_DELAY: Duration = Duration::from_millis(2000);
 
 /// What a replica has said about its term. Replicas are identified by their index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Claim {
+pub(super) struct Announcement {
     pub term: u64,
     pub is_serving: bool,
     pub leader: Option<usize>,
@@ -35,7 +35,7 @@ pub(super) struct Claim {
 enum LinkState {
     Closed,
     Connecting,
-    Open(Claim),
+    Open(Announcement),
 }
 
 struct Replica {
@@ -50,7 +50,7 @@ pub(super) struct Locator {
     replicas: Vec<Replica>,
     /// In `0.0..1.0`. Spreads the clients over time and over the followers.
     jitter: f64,
-    /// The time of the latest attempt at discovery, or claim about the leader.
+    /// The time of the latest attempt at discovery, or announcement about the leader.
     last_progress: Duration,
     leader_last_heard: Duration,
     highest_hint_term: u64,
@@ -74,21 +74,31 @@ impl Locator {
 
     /// Returns the index and term of the serving replica with the highest term.
     pub(super) fn get_leader(&self) -> Option<(usize, u64)> {
-        let serving = self.iter_claims().filter(|(_, claim)| claim.is_serving);
+        let serving = self
+            .iter_announcements()
+            .filter(|(_, announcement)| announcement.is_serving);
         serving
-            .map(|(index, claim)| (index, claim.term))
+            .map(|(index, announcement)| (index, announcement.term))
             .max_by_key(|&(_, term)| term)
     }
 
-    pub(super) fn handle_claim(&mut self, now: Duration, index: usize, claim: Claim) {
-        self.replicas[index].state = LinkState::Open(claim);
+    pub(super) fn handle_announcement(
+        &mut self,
+        now: Duration,
+        index: usize,
+        announcement: Announcement,
+    ) {
+        self.replicas[index].state = LinkState::Open(announcement);
         self.replicas[index].retry_delay = MIN_RECONNECT_DELAY;
         self.last_progress = now;
-        if claim.is_serving {
+        if announcement.is_serving {
             self.leader_last_heard = now;
         }
-        if let Some(leader) = claim.leader.filter(|_| claim.term > self.highest_hint_term) {
-            self.highest_hint_term = claim.term;
+        if let Some(leader) = announcement
+            .leader
+            .filter(|_| announcement.term > self.highest_hint_term)
+        {
+            self.highest_hint_term = announcement.term;
             self.replicas[leader].retry_at = Duration::ZERO;
         }
     }
@@ -108,7 +118,7 @@ impl Locator {
         self.leader_last_heard = time;
     }
 
-    /// Returns a replica to connect to now. The caller answers with a claim or a closure.
+    /// Returns a replica to connect to now. The caller answers with an announcement or a closure.
     pub(super) fn poll_connect(&mut self, now: Duration) -> Option<usize> {
         let is_due = |&(time, _): &(Duration, usize)| time <= now;
         let (_, index) = self.plan_hinted().filter(is_due).or_else(|| {
@@ -132,8 +142,8 @@ impl Locator {
     /// Plans the connection to the leader that the replica with the highest term names.
     fn plan_hinted(&self) -> Option<(Duration, usize)> {
         let hints = self
-            .iter_claims()
-            .filter_map(|(_, claim)| Some((claim.term, claim.leader?)));
+            .iter_announcements()
+            .filter_map(|(_, announcement)| Some((announcement.term, announcement.leader?)));
         let (_, leader) = hints.max()?;
         let replica = &self.replicas[leader];
         (replica.state == LinkState::Closed).then_some((replica.retry_at, leader))
@@ -147,7 +157,9 @@ impl Locator {
             .filter(|replica| replica.state == LinkState::Connecting)
             .count();
         let hedge_delay = HEDGE_DELAY * (1 << connecting_count.saturating_sub(1));
-        let has_standby = self.iter_claims().any(|(_, claim)| !claim.is_serving);
+        let has_standby = self
+            .iter_announcements()
+            .any(|(_, announcement)| !announcement.is_serving);
         let time = if self.get_leader().is_some() {
             let suspicion =
                 (self.leader_last_heard + SUSPICION_TIMEOUT).max(self.last_progress + hedge_delay);
@@ -159,7 +171,10 @@ impl Locator {
             } else {
                 suspicion.min(standby)
             }
-        } else if self.iter_claims().any(|(_, claim)| claim.leader.is_some()) {
+        } else if self
+            .iter_announcements()
+            .any(|(_, announcement)| announcement.leader.is_some())
+        {
             self.last_progress + HINT_DELAY
         } else if has_standby || connecting_count > 0 {
             self.last_progress + hedge_delay
@@ -183,12 +198,12 @@ impl Locator {
             .min_by_key(|(_, replica)| replica.retry_at)
     }
 
-    fn iter_claims(&self) -> impl Iterator<Item = (usize, Claim)> {
+    fn iter_announcements(&self) -> impl Iterator<Item = (usize, Announcement)> {
         self.replicas
             .iter()
             .enumerate()
             .filter_map(|(index, replica)| match replica.state {
-                LinkState::Open(claim) => Some((index, claim)),
+                LinkState::Open(announcement) => Some((index, announcement)),
                 _ => None,
             })
     }

@@ -183,7 +183,7 @@ impl HeldSegment {
     /// Returns which of `leaves` this copy serves. Does no I/O.
     pub(super) fn select_intact_leaves(&self, leaves: &RangeSet) -> BlockOutcome {
         if self.health.lock().is_source_missing {
-            // `NotHeld` denies the whole segment, of which the node may have other fragments.
+            // `NotHeld` covers the whole segment, of which the node may have other fragments.
             return BlockOutcome::absent(match self.bound.fragment {
                 Some(_) => Absence::NotPublished,
                 None => Absence::NotHeld,

@@ -38,7 +38,7 @@ pub(super) struct TreePayload {
 
 /// The result of comparing a directory tree with the request.
 #[derive(Default)]
-struct Survey {
+struct Scan {
     full_length_file_count: usize,
     /// Entries that have an unknown name or the wrong type, or are too long.
     unexpected_paths: Vec<PathBuf>,
@@ -195,7 +195,7 @@ impl TreePayload {
     }
 
     pub fn remove_unexpected_entries(&self) -> Result<(), StoreError> {
-        let paths = self.survey_entries()?.unexpected_paths;
+        let paths = self.scan_entries()?.unexpected_paths;
         paths.iter().try_for_each(|path| remove_path(path))
     }
 
@@ -204,9 +204,9 @@ impl TreePayload {
         if !self.path.is_dir() {
             return Ok(Some("it is not a directory".to_owned()));
         }
-        let survey = self.survey_entries()?;
-        let missing_count = self.layout.files().len() - survey.full_length_file_count;
-        Ok(match survey.unexpected_paths.first() {
+        let scan = self.scan_entries()?;
+        let missing_count = self.layout.files().len() - scan.full_length_file_count;
+        Ok(match scan.unexpected_paths.first() {
             Some(path) => Some(format!("{path:?} is not requested, or is too long")),
             None if missing_count > 0 => {
                 Some(format!("{missing_count} files are missing or too short"))
@@ -215,11 +215,11 @@ impl TreePayload {
         })
     }
 
-    fn survey_entries(&self) -> Result<Survey, StoreError> {
-        let mut survey = Survey::default();
+    fn scan_entries(&self) -> Result<Scan, StoreError> {
+        let mut scan = Scan::default();
         let mut listing = fs::read_dir(&self.path).context("list", &self.path)?;
         if listing.next().is_none() {
-            return Ok(survey);
+            return Ok(scan);
         }
         // The expected length of each file, and `None` for each directory.
         let mut expected = HashMap::with_capacity(self.layout.files().len());
@@ -242,13 +242,13 @@ impl TreePayload {
                 match expected.get(name.as_os_str()) {
                     Some(None) if metadata.is_dir() => pending_directories.push(name),
                     Some(&Some(length)) if metadata.is_file() && metadata.len() <= length => {
-                        survey.full_length_file_count += usize::from(metadata.len() == length);
+                        scan.full_length_file_count += usize::from(metadata.len() == length);
                     }
-                    _ => survey.unexpected_paths.push(entry.path()),
+                    _ => scan.unexpected_paths.push(entry.path()),
                 }
             }
         }
-        Ok(survey)
+        Ok(scan)
     }
 }
 

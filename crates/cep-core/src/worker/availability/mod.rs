@@ -8,11 +8,11 @@
 //! | Can this worker reach it? | Errors of the kernel and failed proofs, never an application timeout |
 //! | Does it have the bytes? | Its [`negative_replies`] |
 //!
-//! [`recovery`] seeks the evidence that is lacking, and [`verdict`] reports what stays without.
+//! [`probing`] seeks the evidence that is lacking, and [`verdict`] reports what stays without.
 
 mod holder;
 mod negative_replies;
-mod recovery;
+mod probing;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ use cep_messages::liveness::{HeartbeatAges, LivenessReply};
 use super::coverage::Coverage;
 use holder::Holder;
 pub use holder::PathError;
-pub(super) use recovery::{DirectPull, TEST_PRIORITY};
+pub(super) use probing::{DirectPull, TEST_PRIORITY};
 pub use verdict::{ReportState, UnavailableReason};
 
 /// A holder is probed after this long without evidence, and then at this interval. It is also the

@@ -45,11 +45,11 @@ impl Availability {
                 break;
             }
             let holders = self.holders.values();
-            let denied: RangeSet = holders
+            let refused: RangeSet = holders
                 .flat_map(|holder| holder.negative_replies.select_by_reason(reason))
                 .collect();
-            groups.push((reason, unavailable.intersect(&denied)));
-            unavailable = unavailable.subtract(&denied);
+            groups.push((reason, unavailable.intersect(&refused)));
+            unavailable = unavailable.subtract(&refused);
         }
         groups.push((UnavailableReason::Unreachable, unavailable));
         groups.retain(|(_, positions)| !positions.is_empty());

@@ -6,8 +6,8 @@ fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-fn create_claim(term: u64, leader: usize, is_serving: bool) -> Claim {
-    Claim {
+fn create_announcement(term: u64, leader: usize, is_serving: bool) -> Announcement {
+    Announcement {
         term,
         is_serving,
         leader: Some(leader),
@@ -18,10 +18,10 @@ fn create_claim(term: u64, leader: usize, is_serving: bool) -> Claim {
 fn create_settled_locator() -> Locator {
     let mut locator = Locator::new(5, 0.0);
     assert_eq!(locator.poll_connect(Duration::ZERO), Some(0));
-    locator.handle_claim(Duration::ZERO, 0, create_claim(1, 0, true));
+    locator.handle_announcement(Duration::ZERO, 0, create_announcement(1, 0, true));
     assert_eq!(locator.poll_timeout(), Some(MIN_STANDBY_DELAY));
     assert_eq!(locator.poll_connect(MIN_STANDBY_DELAY), Some(1));
-    locator.handle_claim(MIN_STANDBY_DELAY, 1, create_claim(1, 0, false));
+    locator.handle_announcement(MIN_STANDBY_DELAY, 1, create_announcement(1, 0, false));
     locator
 }
 
@@ -38,11 +38,11 @@ fn live_leader_and_standby_need_no_third_connection() {
 fn standby_hint_replaces_a_paused_leader_without_a_timeout() {
     let mut locator = create_settled_locator();
     let now = to_duration(1500);
-    locator.handle_claim(now, 1, create_claim(2, 3, false));
+    locator.handle_announcement(now, 1, create_announcement(2, 3, false));
     assert_eq!(locator.poll_connect(now), Some(3));
     assert_eq!(locator.poll_connect(now), None);
     assert_eq!(locator.get_leader(), Some((0, 1)));
-    locator.handle_claim(now, 3, create_claim(2, 3, true));
+    locator.handle_announcement(now, 3, create_announcement(2, 3, true));
     assert_eq!(locator.get_leader(), Some((3, 2)));
 }
 

@@ -35,13 +35,13 @@ pub struct DirectPull {
 
 /// The result of one check. Direct pulls that it does not list must end.
 #[derive(Default)]
-pub struct Recovery {
+pub struct ProbePlan {
     pub actions: Vec<Action>,
     pub direct_pulls: Vec<DirectPull>,
 }
 
 impl Availability {
-    pub fn plan_recovery(&mut self, now: Duration, coverage: &Coverage) -> Recovery {
+    pub fn plan_probes(&mut self, now: Duration, coverage: &Coverage) -> ProbePlan {
         self.unsupported = self.find_without_holder(
             coverage,
             |holder| holder.is_suspect(now),
@@ -53,13 +53,13 @@ impl Availability {
         } else {
             coverage.get_missing()
         };
-        let mut recovery = Recovery::default();
-        recovery.actions.extend(self.take_query(now));
+        let mut plan = ProbePlan::default();
+        plan.actions.extend(self.take_query(now));
         if self.unsupported.is_empty() && unplanned.is_empty() {
-            return recovery;
+            return plan;
         }
-        recovery.actions.extend(self.take_refresh(now));
-        // Without a leader, the holders of a stream's window must not wait for their turn.
+        plan.actions.extend(self.take_refresh(now));
+        // Without a leader, the holders of a stream's window must not wait for their time slot.
         let sources = if self.has_leader(now) {
             self.select_direct_sources(now, &unplanned)
         } else {
@@ -68,9 +68,9 @@ impl Availability {
         for (&node, holder) in &mut self.holders {
             let unsupported = holder.positions.intersect(&self.unsupported);
             let unplanned = sources.contains(&node).then_some(&unplanned);
-            recovery.add_holder(now, node, holder, &unsupported, unplanned);
+            plan.add_holder(now, node, holder, &unsupported, unplanned);
         }
-        recovery
+        plan
     }
 
     fn take_query(&mut self, now: Duration) -> Option<Action> {
@@ -114,7 +114,7 @@ impl Availability {
     }
 }
 
-impl Recovery {
+impl ProbePlan {
     /// Plans for a `holder` whose positions `unsupported` have no holder with evidence. It is a
     /// source of direct transfers if `unplanned` is given.
     fn add_holder(
@@ -151,8 +151,8 @@ impl Recovery {
         if is_query_due {
             holder.next_query_at = now + PROBE_TIMEOUT;
         }
-        let denied = holder.negative_replies.select_all();
-        let mut tested = denied.intersect(unsupported);
+        let refused = holder.negative_replies.select_all();
+        let mut tested = refused.intersect(unsupported);
         if let Some(unplanned) = unplanned {
             if now >= holder.direct_until {
                 holder.direct_until = now + PROBE_INTERVAL;
@@ -161,7 +161,7 @@ impl Recovery {
                 self.actions.push(Action::ListHoldings(address));
             }
             let needed = holder.positions.intersect(unplanned);
-            let lacking = needed.intersect(&holder.unlisted.union(&denied));
+            let lacking = needed.intersect(&holder.unlisted.union(&refused));
             add_pull(needed.subtract(&lacking), TRANSFER_PRIORITY, true);
             tested = tested.union(&lacking);
         }
