@@ -1,26 +1,26 @@
 //! Seeded pseudo-random choices, which bound the work of every search.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 #[derive(Debug)]
-pub struct Sampler(Cell<u64>);
+pub struct Sampler(RefCell<SmallRng>);
 
 impl Sampler {
     pub fn new(seed: u64) -> Self {
-        Self(Cell::new(seed))
+        Self(RefCell::new(SmallRng::seed_from_u64(seed)))
     }
 
     /// Returns a value in `0.0..1.0`.
     pub fn draw_fraction(&self) -> f64 {
-        // Knuth's MMIX linear congruential generator. Only its high bits are used.
-        let product = self.0.get().wrapping_mul(6_364_136_223_846_793_005);
-        self.0.set(product.wrapping_add(1_442_695_040_888_963_407));
-        (self.0.get() >> u32::BITS) as f64 / (1u64 << u32::BITS) as f64
+        self.0.borrow_mut().random()
     }
 
     /// Returns an index below `length`, or 0 if `length` is 0.
     pub fn draw_index(&self, length: usize) -> usize {
-        (self.draw_fraction() * length as f64) as usize
+        self.0.borrow_mut().random_range(0..length.max(1))
     }
 
     /// Iterates over up to `limit` distinct items, evenly spaced from a random start.

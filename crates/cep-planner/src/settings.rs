@@ -2,85 +2,66 @@
 
 use std::str::FromStr;
 
+use serde::{Deserialize, Deserializer, de};
+
 /// A setting that does not exist or has an invalid value.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SettingsError {
-    #[error("unknown planner setting {0:?}")]
-    UnknownName(String),
-    #[error("planner setting {name} has the invalid value {value:?}")]
-    InvalidValue { name: String, value: String },
-}
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("invalid planner settings: {0}")]
+pub struct SettingsError(toml::de::Error);
 
-/// The type of a setting.
-trait SettingValue: FromStr {
-    fn is_valid(&self) -> bool {
-        true
-    }
-}
-
-impl SettingValue for bool {}
-
-impl SettingValue for f64 {
-    fn is_valid(&self) -> bool {
-        self.is_finite() && *self >= 0.0
-    }
-}
-
-fn parse_value<T: SettingValue>(name: &str, value: &str) -> Result<T, SettingsError> {
-    let parsed = value.parse().ok().filter(T::is_valid);
-    parsed.ok_or_else(|| SettingsError::InvalidValue {
-        name: name.into(),
-        value: value.into(),
-    })
-}
-
-macro_rules! define_settings {
-    ($($(#[$attribute:meta])* $name:ident: $type:ty = $default:expr,)*) => {
-        /// The parameters of the dispatch policy. `journal/cost-model.md` has the effect of each.
-        #[derive(Clone, Debug, PartialEq)]
-        pub struct Settings {
-            $($(#[$attribute])* pub $name: $type,)*
-        }
-
-        impl Default for Settings {
-            fn default() -> Self {
-                Self { $($name: $default,)* }
-            }
-        }
-
-        impl Settings {
-            /// Sets the field `name` to the parsed `value`.
-            pub fn set(&mut self, name: &str, value: &str) -> Result<(), SettingsError> {
-                match name {
-                    $(stringify!($name) => self.$name = parse_value(name, value)?,)*
-                    _ => return Err(SettingsError::UnknownName(name.into())),
-                }
-                Ok(())
-            }
-        }
-    };
-}
-
-define_settings! {
+/// The parameters of the dispatch policy. `journal/cost-model.md` has the effect of each.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
     /// The number of rounds in the download time of a request of mean size.
-    round_count: f64 = 45.0,
+    #[serde(deserialize_with = "deserialize_non_negative")]
+    pub round_count: f64,
     /// The shortest round, in seconds.
-    min_round_s: f64 = 0.04,
+    #[serde(deserialize_with = "deserialize_non_negative")]
+    pub min_round_s: f64,
     /// The number of blocks per assignment from which relays forward cells that they are still
     /// receiving.
-    cut_through_blocks: f64 = 6.0,
+    #[serde(deserialize_with = "deserialize_non_negative")]
+    pub cut_through_blocks: f64,
     /// Whether idle holders stage hot cells.
-    staging: bool = true,
+    pub staging: bool,
     /// Whether a max-flow chooses the holder of each first copy.
-    first_copy_flow: bool = true,
+    pub first_copy_flow: bool,
     /// Whether a second source shares a late assignment.
-    sharing: bool = true,
+    pub sharing: bool,
     /// Whether requests with slack are served shortest first. It lowers the mean wait by a tenth. Off
     /// because it lengthens the makespan by 3%; turn it on if the requests belong to independent
     /// jobs. `journal/cost-model.md` has the figures.
-    minimize_mean_wait: bool = false,
+    pub minimize_mean_wait: bool,
     /// Whether peers with the same IP address are in one location.
-    host_affinity: bool = true,
+    pub host_affinity: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            round_count: 45.0,
+            min_round_s: 0.04,
+            cut_through_blocks: 6.0,
+            staging: true,
+            first_copy_flow: true,
+            sharing: true,
+            minimize_mean_wait: false,
+            host_affinity: true,
+        }
+    }
+}
+
+fn deserialize_non_negative<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
+    let value = f64::deserialize(deserializer)?;
+    if value.is_finite() && value >= 0.0 {
+        return Ok(value);
+    }
+    let expected = "a finite number that is not negative";
+    Err(de::Error::invalid_value(
+        de::Unexpected::Float(value),
+        &expected,
+    ))
 }
 
 /// Parses `NAME=VALUE` pairs that are separated by commas, and keeps the other defaults.
@@ -88,12 +69,7 @@ impl FromStr for Settings {
     type Err = SettingsError;
 
     fn from_str(text: &str) -> Result<Self, SettingsError> {
-        let mut settings = Self::default();
-        for pair in text.split(',').filter(|pair| !pair.is_empty()) {
-            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
-            settings.set(name, value)?;
-        }
-        Ok(settings)
+        toml::from_str(&text.replace(',', "\n")).map_err(SettingsError)
     }
 }
 

@@ -5,7 +5,7 @@ use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 use cep_messages::PROTOCOL_VERSION;
 use cep_messages::liveness::PATH_TIMEOUT;
 use cep_messages::revocation::Revocations;
-use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
+use rustls::{ClientConfig, ServerConfig, pki_types::ServerName, server::Acceptor};
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -42,12 +42,15 @@ impl Service {
     ///
     /// This is only a hint for choosing a runtime: the handshake decides and authenticates.
     pub async fn is_offered_on(self, socket: &TcpStream) -> io::Result<bool> {
-        let mut client_hello = [0; 512];
-        let length = socket.peek(&mut client_hello).await?;
-        let alpn = self.to_alpn();
-        Ok(client_hello[..length]
-            .windows(alpn.len())
-            .any(|window| window == alpn))
+        let mut first_bytes = [0; 512];
+        let length = socket.peek(&mut first_bytes).await?;
+        let mut acceptor = Acceptor::default();
+        acceptor.read_tls(&mut &first_bytes[..length])?;
+        let Ok(Some(accepted)) = acceptor.accept() else {
+            return Ok(false);
+        };
+        let mut offered = accepted.client_hello().alpn().into_iter().flatten();
+        Ok(offered.any(|protocol| protocol == self.to_alpn()))
     }
 
     pub(crate) fn to_alpn(self) -> Vec<u8> {

@@ -73,6 +73,22 @@ async fn each_service_accepts_exactly_its_roles() {
 }
 
 #[tokio::test]
+async fn the_offered_service_is_known_before_the_handshake() {
+    let endpoint = create_endpoint(&create_authority(), Role::Scheduler);
+    for service in [Service::Raft, Service::Session] {
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let accept = async {
+            let (socket, _) = listener.accept().await.unwrap();
+            let is_raft = Service::Raft.is_offered_on(&socket).await.unwrap();
+            assert_eq!(is_raft, service == Service::Raft);
+            endpoint.accept(socket, MAX_FRAME_BYTES).await
+        };
+        tokio::try_join!(endpoint.connect(address, service, MAX_FRAME_BYTES), accept).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_large_payload_crosses_a_connection_after_queued_frames() {
     let endpoint = create_endpoint(&create_authority(), Role::Reader);
     let (outbound, inbound) = connect_pair(&endpoint, &endpoint, Service::Data).await;

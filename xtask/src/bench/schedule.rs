@@ -50,17 +50,11 @@ pub struct PlannerArguments {
 
 impl PlannerArguments {
     pub fn build_options(&self, charges_cpu_time: bool) -> anyhow::Result<SchedulerOptions> {
-        let mut options = SchedulerOptions {
+        Ok(SchedulerOptions {
+            settings: self.settings.join(",").parse()?,
             read_cpu_time: read_thread_cpu_time,
             charges_cpu_time,
-            ..SchedulerOptions::default()
-        };
-        for setting in &self.settings {
-            let context = || format!("invalid setting {setting:?}: expected NAME=VALUE");
-            let (name, value) = setting.split_once('=').with_context(context)?;
-            options.settings.set(name, value).with_context(context)?;
-        }
-        Ok(options)
+        })
     }
 }
 

@@ -3,12 +3,12 @@
 //! The body is the segment ID and the leaves (postcard), the [`BlockHashes`], and the *edge bytes*:
 //! the bytes of those leaves that are not requested and so are not in the payload.
 
-use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_proof::{BlockHashes, MAX_BLOCK_LEAF_COUNT, Tree};
+use lru::LruCache;
 
 use super::journal::Location;
 use crate::checksummed_record::append_record;
@@ -128,31 +128,36 @@ pub(super) fn split_pieces(
     pieces
 }
 
-/// The most recently decoded or written records. Relaying and anchors mostly need those.
-#[derive(Default)]
+/// The most recently used records. Relaying and anchors mostly need those.
 pub(super) struct RecordCache {
-    by_offset: HashMap<u64, Arc<Record>>,
-    /// The journal offset and size of each record, oldest first.
-    queue: VecDeque<(u64, usize)>,
+    /// Each record and its size, by journal offset.
+    records: LruCache<u64, (Arc<Record>, usize)>,
     byte_count: usize,
 }
 
+impl Default for RecordCache {
+    fn default() -> Self {
+        Self {
+            records: LruCache::unbounded(),
+            byte_count: 0,
+        }
+    }
+}
+
 impl RecordCache {
-    pub fn get(&self, location: Location) -> Option<Arc<Record>> {
-        self.by_offset.get(&location.offset).cloned()
+    pub fn get(&mut self, location: Location) -> Option<Arc<Record>> {
+        Some(self.records.get(&location.offset)?.0.clone())
     }
 
     pub fn insert(&mut self, location: Location, record: Arc<Record>) {
         let size = location.length as usize + size_of::<Record>() + size_of_val(&*record.pieces);
         while self.byte_count + size > CACHE_BYTES
-            && let Some((offset, size)) = self.queue.pop_front()
+            && let Some((_, (_, evicted_size))) = self.records.pop_lru()
         {
-            self.by_offset.remove(&offset);
-            self.byte_count -= size;
+            self.byte_count -= evicted_size;
         }
-        if self.by_offset.insert(location.offset, record).is_none() {
-            self.queue.push_back((location.offset, size));
-            self.byte_count += size;
-        }
+        let replaced = self.records.put(location.offset, (record, size));
+        self.byte_count += size;
+        self.byte_count -= replaced.map_or(0, |(_, replaced_size)| replaced_size);
     }
 }
