@@ -307,7 +307,7 @@ impl RequestStatus {
     /// Returns the share of the requested bytes that the worker holds, from 0 to 100. It is
     /// unknown unless the worker has reported to this leader and is still attached.
     pub fn get_done_percent(&self) -> Option<u64> {
-        let progress = self.progress?;
+        let progress = self.progress.as_ref()?;
         if let Bottleneck::NotReported | Bottleneck::WorkerDetached { .. } = progress.bottleneck {
             return None;
         }
@@ -362,7 +362,7 @@ impl fmt::Display for RequestState {
 }
 
 /// The leader's view of an active request. The numbers are zero while its worker is detached.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestProgress {
     pub held_bytes: u64,
     /// The bytes of its assignments in progress.
@@ -373,7 +373,7 @@ pub struct RequestProgress {
 }
 
 /// What limits the progress of a request. Its `Display` form is a phrase for the operator.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Bottleneck {
     None,
@@ -383,6 +383,20 @@ pub enum Bottleneck {
         seconds: u64,
     },
     DownloadLink,
+    /// The uplink or the disk of a node. The planner leaves `name` empty, and the leader sets it.
+    Node {
+        id: NodeId,
+        name: String,
+    },
+    /// The uplinks of the workers that relay to it.
+    Relays,
+    /// The link that connects a location, such as a rack, to the rest of the network.
+    Location {
+        labels: String,
+    },
+    /// Its assignments are on no saturated link.
+    Path,
+    /// It has no assignment, because other requests precede it at its sources.
     BusySources,
     FailingSources,
     NoSource,
@@ -404,6 +418,14 @@ impl fmt::Display for Bottleneck {
                 );
             }
             Self::DownloadLink => "limited by the worker's own link or disk",
+            Self::Node { name, .. } => {
+                return write!(formatter, "limited by the link or disk of node {name:?}");
+            }
+            Self::Location { labels } => {
+                return write!(formatter, "limited by the link of location {labels:?}");
+            }
+            Self::Relays => "limited by the links of the workers that relay to it",
+            Self::Path => "its sources have free capacity; the worker or its network path is slow",
             Self::BusySources => "its sources are busy with other requests",
             Self::FailingSources => "the worker's pulls from its sources are failing",
             Self::NoSource => "some missing bytes have no live source",

@@ -90,9 +90,11 @@ impl Leader {
                 peer,
                 location,
             } => {
-                let address = find_node(state, node, peer, caller)?.address;
+                let record = find_node(state, node, peer, caller)?;
+                let address = record.address;
                 let holder = HolderSession {
                     node,
+                    name: record.name.clone(),
                     holdings: BTreeMap::new(),
                 };
                 self.insert_session(

@@ -79,6 +79,7 @@ enum SessionKind {
 
 struct HolderSession {
     node: NodeId,
+    name: String,
     holdings: BTreeMap<VersionId, Arc<Holdings>>,
 }
 

@@ -117,10 +117,17 @@ impl Leader {
     /// Returns the progress of an active request.
     pub fn get_progress(&self, now: Duration, request: RequestId) -> RequestProgress {
         if let Some(session) = self.get_session(Subject::Request(request)) {
-            return self
+            let mut progress = self
                 .planner
                 .get_request_status(session.peer)
                 .unwrap_or_default();
+            if let Bottleneck::Node { id, name } = &mut progress.bottleneck
+                && let Some(session) = self.get_session(Subject::Node(*id))
+                && let SessionKind::Holder(holder) = &session.kind
+            {
+                name.clone_from(&holder.name);
+            }
+            return progress;
         }
         let seconds = now
             .saturating_sub(self.detached.get_detachment_time(request))

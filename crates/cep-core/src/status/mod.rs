@@ -145,7 +145,7 @@ impl OverviewDraft {
             }
         }
         for request in &mut overview.oldest_requests {
-            request.progress = observation.progress.get(&request.id).copied();
+            request.progress = observation.progress.get(&request.id).cloned();
             request.location = find_location(Subject::Request(request.id));
         }
         for (version, sealed) in overview.versions.iter_mut().zip(&sealed_versions) {

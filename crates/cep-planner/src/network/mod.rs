@@ -179,6 +179,15 @@ impl Network {
         links.map(|link| link.price).fold(0.0, f64::max)
     }
 
+    /// Returns the labels of a location whose link is saturated, from `source` to `receiver`.
+    pub fn find_saturated_location(&self, source: PeerKey, receiver: PeerKey) -> Option<String> {
+        let crossings = self.iter_crossings(source, receiver);
+        let prices = crossings
+            .filter_map(|crossing| Some((self.topology.find_link(crossing)?.price, crossing.0)));
+        let (price, location) = prices.max_by(|left, right| left.0.total_cmp(&right.0))?;
+        (price >= MAX_PRICE / 2.0).then(|| self.topology.format_labels(location))
+    }
+
     fn iter_shared_links(&self, source: PeerKey, receiver: PeerKey) -> impl Iterator<Item = &Link> {
         let crossings = self.iter_crossings(source, receiver);
         crossings.filter_map(|crossing| self.topology.find_link(crossing))

@@ -128,6 +128,16 @@ impl Topology {
         self.group_count > 0
     }
 
+    /// Returns the labels of a location, outermost first and separated by slashes.
+    pub fn format_labels(&self, key: LocationKey) -> String {
+        let (parent, label) = &self.locations[key].name;
+        let label = label.trim_start_matches(HOST_PREFIX);
+        match self.locations.contains_key(*parent) {
+            true => format!("{}/{label}", self.format_labels(*parent)),
+            false => label.to_owned(),
+        }
+    }
+
     pub fn get_peers(&self, key: LocationKey) -> &[PeerKey] {
         &self.locations[key].peers
     }

@@ -1,5 +1,7 @@
 //! Views of the planner, for heartbeats, `cep status` and metrics.
 
+use std::mem::discriminant;
+
 use cep_layout::{PeerId, RangeSet, VersionId};
 use cep_messages::admin::{Bottleneck, NodeLoad, RequestProgress};
 
@@ -131,12 +133,16 @@ impl Planner {
                     .get_stored_cells(entry.region)
                 != 0
         };
+        let link = self.find_limiting_link(key);
         if !request.has_snapshot {
             Bottleneck::NotReported
         } else if request.missing_cell_count == 0 {
             Bottleneck::None
         } else if request.is_waiting_for_consumer() {
             Bottleneck::Consumer
+        } else if let Some(link @ Bottleneck::Node { .. }) = link {
+            // Behind a slow node, the worker's highest rate underestimates its own link.
+            link
         } else if state.network.is_downlink_busy(state.now, &state.pace, key) {
             Bottleneck::DownloadLink
         } else if request.open_entries.iter().any(has_no_source) {
@@ -147,7 +153,44 @@ impl Planner {
         {
             Bottleneck::FailingSources
         } else {
-            Bottleneck::BusySources
+            link.unwrap_or(Bottleneck::BusySources)
         }
+    }
+
+    /// Returns what limits most of the assignments of `key`, if it has any.
+    fn find_limiting_link(&self, key: PeerKey) -> Option<Bottleneck> {
+        let (peers, network) = (&self.state.peers, &self.state.network);
+        let classify_source = |source| {
+            let owner = network.get_owner(source);
+            if !network.find_upload_meter(owner)?.is_saturated() {
+                let labels = network.find_saturated_location(source, key);
+                return Some(
+                    labels.map_or(Bottleneck::Path, |labels| Bottleneck::Location { labels }),
+                );
+            }
+            let name = String::new();
+            Some(
+                peers
+                    .get(owner)?
+                    .node
+                    .map_or(Bottleneck::Relays, |id| Bottleneck::Node { id, name }),
+            )
+        };
+        let assignments = self.state.assignments[key].assignments.iter();
+        let sources = assignments.map(|active| active.get_source());
+        let links: Vec<_> = sources
+            .filter(|&source| peers.contains(source))
+            .filter_map(classify_source)
+            .collect();
+        let count_matches = |link: &&Bottleneck| {
+            let same_kind = links
+                .iter()
+                .filter(|other| discriminant(*other) == discriminant(*link));
+            (
+                same_kind.clone().count(),
+                same_kind.filter(|other| other == link).count(),
+            )
+        };
+        links.iter().max_by_key(count_matches).cloned()
     }
 }

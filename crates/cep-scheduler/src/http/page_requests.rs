@@ -69,14 +69,14 @@ fn render_active_request(request: &RequestStatus) -> Markup {
     html! {
         tr {
             (render_columns(request))
-            @if let Some((percent, progress)) = request.get_done_percent().zip(request.progress) {
+            @if let Some((percent, progress)) = request.get_done_percent().zip(request.progress.as_ref()) {
                 td { (render_bar(percent as f64)) }
                 td { (percent) "%" }
                 td { (DecimalBytes(progress.download_bytes_per_s)) "/s" }
             } @else {
                 td colspan="3" {}
             }
-            td.text { @if let Some(progress) = request.progress { (progress.bottleneck) } }
+            td.text { @if let Some(progress) = &request.progress { (progress.bottleneck) } }
         }
     }
 }

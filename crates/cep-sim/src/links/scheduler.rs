@@ -7,7 +7,8 @@ use cep_core::leader::{
     self, Attachment, Inbox, Input, Leader, PlannerSettings, SessionId, StepBudget,
 };
 use cep_core::state::ClusterState;
-use cep_layout::{Location, PeerId};
+use cep_layout::{Location, PeerId, RequestId};
+use cep_messages::admin::Bottleneck;
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{CallError, InstanceId, Notice, Registration, Reply, Report};
@@ -119,6 +120,11 @@ impl Scheduler {
     /// Returns the term of the leader, or `None` during an election.
     pub fn get_term(&self) -> Option<u64> {
         self.leader.as_ref().map(|_| self.term)
+    }
+
+    /// Returns what limits `request` according to the leader, or `None` during an election.
+    pub fn get_bottleneck(&self, now: Duration, request: RequestId) -> Option<Bottleneck> {
+        Some(self.leader.as_ref()?.get_progress(now, request).bottleneck)
     }
 
     pub fn elect_leader(&mut self, now: Duration) {

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cep_layout::RequestId;
+use cep_messages::admin::Bottleneck;
 use serde::Serialize;
 
 use super::network::{Duplex, Link};
@@ -43,6 +45,8 @@ pub struct Summary {
     /// For each timeline interval, the percentages of the capacity that was used: of the holders'
     /// uplinks, the workers' uplinks, the workers' downlinks, and the racks' downlinks.
     pub timeline: Vec<[u32; 4]>,
+    /// How often the leader gave each reason for a worker's rate, at the starts of those intervals.
+    pub bottleneck_counts: BTreeMap<String, u64>,
     pub completion_s: BTreeMap<String, f64>,
 }
 
@@ -54,6 +58,7 @@ pub(super) struct Statistics {
     pub stage_sent_bytes: u64,
     /// The bytes that each group of links had carried at the start of each interval.
     samples: Vec<[u64; 4]>,
+    bottleneck_counts: BTreeMap<String, u64>,
 }
 
 fn round_seconds(seconds: f64) -> f64 {
@@ -81,6 +86,17 @@ impl Simulation<'_> {
     pub(super) fn record_sample(&mut self) {
         let sample = self.sum_by_group(|link| link.carried_bytes);
         self.statistics.samples.push(sample);
+        for host in self.workload.holders.len()..self.hosts.len() {
+            let bottleneck = self
+                .scheduler
+                .get_bottleneck(self.queue.now(), RequestId(host as u64));
+            if let Some(bottleneck) = bottleneck
+                && !matches!(bottleneck, Bottleneck::WorkerDetached { .. })
+            {
+                let counts = &mut self.statistics.bottleneck_counts;
+                *counts.entry(bottleneck.to_string()).or_default() += 1;
+            }
+        }
         let interval = Duration::from_secs_f64(self.get_interval_s());
         self.queue.schedule_after(interval, Event::Sample);
     }
@@ -142,6 +158,7 @@ impl Simulation<'_> {
                 .map(|link| round_seconds(link.up.carried_bytes as f64 / link.up.bytes_per_s))
                 .collect(),
             timeline: self.build_timeline(),
+            bottleneck_counts: self.statistics.bottleneck_counts.clone(),
             completion_s: (workers.iter())
                 .filter_map(|w| Some((w.node.id.clone(), w.completed_at?.as_secs_f64())))
                 .collect(),

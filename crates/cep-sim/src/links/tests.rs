@@ -71,6 +71,41 @@ fn a_rack_link_limits_only_the_traffic_between_racks() {
 }
 
 #[test]
+fn the_leader_names_the_limiting_resource() {
+    let to_rate = |bytes_per_s: u64| bytes_per_s.try_into().unwrap();
+    let quarters: Vec<_> = (0..4)
+        .map(|index| json!([[index * 2 * MB, 2 * MB]]))
+        .collect();
+    let mut workload = build_workload(&quarters, &quarters, json!([]));
+    for holder in &mut workload.holders {
+        holder.upload_bytes_per_s = to_rate(4 * MB);
+    }
+    let check_reason = |workload: &Workload, expected: &str| {
+        let counts = run(workload, vec![0]).bottleneck_counts;
+        let most_frequent = counts.iter().max_by_key(|(_, count)| **count).unwrap();
+        assert_eq!(most_frequent.0, expected, "{counts:?}");
+    };
+    check_reason(&workload, "limited by the worker's own link or disk");
+
+    workload.workers[1].download_bytes_per_s = to_rate(MB / 10);
+    check_reason(&workload, "limited by the worker's own link or disk");
+    workload.workers[1].download_bytes_per_s = to_rate(MB);
+
+    workload.holders[1].upload_bytes_per_s = to_rate(MB / 10);
+    check_reason(&workload, r#"limited by the link or disk of node "h1""#);
+    workload.holders[1].upload_bytes_per_s = to_rate(4 * MB);
+
+    let rack = json!({"id": "r0", "upload_bytes_per_s": 9 * MB, "download_bytes_per_s": 9 * MB});
+    workload.racks.push(serde_json::from_value(rack).unwrap());
+    for worker in &mut workload.workers {
+        worker.rack = Some("r0".to_owned());
+    }
+    check_reason(&workload, "limited by the worker's own link or disk");
+    workload.racks[0].download_bytes_per_s = to_rate(MB);
+    check_reason(&workload, r#"limited by the link of location "r0""#);
+}
+
+#[test]
 fn a_worker_that_has_exited_does_not_relay() {
     let whole = json!([[0, 2 * MB]]);
     let mut workload = build_workload(&[json!([[0, 8 * MB]])], &[whole.clone(), whole], json!([]));

@@ -38,9 +38,9 @@ pub fn convert_to_json(request: &RequestStatus) -> Value {
         "location": request.location,
         "host": request.origin.as_ref().map(|origin| &origin.host),
         "job_id": request.origin.as_ref().map(|origin| &origin.job_id),
-        "held_bytes": request.progress.map(|progress| progress.held_bytes),
-        "bytes_per_second": request.progress.map(|progress| progress.download_bytes_per_s),
-        "bottleneck": request.progress.map(|progress| progress.bottleneck.to_string()),
+        "held_bytes": request.progress.as_ref().map(|progress| progress.held_bytes),
+        "bytes_per_second": request.progress.as_ref().map(|progress| progress.download_bytes_per_s),
+        "bottleneck": request.progress.as_ref().map(|progress| progress.bottleneck.to_string()),
     })
 }
 
@@ -49,6 +49,7 @@ pub fn format_requests(requests: &[RequestStatus]) -> String {
     let convert_to_row = |request: &RequestStatus| {
         let progress = request
             .progress
+            .as_ref()
             .map(|progress| match request.get_done_percent() {
                 Some(percent) => {
                     let rate = format_bytes(progress.download_bytes_per_s);
