@@ -5,6 +5,7 @@ pub mod heartbeats;
 pub mod leader;
 pub mod nodes;
 pub mod recovery;
+pub mod replication;
 pub mod requests;
 pub mod state;
 #[cfg(test)]

@@ -3,7 +3,7 @@
 mod format_1;
 
 use cep_layout::PeerId;
-use cep_messages::catalog::CatalogCommand;
+use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand, UnixSeconds};
 use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
 use cep_messages::session::CallError;
@@ -28,9 +28,15 @@ impl ClusterState {
     pub fn apply(&mut self, log_index: u64, command: Command) -> CommandResult {
         match command {
             Command::Catalog(command) => {
-                let is_removal = matches!(command, CatalogCommand::Remove { .. });
+                if let CatalogCommand::StartDrain(node) = command
+                    && self.nodes.get(node).is_none()
+                {
+                    return Err(CallError::NotFound(format!(
+                        "node {node} is not registered"
+                    )));
+                }
                 let reply = self.catalog.apply(log_index, command)?;
-                if is_removal {
+                if matches!(reply, CatalogReply::Removed(_)) {
                     self.requests
                         .end_removed(|version| self.catalog.get_sealed(version).is_none());
                 }
@@ -46,6 +52,7 @@ impl ClusterState {
                 .map(Applied::Registered),
             Command::ForgetNode(node) => {
                 self.nodes.remove(node);
+                self.catalog.end_drain(node);
                 Ok(Applied::Done)
             }
             Command::Request { time, command } => self.apply_request(log_index, time, command),

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LayoutError, NodeId, SegmentId};
+use crate::{LayoutError, NodeId, RangeSet, SegmentId};
 
 /// The index of a set of holders in a [`Placement`].
 pub type ClassId = u32;
@@ -39,16 +39,32 @@ impl Placement {
         class.map_or(&[], |&class| &self.classes[class as usize])
     }
 
-    /// Returns a copy in which `update` has edited the holders of each segment.
-    pub fn map_holders(&self, mut update: impl FnMut(SegmentId, &mut Vec<NodeId>)) -> Self {
-        let get_updated_holders = |segment| {
-            let mut holders = self.get_holders(segment).to_vec();
-            update(segment, &mut holders);
-            holders
+    /// Returns a copy in which `node` also holds `segments`. The holders are compared once per
+    /// class and not per segment, since every replica runs this for each batch of pinned copies.
+    pub fn add_holder(&self, node: NodeId, segments: &RangeSet) -> Self {
+        let (mut classes, mut class_ids) = (Vec::new(), HashMap::new());
+        // For each old class, the new class of its segments outside and inside `segments`.
+        let mut new_ids = vec![[None; 2]; self.classes.len()];
+        let mut runs = segments.iter().peekable();
+        let convert = |(segment, &class): (u64, &ClassId)| {
+            runs.next_if(|run| run.end <= segment);
+            let is_added = runs.peek().is_some_and(|run| run.start <= segment);
+            *new_ids[class as usize][usize::from(is_added)].get_or_insert_with(|| {
+                let mut holders = self.classes[class as usize].clone();
+                if is_added && let Err(index) = holders.binary_search(&node) {
+                    holders.insert(index, node);
+                }
+                *class_ids.entry(holders).or_insert_with_key(|holders| {
+                    classes.push(holders.clone());
+                    classes.len() as ClassId - 1
+                })
+            })
         };
-        (0..self.segment_classes.len() as SegmentId)
-            .map(get_updated_holders)
-            .collect()
+        let segment_classes = (0..).zip(&self.segment_classes).map(convert).collect();
+        Self {
+            classes,
+            segment_classes,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Calls for operators: status, the list of requests, cancellation, and removal of nodes.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -9,6 +10,7 @@ use cep_layout::{CellId, Location, NodeId, RangeSet, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::log::UnixSeconds;
+use crate::replication::NodeEntry;
 use crate::revocation::UnixMilliseconds;
 
 /// The most requests in one page of [`AdminCall::ListRequests`].
@@ -50,6 +52,8 @@ pub enum AdminCall {
     },
     /// Tells the leader where the caller's own request runs.
     SetOrigin(RequestId, WorkerOrigin),
+    /// Lists the registered nodes, with every drain that was started before the call.
+    ListNodes,
 }
 
 /// The reply to an [`AdminCall`].
@@ -60,6 +64,7 @@ pub enum AdminReply {
     Requests(Vec<RequestStatus>),
     Done,
     LostCells(LostCells),
+    Nodes(BTreeMap<NodeId, NodeEntry>),
 }
 
 /// The cells whose bytes [`Availability::unavailable_bytes`] counts.
@@ -199,6 +204,7 @@ pub struct NodeStatus {
     pub address: SocketAddr,
     /// Whether it has a lease or, without the leader's knowledge, sends heartbeats.
     pub is_alive: Option<bool>,
+    pub is_draining: bool,
     pub load: Option<NodeLoad>,
     /// The bytes of the cells in which it has found damage or a missing file.
     pub damaged_bytes: u64,
@@ -212,13 +218,15 @@ impl NodeStatus {
         self.location.is_some()
     }
 
-    /// Returns `alive`, `dead`, or `unknown`, as during [`ATTACHMENT_PERIOD`].
-    pub fn describe_liveness(&self) -> &'static str {
-        match self.is_alive {
+    /// Returns `alive`, `dead`, or `unknown`, as during [`ATTACHMENT_PERIOD`], and whether it drains.
+    pub fn describe_state(&self) -> String {
+        let liveness = match self.is_alive {
             Some(true) => "alive",
             Some(false) => "dead",
             None => "unknown",
-        }
+        };
+        let suffix = if self.is_draining { ", draining" } else { "" };
+        format!("{liveness}{suffix}")
     }
 }
 

@@ -12,6 +12,9 @@ use cep_layout::{
 use serde::{Deserialize, Serialize};
 
 use crate::publication::{PartNumber, PublicationId, Task, TaskId, TaskResult, UnservedBytes};
+use crate::replication::{
+    BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
+};
 
 /// The limit of the paths in one [`CatalogCall::Resolve`].
 pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
@@ -32,7 +35,9 @@ pub enum CatalogCall {
         start: RecordCursor,
     },
     /// Lists the versions whose names follow `after`: [`CatalogReply::Versions`].
-    ListVersions { after: Option<VersionName> },
+    ListVersions {
+        after: Option<VersionName>,
+    },
     /// Lists the children of the directory `path`, or with `is_recursive` all files below it,
     /// from the file `start` on: [`CatalogReply::Directory`]. A file lists itself.
     ListDirectory {
@@ -49,8 +54,13 @@ pub enum CatalogCall {
         name: VersionName,
         options: SealOptions,
     },
-    /// Removes a version, open or sealed: [`CatalogReply::Done`]. A repetition has the same `nonce`.
-    Remove { name: VersionName, nonce: u64 },
+    /// Removes a version, open or sealed: [`CatalogReply::Removed`]. A repetition has the same
+    /// `nonce`. A version with pinned copies requires `deletes_pinned_copies`.
+    Remove {
+        name: VersionName,
+        nonce: u64,
+        deletes_pinned_copies: bool,
+    },
     /// Waits for a task of `node` that is not in `running`, or for a catalog generation other than
     /// `generation`, but not for long: [`CatalogReply::Tasks`].
     PollTasks {
@@ -80,6 +90,13 @@ pub enum CatalogCall {
         version: VersionId,
         segment: SegmentId,
     },
+    Replication(ReplicationCall),
+}
+
+impl From<ReplicationCall> for CatalogCall {
+    fn from(call: ReplicationCall) -> Self {
+        Self::Replication(call)
+    }
 }
 
 /// The result of a successful [`CatalogCall`] or [`CatalogCommand`].
@@ -102,6 +119,14 @@ pub enum CatalogReply {
     },
     /// One entry for each version of the call.
     NodeVersions(Vec<NodeVersion>),
+    /// The pinned copies that the removal deletes. A repetition has none.
+    Removed(PinnedTotals),
+    Draining(DrainId),
+    /// `None` if the node has nothing of the version.
+    Holding(Option<Holding>),
+    Batches(BatchPage),
+    Copies(CopyReport),
+    Ranges(RangeSummary),
 }
 
 /// A sealed version and some of its paths.
@@ -247,6 +272,7 @@ pub enum CatalogCommand {
         node: NodeId,
         segments: RangeSet,
     },
+    /// Removes a version without pinned copies: [`CatalogReply::Removed`].
     Remove {
         name: VersionName,
         nonce: u64,
@@ -259,4 +285,18 @@ pub enum CatalogCommand {
         publication: PublicationId,
         part: PartNumber,
     },
+    /// Like [`Self::Remove`], also if the version has pinned copies.
+    RemoveWithPinnedCopies {
+        name: VersionName,
+        nonce: u64,
+    },
+    /// Like [`Self::AddReplica`], for copies in the node's data directory.
+    AddPinnedCopies {
+        version: VersionId,
+        node: NodeId,
+        segments: RangeSet,
+    },
+    /// Makes the node refuse publications, replicas and pinned copies: [`CatalogReply::Draining`].
+    StartDrain(NodeId),
+    CancelDrain(NodeId),
 }

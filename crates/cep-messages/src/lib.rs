@@ -10,6 +10,7 @@ pub mod log;
 pub mod publication;
 pub mod pull;
 pub mod raft;
+pub mod replication;
 pub mod revocation;
 pub mod session;
 

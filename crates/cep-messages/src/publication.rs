@@ -1,4 +1,4 @@
-//! Tasks that the leader gives to a node during publication and seal.
+//! Tasks that the leader gives to a node for publications, seals and pinned copies.
 //!
 //! A node polls for tasks and runs those of one version in the order of their IDs. Every task is
 //! idempotent, because a new leader starts over.
@@ -6,9 +6,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
+use cep_layout::{Extent, Hash, NodeId, RangeSet, VersionId, VersionInfo};
 use serde::{Deserialize, Serialize};
 
+use crate::replication::CopyReport;
 use crate::session::CallError;
 
 /// One run of `cep publish`: random, chosen by the publisher.
@@ -117,6 +118,17 @@ pub enum Task {
     /// Binds the node's parts to the segments of a sealed version, and announces what it holds:
     /// [`TaskOutput::Done`].
     Bind { version: VersionInfo },
+    /// Hashes the node's copies of `segments`: [`TaskOutput::Copies`]. Other tasks overtake it.
+    CheckCopies {
+        version: VersionInfo,
+        segments: RangeSet,
+    },
+    /// Like [`Self::CheckCopies`], and replaces incomplete copies by pinned ones from `sources`.
+    PinCopies {
+        version: VersionInfo,
+        segments: RangeSet,
+        sources: Vec<NodeId>,
+    },
 }
 
 /// The result of a successful [`Task`].
@@ -126,6 +138,7 @@ pub enum TaskOutput {
     Replicated(Replica),
     Parts(PartPage),
     Roots(Vec<Hash>),
+    Copies(CopyReport),
 }
 
 /// What a node serves of a publication to a sealed version.

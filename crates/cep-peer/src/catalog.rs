@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use cep_layout::{RecordCursor, Selection, VersionId, VersionInfo, VersionName};
+use cep_layout::{RangeSet, RecordCursor, Selection, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{
     CatalogCall, CatalogReply, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution,
     SealOptions, VersionSummary,
 };
+use cep_messages::replication::{PinnedTotals, ReplicationCall};
 
 use crate::{Error, SchedulerClient};
 
@@ -53,6 +54,19 @@ pub async fn fetch_records(
         version,
         selection: selection.clone(),
         start,
+    };
+    fetch_pages(client, create_call).await
+}
+
+/// Returns the records of `segments`. A file whose segments span two pages is listed twice.
+pub(crate) async fn fetch_segment_records(
+    client: &SchedulerClient,
+    version: VersionId,
+    segments: &RangeSet,
+) -> Result<RecordPage, Error> {
+    let create_call = |start: RecordCursor| {
+        let segments = segments.clip(start.segment.into()..u64::MAX);
+        ReplicationCall::GetRecords { version, segments }.into()
     };
     fetch_pages(client, create_call).await
 }
@@ -120,11 +134,17 @@ pub async fn seal(
     Ok(call_catalog!(client, CatalogCall::Seal { name: name.clone(), options } => Sealed))
 }
 
-/// Removes the open or sealed version `name`. The published files stay on their nodes.
-pub async fn remove_version(client: &SchedulerClient, name: &VersionName) -> Result<(), Error> {
+/// Removes the open or sealed version `name`. The published files stay on their nodes. Returns
+/// the pinned copies that it deletes, which requires `deletes_pinned_copies`.
+pub async fn remove_version(
+    client: &SchedulerClient,
+    name: &VersionName,
+    deletes_pinned_copies: bool,
+) -> Result<PinnedTotals, Error> {
     let call = CatalogCall::Remove {
         name: name.clone(),
         nonce: rand::random(),
+        deletes_pinned_copies,
     };
-    client.call_catalog(call).await.map(drop)
+    Ok(call_catalog!(client, call => Removed))
 }

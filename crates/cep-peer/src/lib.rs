@@ -8,6 +8,7 @@ pub mod node;
 mod options;
 mod publish;
 mod pull;
+pub mod replication;
 mod scheduler_client;
 mod server;
 mod source;

@@ -91,6 +91,11 @@ impl BlockHashes {
         self.hashes.as_flattened()
     }
 
+    /// Iterates over the nodes and their hashes in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = (Node, Hash)> {
+        self.nodes.iter().copied().zip(self.hashes.iter().copied())
+    }
+
     pub fn get_hash(&self, node: Node) -> Option<Hash> {
         let position = self.nodes.binary_search(&node).ok()?;
         Some(self.hashes[position])

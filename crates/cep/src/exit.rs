@@ -55,3 +55,15 @@ pub fn get_status(kind: ErrorKind) -> u8 {
         ErrorKind::Cancelled | ErrorKind::Other => ERROR,
     }
 }
+
+/// Returns the `state` in the last JSON line of a command that has ended with `error`.
+pub fn get_state_name(error: Option<&cep_peer::Error>) -> &'static str {
+    match error.map(cep_peer::Error::kind) {
+        None => "complete",
+        Some(ErrorKind::Unavailable) => "unavailable",
+        Some(ErrorKind::Invalid | ErrorKind::NotFound) => "invalid",
+        Some(ErrorKind::Retry) => "retry",
+        Some(ErrorKind::Cancelled) => "cancelled",
+        Some(ErrorKind::Other) => "error",
+    }
+}

@@ -9,8 +9,12 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::sync::OnceLock;
 
+use indicatif::{ProgressBar, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
+
+const BAR_TEMPLATE: &str =
+    "{wide_bar} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} ETA {eta}";
 
 /// The first failure to write to stdout, other than a closed pipe.
 static STDOUT_ERROR: OnceLock<io::Error> = OnceLock::new();
@@ -40,6 +44,12 @@ pub fn check_stdout() -> anyhow::Result<()> {
 /// Writes `value` to stdout as one line of JSON.
 pub fn print_json(value: &impl Serialize) {
     print_line(serde_json::to_string(value).expect("output types have string keys"));
+}
+
+/// Returns a bar of bytes, which draws only if stderr is a terminal.
+pub fn create_progress_bar() -> ProgressBar {
+    let style = ProgressStyle::with_template(BAR_TEMPLATE).expect("the template is valid");
+    ProgressBar::no_length().with_style(style)
 }
 
 /// Returns whether a short write to `stream` would not block, as it does on a full pipe.

@@ -38,6 +38,7 @@ impl From<CatalogV1> for Catalog {
             removed_digests: catalog.removed_digests,
             recent_removals: catalog.recent_removals,
             generation: catalog.generation,
+            ..Self::default()
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::ops::Bound;
 
-use cep_layout::{FileId, NodeId, RecordCursor, SegmentId, Selection, SelectionItem, VersionName};
+use cep_layout::{
+    FileId, NodeId, RangeSet, RecordCursor, SegmentId, Selection, SelectionItem, VersionName,
+};
 use cep_messages::catalog::{
     DirectoryPage, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution, VersionSummary,
 };
@@ -70,15 +72,19 @@ impl SealedVersion {
 
     /// Returns a page of the segments that are placed on `node`, with the records of their files.
     pub fn list_node_records(&self, node: NodeId, start: SegmentId) -> RecordPage {
-        let classes = self.placement.classes().iter();
-        let is_held: Vec<bool> = classes.map(|holders| holders.contains(&node)).collect();
-        let segment_classes = self.placement.segment_classes();
+        self.collect_records(self.iter_segments(Some(node), start))
+    }
+
+    /// Returns a page of the first of `segments` that exist, with the records of their files.
+    pub fn list_segment_records(&self, segments: &RangeSet) -> RecordPage {
+        let runs = segments.iter_within(0..self.manifest.segment_count().into());
+        self.collect_records(runs.flatten().map(|segment| segment as SegmentId))
+    }
+
+    fn collect_records(&self, segments: impl Iterator<Item = SegmentId>) -> RecordPage {
         let mut page = RecordPage::new(self.info.clone());
         let mut page_bytes = 0;
-        for segment in start..self.manifest.segment_count() {
-            if !is_held[segment_classes[segment as usize] as usize] {
-                continue;
-            }
+        for segment in segments {
             let record = self.manifest.get_segment_record(segment, &self.placement);
             if page_bytes > PAGE_BYTES {
                 page.next = Some(RecordCursor {

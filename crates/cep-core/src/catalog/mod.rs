@@ -5,9 +5,11 @@
 //! command commits the digest. All large values are shared, so a clone for a snapshot is cheap.
 
 mod assembly;
+mod batches;
 mod format_1;
 mod listing;
 mod open;
+mod pinned;
 mod seal_error;
 #[cfg(test)]
 mod tests;
@@ -20,12 +22,14 @@ use cep_layout::{
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply, NodeVersion};
 use cep_messages::publication::TaskId;
+use cep_messages::replication::{DrainId, PinnedTotals};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 pub use assembly::{Assembly, Inventory};
 pub(crate) use format_1::CatalogV1;
 pub use open::{OpenVersion, RecordedPublication, SealedContent};
+use pinned::PinnedSegments;
 pub use seal_error::SealError;
 
 /// The limit of the open and sealed versions of a cluster.
@@ -52,6 +56,8 @@ pub struct Catalog {
     removed_digests: BTreeMap<VersionName, Hash>,
     recent_removals: VecDeque<u64>,
     generation: u64,
+    pinned: BTreeMap<(VersionId, NodeId), PinnedSegments>,
+    drains: BTreeMap<NodeId, DrainId>,
 }
 
 impl Catalog {
@@ -69,6 +75,7 @@ impl Catalog {
                 source,
                 publication: id,
             } => {
+                self.check_not_draining(node)?;
                 let publication = RecordedPublication { id, part: None };
                 self.get_open_mut(version)?.add_publication(
                     log_index,
@@ -84,6 +91,7 @@ impl Catalog {
                 publication: id,
                 part,
             } => {
+                self.check_not_draining(node)?;
                 let publication = RecordedPublication {
                     id,
                     part: Some(part),
@@ -120,7 +128,24 @@ impl Catalog {
             } => {
                 self.add_replica(version, node, &segments)?;
             }
-            CatalogCommand::Remove { name, nonce } => self.remove_version(&name, nonce)?,
+            CatalogCommand::Remove { name, nonce } => {
+                self.check_not_pinned(&name)?;
+                return self.remove_version(&name, nonce).map(CatalogReply::Removed);
+            }
+            CatalogCommand::RemoveWithPinnedCopies { name, nonce } => {
+                return self.remove_version(&name, nonce).map(CatalogReply::Removed);
+            }
+            CatalogCommand::AddPinnedCopies {
+                version,
+                node,
+                segments,
+            } => self.add_pinned_copies(version, node, &segments)?,
+            CatalogCommand::StartDrain(node) => {
+                return self
+                    .start_drain(log_index, node)
+                    .map(CatalogReply::Draining);
+            }
+            CatalogCommand::CancelDrain(node) => self.end_drain(node),
         }
         Ok(CatalogReply::Done)
     }
@@ -281,20 +306,25 @@ impl Catalog {
         node: NodeId,
         segments: &RangeSet,
     ) -> Result<(), CallError> {
+        self.check_not_draining(node)?;
         let mut sealed = self.require_sealed(version)?.clone();
-        sealed.placement = Arc::new(sealed.placement.map_holders(|segment, holders| {
-            holders.extend(segments.contains(segment.into()).then_some(node));
-        }));
+        sealed.placement = Arc::new(sealed.placement.add_holder(node, segments));
         self.sealed.insert(version, sealed);
         self.generation += 1;
         Ok(())
     }
 
-    fn remove_version(&mut self, name: &VersionName, nonce: u64) -> Result<(), CallError> {
+    fn remove_version(
+        &mut self,
+        name: &VersionName,
+        nonce: u64,
+    ) -> Result<PinnedTotals, CallError> {
         if self.recent_removals.contains(&nonce) {
-            return Ok(());
+            return Ok(PinnedTotals::default());
         }
         let version = self.find_version(name)?;
+        let pinned = self.sum_pinned(version);
+        self.pinned.retain(|&(other, _), _| other != version);
         self.ids.remove(name);
         self.open.remove(&version);
         if let Some(sealed) = self.sealed.remove(&version) {
@@ -306,6 +336,6 @@ impl Catalog {
         }
         self.recent_removals.push_back(nonce);
         self.generation += 1;
-        Ok(())
+        Ok(pinned)
     }
 }

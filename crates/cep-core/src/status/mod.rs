@@ -67,6 +67,7 @@ impl OverviewDraft {
             name: record.name.clone(),
             address: record.address,
             is_alive: None,
+            is_draining: state.catalog.get_drain(id).is_some(),
             load: None,
             damaged_bytes: 0,
             location: None,

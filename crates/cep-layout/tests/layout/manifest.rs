@@ -267,6 +267,6 @@ fn placement_shares_classes_and_accepts_new_replicas() {
         .collect();
     assert_eq!(placement.segment_classes(), [0, 1, 0]);
     assert_eq!(round_trip(&placement), placement);
-    let updated = placement.map_holders(|_, holders| holders.push(NodeId(1)));
+    let updated = placement.add_holder(NodeId(1), &(0..u64::MAX).into());
     assert_eq!(updated.classes(), [[1, 2].map(NodeId), [1, 3].map(NodeId)]);
 }

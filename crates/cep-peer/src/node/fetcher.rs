@@ -1,88 +1,173 @@
-//! Pulls single blocks from other holders, to verify a replica of only a part of a segment.
+//! Pulls blocks from other holders, for pinned copies and for replicas of a part of a segment.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
-use cep_layout::{NodeId, VersionId};
+use bytes::Bytes;
+use cep_layout::{NodeId, SegmentRecord, VersionId};
 use cep_messages::catalog::RecordPage;
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
-use cep_transport::{Connection, Endpoint, Error};
+use cep_store::holder::{FetchBlocks, record_progress};
+use cep_transport::{Connection, Endpoint, RateLimiter};
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::source::connect_source;
+use crate::Error;
+use crate::source::{connect_source, select_read_ahead};
 use crate::transfer::Holders;
 
-/// A holder that takes longer than this for one block is not asked again.
-const PULL_TIMEOUT: Duration = Duration::from_secs(20);
+/// A holder that has sent nothing for this long gets a probe, which bypasses its queues.
+const PROBE_DELAY: Duration = Duration::from_secs(2);
+/// A holder that takes longer than this for a handshake or a probe is not asked again.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(18);
+/// While it waits for the network, the fetcher shows this often that no disk is blocked.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// The priority of pinned copies: that of large requests, so that neither starves the other.
+const COPY_PRIORITY: u8 = 1;
 
 /// A blocking client of the holders of one version.
 pub(super) struct BlockFetcher {
     endpoint: Endpoint,
     runtime: Handle,
+    download_limiter: RateLimiter,
     version: VersionId,
     /// The holders that have not failed.
     addresses: BTreeMap<NodeId, SocketAddr>,
-    /// The connection of the last pull.
-    connection: Option<(NodeId, Connection)>,
+    connections: BTreeMap<NodeId, Connection>,
 }
 
 impl BlockFetcher {
-    /// Must be called within a runtime, which then drives the connections.
-    pub fn new(endpoint: Endpoint, records: &RecordPage) -> Self {
+    /// Returns a client of the holders in `records`, whose connections `runtime` drives.
+    pub fn new(
+        endpoint: Endpoint,
+        runtime: Handle,
+        download_limiter: RateLimiter,
+        records: &RecordPage,
+    ) -> Self {
         Self {
             endpoint,
-            runtime: Handle::current(),
+            runtime,
+            download_limiter,
             version: records.version.id,
             addresses: Holders(records.holders.clone()).iter_addresses().collect(),
-            connection: None,
+            connections: BTreeMap::new(),
         }
     }
 
     /// Returns the unverified payload with which `holder` answers `block`, if it answers.
     pub fn fetch_block(&mut self, holder: NodeId, block: &BlockRequest) -> Option<Vec<u8>> {
-        let address = *self.addresses.get(&holder)?;
-
-        let runtime = self.runtime.clone();
-        let pull = self.pull_block(holder, address, block);
-        match runtime.block_on(async { timeout(PULL_TIMEOUT, pull).await }) {
-            Ok(Ok(payload)) => return Some(payload),
-            Ok(Err(error)) => tracing::warn!("cannot pull from holder {address}: {error}"),
-            Err(_) => tracing::warn!("holder {address} has sent no block within {PULL_TIMEOUT:?}"),
-        }
-        self.addresses.remove(&holder);
-        None
+        // One publication may concern every holder of the version.
+        self.connections.retain(|&other, _| other == holder);
+        self.run_pull(holder, vec![block.clone()], 0, 0..0)?
+            .pop()
+            .map(Vec::from)
     }
 
-    async fn pull_block(
+    fn run_pull(
         &mut self,
         holder: NodeId,
-        address: SocketAddr,
-        block: &BlockRequest,
-    ) -> Result<Vec<u8>, Error> {
-        let mut connection = match self.connection.take() {
-            Some((previous_holder, connection)) if previous_holder == holder => connection,
-            _ => connect_source(&self.endpoint, address).await?,
-        };
+        blocks: Vec<BlockRequest>,
+        priority: u8,
+        read_ahead: Range<u64>,
+    ) -> Option<Vec<Bytes>> {
+        let address = *self.addresses.get(&holder)?;
         let pull = Pull {
             id: 0,
             version: self.version,
             source: None,
             rank: None,
-            priority: 0,
+            priority,
             is_optional: false,
             is_referable: false,
-            blocks: vec![block.clone()],
-            read_ahead: 0..0,
+            blocks,
+            read_ahead,
         };
-        connection.writer.send(&ToSource::Pull(pull)).await?;
-        loop {
-            let frame = connection.reader.read_with_payload().await?;
-            if let (FromSource::Blocks { .. }, payload) = frame {
-                self.connection = Some((holder, connection));
-                return Ok(payload.into());
+        let result = self.runtime.clone().block_on(async {
+            let mut exchange = pin!(self.exchange_pull(holder, address, pull));
+            loop {
+                match timeout(PROGRESS_INTERVAL, &mut exchange).await {
+                    Ok(result) => return result,
+                    Err(_) => record_progress(),
+                }
             }
+        });
+        if let Err(error) = &result {
+            tracing::warn!("cannot pull from holder {address}: {error}");
+            self.addresses.remove(&holder);
         }
+        result.ok()
+    }
+
+    async fn exchange_pull(
+        &mut self,
+        holder: NodeId,
+        address: SocketAddr,
+        pull: Pull,
+    ) -> Result<Vec<Bytes>, Error> {
+        let mut connection = match self.connections.remove(&holder) {
+            Some(connection) => connection,
+            None => wait_for_reply(connect_source(&self.endpoint, address)).await?,
+        };
+        connection
+            .writer
+            .send(&ToSource::Pull(pull))
+            .await
+            .map_err(Error::other)?;
+        let (headers, mut payload) = loop {
+            if let (FromSource::Blocks { blocks, .. }, payload) =
+                read_frame(&mut connection).await?
+            {
+                break (blocks, payload);
+            }
+        };
+        self.connections.insert(holder, connection);
+        let delay = self
+            .download_limiter
+            .reserve(Instant::now(), payload.len() as u64);
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        let lengths = headers.iter().map(|header| header.payload_bytes as usize);
+        Ok(lengths
+            .map(|length| payload.split_to(length.min(payload.len())))
+            .collect())
+    }
+}
+
+impl FetchBlocks for BlockFetcher {
+    fn fetch_blocks(
+        &mut self,
+        holder: NodeId,
+        blocks: Vec<BlockRequest>,
+        last_segment: &SegmentRecord,
+    ) -> Option<Vec<Bytes>> {
+        let read_ahead = select_read_ahead(&last_segment.extent, &blocks.last()?.leaves);
+        self.run_pull(holder, blocks, COPY_PRIORITY, read_ahead)
+    }
+}
+
+/// Returns the next frame, which may answer a probe. A slow holder therefore never times out.
+async fn read_frame(
+    Connection { reader, writer, .. }: &mut Connection,
+) -> Result<(FromSource, Bytes), Error> {
+    let mut frame = pin!(reader.read_with_payload());
+    if let Ok(result) = timeout(PROBE_DELAY, &mut frame).await {
+        return result.map_err(Error::other);
+    }
+    writer.send(&ToSource::Probe).await.map_err(Error::other)?;
+    wait_for_reply(frame).await
+}
+
+async fn wait_for_reply<T>(
+    reply: impl Future<Output = Result<T, cep_transport::Error>>,
+) -> Result<T, Error> {
+    match timeout(REPLY_TIMEOUT, reply).await {
+        Ok(result) => result.map_err(Error::other),
+        Err(_) => Err(Error::other(format_args!(
+            "no reply within {REPLY_TIMEOUT:?}"
+        ))),
     }
 }

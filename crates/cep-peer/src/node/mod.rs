@@ -92,6 +92,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
         node,
         store.clone(),
         options.disk_timeout,
+        options.peer.download_limit,
     );
     let holder = session::Holder {
         store,

@@ -2,6 +2,7 @@
 
 mod publication;
 mod reads;
+mod replication;
 mod seal;
 mod tasks;
 
@@ -13,6 +14,7 @@ use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogCommand, CatalogReply};
 use cep_messages::log::{Applied, Command};
 use cep_messages::publication::{Task, TaskId, TaskOutput};
+use cep_messages::replication::ReplicationCall;
 use cep_messages::session::CallError;
 use cep_transport::{Identity, Role};
 use parking_lot::Mutex;
@@ -97,8 +99,21 @@ impl CatalogService {
                 .run_while_serving(self.seal(&name, options))
                 .await
                 .map(CatalogReply::Sealed),
-            CatalogCall::Remove { name, nonce } => {
-                self.propose(CatalogCommand::Remove { name, nonce }).await
+            CatalogCall::Remove {
+                name,
+                nonce,
+                deletes_pinned_copies,
+            } => {
+                let command = if deletes_pinned_copies {
+                    CatalogCommand::RemoveWithPinnedCopies { name, nonce }
+                } else {
+                    CatalogCommand::Remove { name, nonce }
+                };
+                self.propose(command).await
+            }
+            CatalogCall::Replication(call) => {
+                let reply = self.handle_replication_call(identity, call);
+                self.raft.run_while_serving(reply).await
             }
             CatalogCall::PollTasks {
                 node,
@@ -196,6 +211,21 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::GetNodeVersions { .. }
         | CatalogCall::GetSegmentRecord { .. }
         | CatalogCall::GetNodeRecords { .. } => ("acting as a holder", Role::Node),
+        CatalogCall::Replication(call) => match call {
+            ReplicationCall::GetHolding { .. }
+            | ReplicationCall::ListBatches { .. }
+            | ReplicationCall::GetRecords { .. } => return Ok(()),
+            ReplicationCall::RecordCopies { .. } => ("acting as a holder", Role::Node),
+            _ if identity.role == Role::Scheduler => return Ok(()),
+            ReplicationCall::StartDrain(_) | ReplicationCall::CancelDrain(_) => {
+                ("draining a node", Role::Publisher)
+            }
+            ReplicationCall::CheckCopies { .. }
+            | ReplicationCall::PinCopies { .. }
+            | ReplicationCall::DescribeGroups { .. } => {
+                ("checking or adding copies", Role::Publisher)
+            }
+        },
     };
     if identity.role == required_role {
         return Ok(());

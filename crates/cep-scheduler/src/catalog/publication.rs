@@ -21,6 +21,9 @@ impl CatalogService {
     pub(super) async fn publish(&self, request: PublishRequest) -> Result<CatalogReply, CallError> {
         let lock = self.get_version_lock(&request.name);
         let _no_seal = lock.read().await;
+        // The log refuses it too, but only after the version has been opened.
+        self.raft
+            .read(|state| state.catalog.check_not_draining(request.node))?;
         let name = request.name.clone();
         match self.propose(CatalogCommand::Open { name }).await? {
             CatalogReply::Opened(version) => self.add_publication(version, request).await,

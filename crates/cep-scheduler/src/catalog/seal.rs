@@ -242,7 +242,9 @@ fn count_batched_queries(queries: &[(PartIndex, Extent)]) -> usize {
 }
 
 /// Runs a long computation outside the threads that serve Raft and the sessions.
-async fn run_blocking<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
+pub(super) async fn run_blocking<T: Send + 'static>(
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> T {
     let result = tokio::task::spawn_blocking(compute).await;
-    result.expect("a seal computation neither panics nor is aborted")
+    result.expect("a catalog computation neither panics nor is aborted")
 }

@@ -102,7 +102,7 @@ fn render_nodes(overview: &Overview) -> Markup {
                 tr {
                     td { (node.name) }
                     td { (node.address) }
-                    td.alert[node.is_alive == Some(false)] { (node.describe_liveness()) }
+                    td.alert[node.is_alive == Some(false)] { (node.describe_state()) }
                     td.alert { @if node.damaged_bytes > 0 { (DecimalBytes(node.damaged_bytes)) } }
                     @if let Some(load) = node.load {
                         td { (load.receiver_count) }

@@ -14,6 +14,7 @@ const MARKUP_NAME: &str = "\"><b>\\\n";
 fn build_status(state: ReplicaState) -> SchedulerStatus {
     let is_leader = state == ReplicaState::Leader;
     let node = NodeStatus {
+        is_draining: false,
         location: None,
         id: NodeId(1),
         name: MARKUP_NAME.to_owned(),

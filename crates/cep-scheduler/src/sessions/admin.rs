@@ -7,11 +7,12 @@ use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_core::status::{OverviewDraft, list_lost_cells};
 use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
-    AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, NodeStatus, RequestState,
-    RequestStatus, SchedulerStatus,
+    ATTACHMENT_PERIOD, AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, NodeStatus,
+    RequestState, RequestStatus, SchedulerStatus,
 };
 use cep_messages::liveness::LivenessQuery;
 use cep_messages::log::{Command, RequestCommand};
+use cep_messages::replication::NodeEntry;
 use cep_messages::session::{CallError, Subject};
 use cep_transport::{Identity, Role};
 
@@ -77,6 +78,7 @@ impl Sessions {
                 .list_lost_cells(version, start)
                 .await
                 .map(AdminReply::LostCells),
+            AdminCall::ListNodes => self.list_nodes().await.map(AdminReply::Nodes),
             AdminCall::CancelRequest(request) => {
                 let owner = (!is_operator).then(|| identity.name.clone());
                 propose_request_command(&self.0.raft, RequestCommand::Cancel { owner, request })
@@ -123,6 +125,38 @@ impl Sessions {
         let list = move || list_lost_cells(&sealed, start, &observation, leader_age);
         let result = tokio::task::spawn_blocking(list).await;
         result.map_err(|error| CallError::Retry(error.to_string()))
+    }
+
+    async fn list_nodes(&self) -> Result<BTreeMap<NodeId, NodeEntry>, CallError> {
+        let raft = &self.0.raft;
+        raft.wait_for_read_barrier().await?;
+        let mut nodes: BTreeMap<_, _> = raft.read(|state| {
+            let entries = state.nodes.iter().map(|(node, record)| {
+                let entry = NodeEntry {
+                    name: record.name.clone(),
+                    address: record.address,
+                    incarnation: record.peer,
+                    drain: state.catalog.get_drain(node),
+                    location: None,
+                };
+                (node, entry)
+            });
+            entries.collect()
+        });
+        let nodes = self.0.leader.inspect(move |leader, _| {
+            for (&node, entry) in &mut nodes {
+                entry.location = leader.get_location(Subject::Node(node));
+            }
+            nodes
+        });
+        let nodes = nodes.await.ok_or_else(describe_not_serving)?;
+        if raft.get_role_duration() < ATTACHMENT_PERIOD && !nodes.values().all(NodeEntry::is_alive)
+        {
+            return Err(CallError::Retry(
+                "the nodes are still attaching to a new leader".to_owned(),
+            ));
+        }
+        Ok(nodes)
     }
 
     async fn forget_node(&self, node: NodeId) -> Result<(), CallError> {

@@ -103,7 +103,7 @@ impl World {
         self.dataset.placement = self
             .dataset
             .placement
-            .map_holders(|id, holders| holders.extend((id == segment).then_some(node)));
+            .add_holder(node, &(segment.into()..u64::from(segment) + 1).into());
         let host = &mut self.hosts[holder];
         host.store.held = host.store.held.union(
             &self

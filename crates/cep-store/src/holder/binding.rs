@@ -25,6 +25,9 @@ use crate::io_error::IoContext;
 
 pub(super) const SEGMENTS_EXTENSION: &str = "segments";
 pub(super) const TREES_EXTENSION: &str = "trees";
+/// The bytes of a binding of pinned copies, and the second copy of its index.
+pub(super) const DATA_EXTENSION: &str = "data";
+pub(super) const MIRROR_EXTENSION: &str = "mirror";
 
 /// The catalog's records of some files of a sealed version, each list in ID order.
 pub struct SealedRecords<'a> {

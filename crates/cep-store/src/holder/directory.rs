@@ -9,6 +9,8 @@
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
+//! | `versions/VERSION/N.{data,mirror}` | node | the bytes of pinned copies, and their index again |
+//! | `pinning.{data,trees}` | node | pinned copies that are being downloaded |
 //! | `versions/VERSION/health` | node | the results of checks of changed files |
 //! | `versions/VERSION/missing` | node | the segments whose files are inaccessible |
 
@@ -20,6 +22,7 @@ use cep_layout::{NodeId, VersionId};
 use cep_messages::publication::PublicationId;
 use serde::{Deserialize, Serialize};
 
+use super::binding::{DATA_EXTENSION, TREES_EXTENSION};
 use super::error::HolderError;
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
@@ -122,6 +125,17 @@ impl NodeDirectory {
     pub(super) fn get_incoming_path(&self, publication: PublicationId) -> PathBuf {
         self.get_incoming_directory()
             .join(format!("{publication}.parts"))
+    }
+
+    pub(super) fn get_pinning_path(&self, extension: &str) -> PathBuf {
+        self.root.join("pinning").with_extension(extension)
+    }
+
+    /// Frees the space of an unfinished download. The next one truncates what remains.
+    pub(super) fn remove_pinning_files(&self) {
+        for extension in [DATA_EXTENSION, TREES_EXTENSION] {
+            let _ = fs::remove_file(self.get_pinning_path(extension));
+        }
     }
 
     pub(super) fn get_version_directory(&self, version: VersionId) -> PathBuf {

@@ -34,6 +34,15 @@ pub enum HolderError {
         part: String,
         segment: String,
     },
+    #[error(
+        "not enough space in {directory:?}: the pinned copies need {required_bytes} bytes, and \
+         {available_bytes} are available"
+    )]
+    NoSpace {
+        directory: PathBuf,
+        required_bytes: u64,
+        available_bytes: u64,
+    },
     #[error("cannot start the hashing threads: {0}")]
     ThreadPool(rayon::ThreadPoolBuildError),
     /// The arguments of a publication or a task are wrong.

@@ -175,6 +175,16 @@ impl PulledBlock {
 }
 
 impl Fragment {
+    /// Describes a copy that lacks `absent_groups` and has no edges, unless it lacks none.
+    pub(super) fn from_absent_groups(absent_groups: RangeSet) -> Option<Box<Self>> {
+        (!absent_groups.is_empty()).then(|| {
+            Box::new(Self {
+                absent_groups,
+                ..Self::default()
+            })
+        })
+    }
+
     /// Appends the bytes at `offsets` to `output`, from the copies and from the published file.
     pub(super) fn read_bytes(
         &self,

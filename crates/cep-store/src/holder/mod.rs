@@ -1,4 +1,5 @@
-//! The files of a holder. Published data stays where it is; the node stores only hashes and indexes.
+//! The files of a holder. Published data stays where it is; the node stores hashes, indexes and
+//! pinned copies.
 //!
 //! | Step | Process | Type | Result |
 //! |---|---|---|---|
@@ -6,12 +7,14 @@
 //! | Adopt | node | [`HolderWriter`] | a durable copy in the open version |
 //! | Seal | node | [`HolderWriter`] | the parts' list, and the roots at the cuts |
 //! | Bind | node | [`HolderWriter`] | one stored tree per segment, replacing the parts |
+//! | Pin | node | [`StagedCopies`] | a binding with its own copy of other holders' segments |
 //! | Serve | node | [`HolderStore`] | blocks with proofs |
 //! | Check | node | [`Monitor`] | retired or restored groups |
 
 mod binding;
 mod check;
 mod directory;
+mod download;
 mod error;
 mod file_cache;
 mod fragment;
@@ -21,10 +24,12 @@ mod monitor;
 mod open_file;
 mod part_tree;
 mod parts;
+mod pinned;
 mod progress;
 mod recent_change;
 mod replica;
 mod scan;
+mod scrub;
 mod segment;
 mod source_file;
 mod stage;
@@ -41,6 +46,7 @@ pub use error::HolderError;
 pub use fragment::FetchBlock;
 pub use monitor::Monitor;
 pub use open_file::{CallClock, OpenFile, ReadMode};
+pub use pinned::{FetchBlocks, StagedCopies};
 pub use progress::{get_stall_duration, record_progress};
 pub use scan::PublicationSource;
 pub use segment::{CacheMiss, UncachedBlock};

@@ -222,6 +222,7 @@ impl ScannedFile {
             path,
             offset,
             fingerprint,
+            ..
         } = &self.source;
         let shift = |pattern: &Pattern| {
             let (end, length) = (pattern.end(), fingerprint.length);
@@ -280,6 +281,7 @@ fn describe_whole_file(
         )));
     }
     let source = SourceFile {
+        packed_extent: None,
         path,
         offset: 0,
         fingerprint: Fingerprint::from(metadata),

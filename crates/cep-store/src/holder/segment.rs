@@ -16,7 +16,7 @@ use super::file_cache::FileCache;
 use super::fragment::Fragment;
 use super::groups::{get_covering_groups, get_group_bytes};
 use super::open_file::{ModalReader, OpenFile, ReadMode};
-use super::source_file::{Fingerprint, SourceReader};
+use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
 
 /// Identifies a node's copy of a segment by the segment and the number of its binding. A node has
@@ -49,7 +49,7 @@ pub struct UncachedBlock {
     /// The positions in `file` that a read of the block needs.
     pub positions: RangeSet,
     segment_offsets: Range<u64>,
-    file_offset: u64,
+    source: Box<SourceFile>,
 }
 
 impl UncachedBlock {
@@ -61,7 +61,7 @@ impl UncachedBlock {
         }
         let offsets = get_group_bytes(get_covering_groups(leaves));
         let offsets = intersect_ranges(&offsets, &self.segment_offsets);
-        offsets.start - self.file_offset..offsets.end - self.file_offset
+        self.source.get_positions(offsets)
     }
 }
 
@@ -92,6 +92,10 @@ impl HeldSegment {
 
     pub(super) fn get_key(&self) -> CopyKey {
         (self.bound.id, self.binding_number)
+    }
+
+    pub(super) fn is_pinned(&self) -> bool {
+        self.bound.source.packed_extent.is_some()
     }
 
     /// Returns the groups of the segment that are damaged or absent, or all if its file is missing.
@@ -171,7 +175,7 @@ impl HeldSegment {
             file: files.open(&self.bound.source.path, ReadMode::Cached)?,
             positions: RangeSet::new(),
             segment_offsets: self.bound.extent.bounds(),
-            file_offset: self.bound.source.offset,
+            source: Box::new(self.bound.source.clone()),
         };
         // A proof may need the other leaves of each group.
         let runs = request.leaves.iter();

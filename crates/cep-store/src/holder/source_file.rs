@@ -5,8 +5,9 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use cep_layout::RangeSet;
+use cep_layout::{Extent, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use super::open_file::ReadAt;
@@ -39,15 +40,28 @@ impl From<&Metadata> for Fingerprint {
 /// Where the bytes of a part or a segment are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SourceFile {
-    /// An absolute path.
+    /// An absolute path. In an index, the empty path stands for the binding's own data file.
     pub path: PathBuf,
-    /// The offset in the version's file of this file's first byte.
+    /// The offset in the version's file of this file's first byte, or the position in this file of
+    /// the first byte of `packed_extent`.
     pub offset: u64,
     /// The fingerprint at publication.
     pub fingerprint: Fingerprint,
+    /// Set for a pinned copy, whose file has the bytes of this extent without its gaps.
+    #[serde(skip)]
+    pub packed_extent: Option<Arc<Extent>>,
 }
 
 impl SourceFile {
+    /// Returns the positions in this file of the bytes at `offsets` of the version's file.
+    pub(super) fn get_positions(&self, offsets: Range<u64>) -> Range<u64> {
+        let get_position = |offset| match &self.packed_extent {
+            Some(extent) => self.offset + extent.count_bytes_before(offset),
+            None => offset - self.offset,
+        };
+        get_position(offsets.start)..get_position(offsets.end)
+    }
+
     /// Returns the current fingerprint, or `None` if the file is inaccessible.
     pub(super) fn read_fingerprint(&self) -> Option<Fingerprint> {
         self.path.metadata().ok().as_ref().map(Fingerprint::from)
@@ -57,15 +71,15 @@ impl SourceFile {
 /// Reads an open [`SourceFile`] by the offsets of the version's file.
 pub(super) struct SourceReader<'a> {
     file: &'a dyn ReadAt,
-    offset: u64,
+    source: &'a SourceFile,
     buffer: Vec<u8>,
 }
 
 impl<'a> SourceReader<'a> {
-    pub(super) fn new(file: &'a dyn ReadAt, source: &SourceFile) -> Self {
+    pub(super) fn new(file: &'a dyn ReadAt, source: &'a SourceFile) -> Self {
         Self {
             file,
-            offset: source.offset,
+            source,
             buffer: Vec::new(),
         }
     }
@@ -81,8 +95,9 @@ impl<'a> SourceReader<'a> {
             let runs;
             (runs, remaining) = remaining.split_at(count_close_runs(remaining));
             let span = runs[0].start..runs[runs.len() - 1].end;
-            let (position, length) = (span.start - self.offset, (span.end - span.start) as usize);
-            if runs.len() == 1 {
+            let positions = self.source.get_positions(span);
+            let (position, length) = (positions.start, (positions.end - positions.start) as usize);
+            if runs.iter().map(|run| run.end - run.start).sum::<u64>() == length as u64 {
                 let start = output.len();
                 output.resize(start + length, 0);
                 self.file.fill_buffer(&mut output[start..], position)?;
@@ -91,7 +106,11 @@ impl<'a> SourceReader<'a> {
             self.buffer.resize(self.buffer.len().max(length), 0);
             self.file
                 .fill_buffer(&mut self.buffer[..length], position)?;
-            append_subset(&[span], &self.buffer, runs, output);
+            for run in runs {
+                let run = self.source.get_positions(run.clone());
+                let indexes = (run.start - position) as usize..(run.end - position) as usize;
+                output.extend_from_slice(&self.buffer[indexes]);
+            }
         }
         Ok(())
     }

@@ -179,7 +179,7 @@ fn sync_filesystems(directories: &BTreeSet<&Path>) -> Result<bool, HolderError> 
 }
 
 /// A read-only file system has nothing to sync, and an unlistable directory cannot be synced.
-fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderError> {
+pub(super) fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderError> {
     use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
     match result {
         Err(error)

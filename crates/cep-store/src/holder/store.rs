@@ -48,6 +48,7 @@ impl HolderStore {
         open_file_limit: NonZeroUsize,
     ) -> Result<Self, HolderError> {
         let lock = directory.lock()?;
+        directory.remove_pinning_files();
         let (mut versions, mut unbound_versions) = (BTreeMap::new(), BTreeSet::new());
         for id in directory.list_versions()? {
             let path = directory.get_version_directory(id);
@@ -122,7 +123,18 @@ impl HolderStore {
         Some(self.versions.read().get(&version)?.info.cell_shift)
     }
 
-    pub(super) fn list_held_versions(&self) -> Vec<VersionId> {
+    /// Returns the segments of `version` of which the node has pinned copies.
+    pub fn list_pinned_segments(&self, version: VersionId) -> RangeSet {
+        let held = self.get_version(version);
+        let copies = held.iter().flat_map(|held| held.segments.values());
+        let ids = copies
+            .filter(|copy| copy.is_pinned())
+            .map(|copy| u64::from(copy.bound.id));
+        ids.map(|id| id..id + 1).collect()
+    }
+
+    /// Returns the versions that the node serves.
+    pub fn list_held_versions(&self) -> Vec<VersionId> {
         self.versions.read().keys().copied().collect()
     }
 

@@ -75,6 +75,10 @@ impl StoredTree {
         self.levels.clone()
     }
 
+    pub(super) fn get_start_offset(&self) -> u64 {
+        self.offsets.start
+    }
+
     /// Returns the offset at which the next tree can start.
     pub(super) fn get_end_offset(&self) -> u64 {
         self.offsets.end
@@ -137,6 +141,23 @@ impl StoredTree {
             }
         }
         file.write_all_at(buffer.as_flattened(), self.offsets.start)
+    }
+
+    /// Writes those of the ascending `hashes` that are on a stored level.
+    pub(super) fn write_hashes(
+        &self,
+        file: &File,
+        hashes: impl Iterator<Item = (Node, Hash)>,
+    ) -> io::Result<()> {
+        let stored = hashes.filter(|(node, _)| self.levels.contains(&node.level));
+        let stored: Vec<_> = stored
+            .map(|(node, hash)| (self.get_offset(node), hash))
+            .collect();
+        let mut runs = stored.chunk_by(|left, right| left.0 + HASH_BYTES == right.0);
+        runs.try_for_each(|run| {
+            let bytes: Vec<u8> = run.iter().flat_map(|(_, hash)| *hash).collect();
+            file.write_all_at(&bytes, run[0].0)
+        })
     }
 
     fn create_buffer(&self) -> Vec<Hash> {

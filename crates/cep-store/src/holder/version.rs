@@ -7,11 +7,15 @@ use std::sync::Arc;
 use cep_layout::{CellGrid, RangeSet, SegmentId, VersionInfo};
 use cep_messages::dispatch::Holdings;
 
-use super::binding::{Binding, SEGMENTS_EXTENSION, TREES_EXTENSION};
+use super::binding::{
+    Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION, TREES_EXTENSION,
+};
 use super::error::HolderError;
 use super::groups::{get_group_bytes, list_groups};
-use super::index_file::{list_numbered, read_optional_index, remove_index, write_index};
+use super::index_file::{list_numbered, read_optional_index, write_index};
 use super::segment::{CopyKey, Health, HeldSegment};
+use crate::files::ignore_not_found;
+use crate::io_error::IoContext;
 
 /// The stored health of the segments whose files have changed, by copy.
 type HealthRecords = Vec<(CopyKey, Health)>;
@@ -36,8 +40,13 @@ impl HeldVersion {
     /// Reads the bindings in `directory`, if it has any. No published byte is read.
     pub(super) fn load(directory: &Path) -> Result<Option<Self>, HolderError> {
         let mut version = None;
-        for (number, path) in list_numbered(directory, SEGMENTS_EXTENSION)? {
-            if let Some(binding) = read_optional_index::<Binding>(&path)? {
+        for number in list_bindings(directory)? {
+            let read = |extension| {
+                read_optional_index::<Binding>(&directory.join(format!("{number}.{extension}")))
+                    .transpose()
+            };
+            if let Some(binding) = read(SEGMENTS_EXTENSION).or_else(|| read(MIRROR_EXTENSION)) {
+                let binding = binding?;
                 let create = || Self::new(binding.version.clone(), directory.to_owned());
                 version
                     .get_or_insert_with(create)
@@ -64,8 +73,7 @@ impl HeldVersion {
 
     /// Returns an unused binding number, and the path of its tree file.
     pub(super) fn allocate_binding(&self) -> Result<(u64, PathBuf), HolderError> {
-        let last = list_numbered(&self.directory, SEGMENTS_EXTENSION)?.pop();
-        let number = last.map_or(0, |last| last.0) + 1;
+        let number = list_bindings(&self.directory)?.pop_last().unwrap_or(0) + 1;
         Ok((number, self.get_binding_path(number, TREES_EXTENSION)))
     }
 
@@ -76,18 +84,40 @@ impl HeldVersion {
         binding: Binding,
     ) -> Result<(), HolderError> {
         write_index(&self.get_binding_path(number, SEGMENTS_EXTENSION), &binding)?;
+        // Published files can be published again, but pinned bytes are unusable without their index.
+        if binding.segments.iter().any(is_stored_as_pinned) {
+            write_index(&self.get_binding_path(number, MIRROR_EXTENSION), &binding)?;
+        }
         self.add_binding(number, binding);
         let used: BTreeSet<_> = self
             .segments
             .values()
             .map(|held| held.binding_number)
             .collect();
-        for (other, path) in list_numbered(&self.directory, SEGMENTS_EXTENSION)? {
+        for other in list_bindings(&self.directory)? {
             if other != number && !used.contains(&other) {
-                remove_index(&path, TREES_EXTENSION);
+                self.remove_binding_files(other);
             }
         }
         Ok(())
+    }
+
+    /// Removes the files of a binding that no segment uses. The indexes go last, so that the next
+    /// binding completes an interrupted removal.
+    pub(super) fn remove_binding_files(&self, number: u64) {
+        for extension in [
+            DATA_EXTENSION,
+            TREES_EXTENSION,
+            MIRROR_EXTENSION,
+            SEGMENTS_EXTENSION,
+        ] {
+            let path = self.get_binding_path(number, extension);
+            if let Err(error) =
+                ignore_not_found(std::fs::remove_file(&path)).context("remove", &path)
+            {
+                tracing::warn!("{error}");
+            }
+        }
     }
 
     /// Durably records the results of checks, so that a restart does not repeat them.
@@ -152,13 +182,19 @@ impl HeldVersion {
     }
 
     /// A copy displaces the earlier ones that have no other groups, unless it failed its
-    /// verification.
+    /// verification. A published file, which its owner may delete, displaces no pinned copy.
     fn add_binding(&mut self, number: u64, binding: Binding) {
         let trees_path: Arc<Path> = self.get_binding_path(number, TREES_EXTENSION).into();
-        for bound in binding.segments {
+        for mut bound in binding.segments {
+            let is_pinned = is_stored_as_pinned(&bound);
+            if is_pinned {
+                bound.source.path = self.get_binding_path(number, DATA_EXTENSION);
+                bound.source.packed_extent = Some(Arc::new(bound.extent.clone()));
+            }
             let is_displaced = |earlier: &&Arc<HeldSegment>| {
                 let absent_groups = earlier.bound.get_absent_groups();
-                bound.get_absent_groups().subtract(absent_groups).is_empty()
+                (is_pinned || !earlier.is_pinned())
+                    && bound.get_absent_groups().subtract(absent_groups).is_empty()
             };
             let displaced = self.iter_copies(bound.id).filter(is_displaced);
             let displaced: Vec<_> = displaced.map(|copy| copy.get_key()).collect();
@@ -183,4 +219,15 @@ impl HeldVersion {
     fn get_missing_path(&self) -> PathBuf {
         self.directory.join("missing")
     }
+}
+
+/// Returns the numbers of the bindings in `directory`.
+fn list_bindings(directory: &Path) -> Result<BTreeSet<u64>, HolderError> {
+    let mut indexes = list_numbered(directory, SEGMENTS_EXTENSION)?;
+    indexes.extend(list_numbered(directory, MIRROR_EXTENSION)?);
+    Ok(indexes.into_iter().map(|(number, _)| number).collect())
+}
+
+fn is_stored_as_pinned(bound: &BoundSegment) -> bool {
+    bound.source.path.as_os_str().is_empty()
 }

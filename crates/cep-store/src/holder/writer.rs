@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::{Extent, Hash, VersionId, VersionInfo};
@@ -17,11 +17,12 @@ use super::parts::{
     PartEntry, PartTable, adopt_publication, covers, discard_publications, has_publications,
     remove_publications,
 };
+use super::pinned::StagedCopies;
 use super::progress::record_progress;
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use super::{replica, run_on_all_cores};
-use crate::files::create_directories;
+use crate::files::{create_directories, sync_directory};
 use crate::io_error::IoContext;
 
 /// A page of parts ends with the part that exceeds this size.
@@ -190,13 +191,69 @@ impl HolderWriter {
         })
     }
 
-    /// Stops serving `version` and removes the node's own files of it. The published files stay.
+    /// Durably binds `staged` to `info`, and starts to serve it.
+    pub fn add_pinned_copies(
+        &mut self,
+        info: &VersionInfo,
+        mut staged: StagedCopies,
+    ) -> Result<(), HolderError> {
+        if staged.is_empty() {
+            return Ok(());
+        }
+        let mut version = self.prepare_version(info)?;
+        let (number, trees_path) = version.allocate_binding()?;
+        let create_binding = |segments| Binding {
+            version: info.clone(),
+            segments,
+        };
+        staged
+            .move_files(&trees_path)
+            .and_then(|segments| version.commit_binding(number, create_binding(segments)))
+            .inspect_err(|_| version.remove_binding_files(number))?;
+        self.store.set_version(info.id, Some(version));
+        Ok(())
+    }
+
+    /// Stops serving `version` and removes the node's own files of it, pinned copies included. The
+    /// published files stay.
     pub fn remove_version(&mut self, version: VersionId) -> Result<(), HolderError> {
+        let directory = self.close_version(version);
+        Ok(fs::remove_dir_all(&directory).context("remove", &directory)?)
+    }
+
+    /// Frees the ID of a version that the catalog has lost. Nobody has confirmed the deletion of its
+    /// pinned copies, so a directory that has any is moved to `orphaned`.
+    pub fn release_version(&mut self, version: VersionId) -> Result<(), HolderError> {
+        if self.store.list_pinned_segments(version).is_empty() {
+            return self.remove_version(version);
+        }
+        let parent = self.store.directory.root().join("orphaned");
+        let target = parent.join(format!("{version}.{:016x}", rand::random::<u64>()));
+        let directory = self.store.directory.get_version_directory(version);
+        create_directories(&parent)
+            .and_then(|()| fs::rename(directory, &target))
+            .context("create", &target)?;
+        self.close_version(version);
+        tracing::warn!("moved pinned copies that the catalog has lost to {target:?}");
+        Ok(sync_directory(&parent).context("sync", &parent)?)
+    }
+
+    /// Stops serving `version`, and returns its directory.
+    fn close_version(&mut self, version: VersionId) -> PathBuf {
         self.tables.remove(&version);
         self.store.set_version(version, None);
         self.store.unbound_versions.lock().remove(&version);
-        let directory = self.store.directory.get_version_directory(version);
-        Ok(fs::remove_dir_all(&directory).context("remove", &directory)?)
+        self.store.directory.get_version_directory(version)
+    }
+
+    /// Creates the directory of `info`, and returns a copy of its segments for a new binding.
+    fn prepare_version(&self, info: &VersionInfo) -> Result<HeldVersion, HolderError> {
+        let directory = self.store.directory.get_version_directory(info.id);
+        create_directories(&directory).context("create", &directory)?;
+        Ok(match self.store.get_version(info.id) {
+            Some(version) => HeldVersion::clone(&version),
+            None => HeldVersion::new(info.clone(), directory),
+        })
     }
 
     fn load_staged(&self, publication: PublicationId) -> Result<PartTable, HolderError> {
@@ -221,12 +278,7 @@ impl HolderWriter {
         complete: impl FnOnce(&mut Binding, &Path) -> Result<T, HolderError>,
     ) -> Result<T, HolderError> {
         let id = records.version.id;
-        let directory = self.store.directory.get_version_directory(id);
-        create_directories(&directory).context("create", &directory)?;
-        let mut version = match self.store.get_version(id) {
-            Some(version) => HeldVersion::clone(&version),
-            None => HeldVersion::new(records.version.clone(), directory),
-        };
+        let mut version = self.prepare_version(records.version)?;
         let (number, trees_path) = version.allocate_binding()?;
         let (output, binding) = run_on_all_cores(|| records.write_trees(table, &trees_path))
             .and_then(|mut binding| Ok((complete(&mut binding, &trees_path)?, binding)))

@@ -1,9 +1,9 @@
 //! `cep ls`.
 
 use anyhow::Result;
-use cep_layout::VersionName;
+use cep_layout::{NodeId, VersionName, trim_path};
 use cep_messages::catalog::VersionSummary;
-use cep_peer::{SchedulerClient, catalog};
+use cep_peer::{SchedulerClient, catalog, replication};
 use serde_json::json;
 
 use crate::arguments::ConfigArguments;
@@ -17,6 +17,9 @@ pub struct Arguments {
     version: Option<VersionName>,
     /// List only the files below this directory of the version
     path: Option<String>,
+    /// List only what this node holds. NODE is the name or the ID from `cep status`
+    #[arg(long)]
+    node: Option<String>,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
@@ -24,6 +27,13 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let client = config.create_client()?;
+    if let Some(node) = &arguments.node {
+        let node = replication::find_node(&client, node).await?;
+        return match &arguments.version {
+            Some(name) => list_held_files(&client, node, name, &arguments).await,
+            None => list_holdings(&client, node, arguments.json).await,
+        };
+    }
     match arguments.version {
         Some(name) => {
             list_files(
@@ -99,6 +109,73 @@ async fn list_files(
     } else {
         let rows = files.map(|file| [file.length.to_string(), file.file]);
         print_line(format_table(["BYTES", "FILE"], rows));
+    }
+    Ok(())
+}
+
+async fn list_holdings(client: &SchedulerClient, node: NodeId, is_json: bool) -> Result<()> {
+    let holdings = replication::list_holdings(client, node).await?;
+    let rows = holdings.iter().map(|(version, holding)| {
+        let is_sealed = version.sealed.is_some();
+        let counts = [holding.file_count, holding.byte_count, holding.pinned_bytes];
+        let state = if is_sealed { "sealed" } else { "open" };
+        (
+            version.name.to_string(),
+            state,
+            counts.map(|count| is_sealed.then_some(count)),
+        )
+    });
+    if is_json {
+        let objects = rows.map(|(name, state, [file_count, byte_count, pinned_bytes])| {
+            json!({
+                "name": name,
+                "state": state,
+                "file_count": file_count,
+                "byte_count": byte_count,
+                "pinned_bytes": pinned_bytes,
+            })
+        });
+        print_json(&objects.collect::<Vec<_>>());
+    } else {
+        let rows = rows.map(|(name, state, counts)| {
+            let [files, bytes, pinned] =
+                counts.map(|count| count.map_or("-".to_owned(), |count| count.to_string()));
+            [name, state.to_owned(), files, bytes, pinned]
+        });
+        print_line(format_table(
+            ["VERSION", "STATE", "FILES", "BYTES", "PINNED"],
+            rows,
+        ));
+    }
+    Ok(())
+}
+
+async fn list_held_files(
+    client: &SchedulerClient,
+    node: NodeId,
+    name: &VersionName,
+    arguments: &Arguments,
+) -> Result<()> {
+    let path = trim_path(arguments.path.as_deref().unwrap_or_default());
+    let resolution = catalog::resolve(client, name, &[path.to_owned()]).await?;
+    if resolution.entries.contains(&None) {
+        return Err(crate::exit::build_invalid_error(format_args!(
+            "{path:?} does not exist in version {name}"
+        )));
+    }
+    let mut files = replication::list_held_files(client, node, resolution.version.id).await?;
+    files.retain(|held| std::path::Path::new(&held.file).starts_with(path));
+    if arguments.json {
+        print_json(&files);
+    } else {
+        let rows = files.into_iter().map(|held| {
+            [
+                held.held_bytes.to_string(),
+                held.length.to_string(),
+                held.file,
+            ]
+        });
+        print_line(format_table(["HELD", "BYTES", "FILE"], rows));
     }
     Ok(())
 }

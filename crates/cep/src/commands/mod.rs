@@ -5,6 +5,7 @@ mod cluster;
 mod completions;
 mod credential;
 mod demo;
+mod drain;
 mod forget_node;
 pub mod get;
 mod init;
@@ -13,9 +14,12 @@ mod node;
 mod publish;
 mod recover;
 mod replace_scheduler;
+mod replicate;
+mod replication_report;
 mod requests;
 mod rm;
 mod scheduler;
+mod scrub;
 mod seal;
 mod status;
 mod verify;
@@ -52,6 +56,8 @@ enum Command {
     Publish(publish::Arguments),
     Seal(seal::Arguments),
     Rm(rm::Arguments),
+    Replicate(replicate::Arguments),
+    Scrub(scrub::Arguments),
     Status(status::Arguments),
     Requests(requests::Arguments),
     Cancel(cancel::Arguments),
@@ -62,6 +68,7 @@ enum Command {
     Recover(recover::Arguments),
     ReplaceScheduler(replace_scheduler::Arguments),
     Node(node::Arguments),
+    Drain(drain::Arguments),
     ForgetNode(forget_node::Arguments),
     #[command(subcommand)]
     Cluster(cluster::Arguments),
@@ -90,6 +97,8 @@ impl Cli {
             Command::Publish(arguments) => run_client(publish::run(arguments, config)),
             Command::Seal(arguments) => run_client(seal::run(arguments, config)),
             Command::Rm(arguments) => run_client(rm::run(arguments, config)),
+            Command::Replicate(arguments) => run_client(replicate::run(arguments, config)),
+            Command::Scrub(arguments) => run_client(scrub::run(arguments, config)),
             Command::Status(arguments) => run_client(status::run(arguments, config)),
             Command::Requests(arguments) => run_client(requests::run(arguments, config)),
             Command::Cancel(arguments) => run_client(cancel::run(arguments, config)),
@@ -101,6 +110,7 @@ impl Cli {
                 run_client(replace_scheduler::run(arguments, config))
             }
             Command::Node(arguments) => run_node(node::run(arguments, config)),
+            Command::Drain(arguments) => run_client(drain::run(arguments, config)),
             Command::ForgetNode(arguments) => run_client(forget_node::run(arguments, config)),
             Command::Cluster(arguments) => run_client(cluster::run(arguments, launcher)),
             Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),

@@ -54,6 +54,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "address": node.address,
             "location": node.location,
             "is_alive": node.is_alive,
+            "is_draining": node.is_draining,
             "load": node.load,
             "damaged_bytes": node.damaged_bytes,
         })
@@ -171,12 +172,11 @@ fn format_node(node: &NodeStatus) -> [String; 7] {
             format_bytes(load.sent_bytes),
         ]
     });
-    let state = node.describe_liveness();
     [
         node.name.clone(),
         node.id.to_string(),
         node.address.to_string(),
-        state.to_owned(),
+        node.describe_state(),
         receiver_count,
         rate,
         sent,

@@ -15,6 +15,7 @@ mod local_cluster;
 mod node_disks;
 mod operators;
 mod outages;
+mod pinned_copies;
 mod publication;
 mod real_data;
 mod revocation;

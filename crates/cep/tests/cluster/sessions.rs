@@ -124,7 +124,11 @@ impl Fixture {
                 name: name.clone(),
                 options: SealOptions::default(),
             },
-            CatalogCall::Remove { name, nonce: 1 },
+            CatalogCall::Remove {
+                name,
+                nonce: 1,
+                deletes_pinned_copies: true,
+            },
         ]
         .map(Call::Catalog);
         let node_calls = [

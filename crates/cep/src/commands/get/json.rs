@@ -5,7 +5,7 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use cep_peer::{ErrorKind, Stall, Summary, UnavailableRange, UnavailableRanges};
+use cep_peer::{Stall, Summary, UnavailableRange, UnavailableRanges};
 use cep_store::files::replace_file;
 use cep_store::worker::get_state_directory;
 use serde::Serialize;
@@ -106,14 +106,7 @@ pub fn print_stall(summary: &Summary, stall: &Stall) {
 
 /// Prints the last line. A list that is too long goes to the state directory of `output`.
 pub fn print_summary(summary: &Summary, output: Option<&Path>) {
-    let state = match summary.error.as_ref().map(cep_peer::Error::kind) {
-        None => "complete",
-        Some(ErrorKind::Unavailable) => "unavailable",
-        Some(ErrorKind::Invalid | ErrorKind::NotFound) => "invalid",
-        Some(ErrorKind::Retry) => "retry",
-        Some(ErrorKind::Cancelled) => "cancelled",
-        Some(ErrorKind::Other) => "error",
-    };
+    let state = crate::exit::get_state_name(summary.error.as_ref());
     let unavailable_path = output
         .filter(|_| {
             summary

@@ -6,19 +6,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use cep_peer::{Error, Stall, Summary, TransferEvent, UnavailableRange, UnavailableRanges};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::{Arguments, json};
-use crate::terminal::{format_bytes, print_diagnostic, print_line};
+use crate::terminal::{create_progress_bar, format_bytes, print_diagnostic, print_line};
 
 /// The longest time between two progress lines.
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_millis(800);
 /// The most unavailable ranges in the text form.
 const MAX_LISTED_RANGES: usize = 20;
-const BAR_TEMPLATE: &str =
-    "{wide_bar} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} ETA {eta}";
 
 pub struct Reporter {
     /// `None` with `--json`. It draws only if stderr is a terminal.
@@ -33,12 +31,8 @@ pub struct Reporter {
 
 impl Reporter {
     pub fn new(arguments: &Arguments) -> Self {
-        let create_bar = || {
-            let style = ProgressStyle::with_template(BAR_TEMPLATE).expect("the template is valid");
-            ProgressBar::no_length().with_style(style)
-        };
         Self {
-            bar: (!arguments.json).then(create_bar),
+            bar: (!arguments.json).then(create_progress_bar),
             output: arguments
                 .output
                 .clone()

@@ -1,7 +1,10 @@
 //! Runs the leader's tasks, and keeps the node's versions in step with the catalog.
 //!
 //! One loop polls the leader without pause, which shows that the node is alive. Another runs the
-//! jobs strictly in order, so a seal never overtakes an earlier publication.
+//! jobs strictly in order, so a seal never overtakes an earlier publication. The checks and
+//! downloads of [`copies`] take long, and run beside both.
+
+mod copies;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -13,8 +16,10 @@ use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, RecordPage};
 use cep_messages::publication::{PublicationId, Replica, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 use cep_store::holder::{HolderError, HolderStore, HolderWriter, SealedRecords, record_progress};
-use cep_transport::Endpoint;
+use cep_transport::{Endpoint, RateLimiter};
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
@@ -26,7 +31,7 @@ use crate::{Error, ErrorKind, SchedulerClient};
 /// The delay after a failed poll or reconciliation.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// The state that the two loops share.
+/// The state that the loops share.
 pub(super) struct TaskRunner {
     client: SchedulerClient,
     endpoint: Endpoint,
@@ -34,6 +39,11 @@ pub(super) struct TaskRunner {
     store: Arc<HolderStore>,
     /// An operation that has timed out keeps the lock until its disk answers.
     writer: Arc<tokio::sync::Mutex<HolderWriter>>,
+    /// One download of pinned copies runs at a time, so a repeated task finds the first one's result.
+    staging_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Keeps a reconciliation from releasing a version ID that another one has just freed.
+    reconciliation_lock: tokio::sync::Mutex<()>,
+    download_limiter: RateLimiter,
     disk_timeout: Duration,
     /// The tasks that are queued or running. The leader has one per waiting publication or seal.
     running: Mutex<BTreeSet<TaskId>>,
@@ -49,12 +59,16 @@ impl TaskRunner {
         node: NodeId,
         store: Arc<HolderStore>,
         disk_timeout: Duration,
+        download_limit: Option<u64>,
     ) -> Self {
         Self {
             client,
             endpoint,
             node,
             writer: Arc::new(HolderWriter::new(store.clone()).into()),
+            staging_lock: Arc::default(),
+            reconciliation_lock: tokio::sync::Mutex::default(),
+            download_limiter: RateLimiter::new(download_limit),
             disk_timeout,
             store,
             running: Mutex::default(),
@@ -65,13 +79,26 @@ impl TaskRunner {
 
     pub(super) async fn run(&self) -> Infallible {
         let (sender, receiver) = mpsc::unbounded_channel();
+        let (copy_sender, mut copy_receiver) = mpsc::unbounded_channel();
+        let enqueue = |id, task| {
+            let queue = match task {
+                Task::CheckCopies { .. } | Task::PinCopies { .. } => &copy_sender,
+                _ => &sender,
+            };
+            // The receivers live as long as this function.
+            let _ = queue.send((id, task));
+        };
+        let copy_tasks = stream::poll_fn(|context| copy_receiver.poll_recv(context))
+            .for_each_concurrent(None, |(id, task)| self.complete_task(id, task));
         tokio::select! {
-            never = self.poll_forever(sender) => never,
+            () = copy_tasks => unreachable!("the sender outlives its receiver"),
+            never = self.record_stored_copies() => never,
+            never = self.poll_forever(enqueue) => never,
             never = self.work_forever(receiver) => never,
         }
     }
 
-    async fn poll_forever(&self, queue: mpsc::UnboundedSender<(TaskId, Task)>) -> Infallible {
+    async fn poll_forever(&self, enqueue: impl Fn(TaskId, Task)) -> Infallible {
         let mut known_generation = None;
         loop {
             let running = self.running.lock().iter().copied().collect();
@@ -88,8 +115,7 @@ impl TaskRunner {
             };
             for (id, task) in tasks {
                 self.running.lock().insert(id);
-                // The receiver lives as long as this loop.
-                let _ = queue.send((id, task));
+                enqueue(id, task);
             }
             if known_generation.replace(generation) != Some(generation) {
                 self.catalog_changed.notify_one();
@@ -170,12 +196,25 @@ impl TaskRunner {
                 self.holdings_changed.notify_one();
                 Ok(TaskOutput::Done)
             }
+            Task::CheckCopies { version, segments } => self
+                .check_copies(version, segments)
+                .await
+                .map(TaskOutput::Copies),
+            Task::PinCopies {
+                version,
+                segments,
+                sources,
+            } => self
+                .pin_copies(version, segments, sources)
+                .await
+                .map(TaskOutput::Copies),
         }
     }
 
     /// Binds the versions that were sealed, and removes those that were removed, in the node's
     /// absence. The leader's answer is linearizable, so "absent" is never premature.
     async fn reconcile_versions(&self) -> Result<(), Error> {
+        let _exclusive = self.reconciliation_lock.lock().await;
         let local = self.write(|writer| writer.list_versions()).await?;
         if local.is_empty() {
             return Ok(());
@@ -199,10 +238,11 @@ impl TaskRunner {
                 {
                     self.bind_parts(&info).await
                 }
-                _ => {
-                    tracing::info!(version = %id, "removing the hashes of a removed version");
+                (NodeVersion::Absent, _) => {
+                    tracing::info!(version = %id, "removing the files of a removed version");
                     self.write(move |writer| writer.remove_version(id)).await
                 }
+                _ => self.write(move |writer| writer.release_version(id)).await,
             });
         }
         result
@@ -219,6 +259,12 @@ impl TaskRunner {
             Some(bound) if Some(&bound) != expected => self.reconcile_versions().await,
             _ => Ok(()),
         }
+    }
+
+    /// Catches up with the seal of `version`.
+    async fn prepare_version(&self, version: &VersionInfo) -> Result<(), Error> {
+        self.release_version_id(version.id, Some(version)).await?;
+        self.bind_parts(version).await
     }
 
     async fn bind_parts(&self, version: &VersionInfo) -> Result<(), Error> {
@@ -244,8 +290,7 @@ impl TaskRunner {
         version: VersionInfo,
         publication: PublicationId,
     ) -> Result<Replica, Error> {
-        self.release_version_id(version.id, Some(&version)).await?;
-        self.bind_parts(&version).await?;
+        self.prepare_version(&version).await?;
         let names = self
             .write(move |writer| writer.list_staged_files(publication))
             .await?;
@@ -262,7 +307,12 @@ impl TaskRunner {
             }
             Err(_) => RecordPage::new(version),
         };
-        let mut fetcher = BlockFetcher::new(self.endpoint.clone(), &page);
+        let mut fetcher = BlockFetcher::new(
+            self.endpoint.clone(),
+            Handle::current(),
+            self.download_limiter.clone(),
+            &page,
+        );
         self.write(move |writer| {
             writer.add_replica(publication, &borrow_records(&page), &mut |holder, block| {
                 fetcher.fetch_block(holder, block)
@@ -276,10 +326,21 @@ impl TaskRunner {
         &self,
         operation: impl FnOnce(&mut HolderWriter) -> Result<T, HolderError> + Send + 'static,
     ) -> Result<T, Error> {
+        let lock = self.writer.clone().lock_owned();
+        self.run_disk_operation(lock, |mut writer| operation(&mut writer))
+            .await
+    }
+
+    /// Runs the blocking `operation` with the guard of `lock`. Fails if either is blocked.
+    async fn run_disk_operation<G: Send + 'static, T: Send + 'static>(
+        &self,
+        lock: impl Future<Output = G>,
+        operation: impl FnOnce(G) -> Result<T, HolderError> + Send + 'static,
+    ) -> Result<T, Error> {
         let run = async {
-            let mut writer = self.writer.clone().lock_owned().await;
+            let guard = lock.await;
             record_progress();
-            tokio::task::spawn_blocking(move || operation(&mut writer)).await
+            tokio::task::spawn_blocking(move || operation(guard)).await
         };
         let Some(result) = wait_unless_stalled(run, self.disk_timeout).await else {
             return Err(Error::other(format_args!(

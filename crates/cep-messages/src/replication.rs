@@ -1,0 +1,193 @@
+//! The calls behind `cep drain`, `cep replicate`, `cep scrub` and `cep ls --node`.
+//!
+//! The command keeps the progress and every call is idempotent, so a failover only repeats the calls
+//! in flight. See `journal/pinned-copies.md`.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use cep_layout::{
+    Extent, GROUP_BYTES, Location, MAX_SEGMENT_BYTES, NodeId, PeerId, RangeSet, SegmentId,
+    VersionId, VersionInfo, VersionName,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::FileRange;
+
+/// A segment lies within one aligned window of this many groups.
+pub const GROUPS_PER_SEGMENT: u64 = MAX_SEGMENT_BYTES / GROUP_BYTES;
+/// The most entries in [`RangeSummary::first_ranges`].
+pub const MAX_SUMMARY_RANGE_COUNT: usize = 20;
+
+/// A call about the copies of sealed versions. Each variant names its
+/// [`CatalogReply`](crate::catalog::CatalogReply).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicationCall {
+    /// Marks a node as draining, unless it has parts of an open version: `Draining`.
+    StartDrain(NodeId),
+    /// Lets a node accept publications and pinned copies again: `Done`.
+    CancelDrain(NodeId),
+    /// Sums what the catalog places on `node` of the version `name`: `Holding`.
+    GetHolding { node: NodeId, name: VersionName },
+    /// Lists the segments from `start` on, or only those of `node`: `Batches`.
+    ListBatches {
+        version: VersionId,
+        node: Option<NodeId>,
+        start: SegmentId,
+    },
+    /// Lists a page of the records of `segments`, and of their files: `Records`.
+    GetRecords {
+        version: VersionId,
+        segments: RangeSet,
+    },
+    /// Has `node` hash its copies of `segments`: `Copies`.
+    CheckCopies {
+        version: VersionId,
+        node: NodeId,
+        segments: RangeSet,
+    },
+    /// Has `node` make pinned copies of those of `segments` of which it has no intact copy, from
+    /// the first of `sources` that proves each byte: `Copies`.
+    PinCopies {
+        version: VersionId,
+        node: NodeId,
+        segments: RangeSet,
+        sources: Vec<NodeId>,
+    },
+    /// From `node`, once its pinned copies of `segments` are durable: `Done`.
+    RecordCopies {
+        version: VersionInfo,
+        node: NodeId,
+        segments: RangeSet,
+    },
+    /// Converts [group keys](get_group_keys) to file ranges: `Ranges`.
+    DescribeGroups { version: VersionId, keys: RangeSet },
+}
+
+/// Returns the *group keys* of all of `segments`. The keys number the groups of a whole version:
+/// each segment has [`GROUPS_PER_SEGMENT`] of them, whether or not it has bytes in each group.
+pub fn get_group_keys(segments: &RangeSet) -> RangeSet {
+    let runs = segments.iter();
+    runs.map(|run| run.start * GROUPS_PER_SEGMENT..run.end * GROUPS_PER_SEGMENT)
+        .collect()
+}
+
+/// Returns the segments that have any of the group `keys`.
+pub fn get_key_segments(keys: &RangeSet) -> RangeSet {
+    let runs = keys.iter();
+    runs.map(|run| run.start / GROUPS_PER_SEGMENT..run.end.div_ceil(GROUPS_PER_SEGMENT))
+        .collect()
+}
+
+/// The mapping between the group keys of one segment and the groups of its file.
+pub struct SegmentKeys {
+    pub keys: Range<u64>,
+    first_group: u64,
+}
+
+impl SegmentKeys {
+    pub fn new(segment: SegmentId, extent: &Extent) -> Self {
+        let first_key = u64::from(segment) * GROUPS_PER_SEGMENT;
+        Self {
+            keys: first_key..first_key + GROUPS_PER_SEGMENT,
+            first_group: extent.bounds().start / MAX_SEGMENT_BYTES * GROUPS_PER_SEGMENT,
+        }
+    }
+
+    /// Returns the keys of `groups`, which belong to the segment.
+    pub fn get_keys(&self, groups: Range<u64>) -> Range<u64> {
+        let convert = |group| group - self.first_group + self.keys.start;
+        convert(groups.start)..convert(groups.end)
+    }
+
+    /// Returns the file offsets that `keys` cover, which belong to the segment.
+    pub fn get_offsets(&self, keys: Range<u64>) -> Range<u64> {
+        let convert = |key| (key - self.keys.start + self.first_group) * GROUP_BYTES;
+        convert(keys.start)..convert(keys.end)
+    }
+}
+
+/// The index of the log entry that has started a drain.
+pub type DrainId = u64;
+
+/// A registered node, as the leader knows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub name: String,
+    pub address: SocketAddr,
+    /// Changes when the node restarts.
+    pub incarnation: PeerId,
+    pub drain: Option<DrainId>,
+    /// Set if and only if the node has a session.
+    pub location: Option<Location>,
+}
+
+impl NodeEntry {
+    pub fn is_alive(&self) -> bool {
+        self.location.is_some()
+    }
+
+    /// Returns whether its copies count, and whether it may receive more.
+    pub fn is_eligible(&self) -> bool {
+        self.is_alive() && self.drain.is_none()
+    }
+}
+
+/// What the catalog places on one node of one version. All counts are zero for an open version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub file_count: u64,
+    pub byte_count: u64,
+    pub pinned_bytes: u64,
+}
+
+/// The pinned copies of one version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedTotals {
+    pub node_count: u64,
+    pub byte_count: u64,
+}
+
+/// Segments with the same holders: the unit of checking and copying.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentBatch {
+    pub segments: RangeSet,
+    pub byte_count: u64,
+    pub holders: Vec<NodeId>,
+}
+
+/// The batches of consecutive segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchPage {
+    pub batches: Vec<SegmentBatch>,
+    /// The start of the next page, if there is one.
+    pub next: Option<SegmentId>,
+}
+
+/// The [group keys](get_group_keys) that a node lacks of some segments. It has just verified all
+/// others, and they are durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub missing_keys: RangeSet,
+    /// Those of `missing_keys` that are not just outside a replica of a part of a segment.
+    pub damaged_keys: RangeSet,
+    /// The size of the pinned copies that the task has added.
+    pub copied_bytes: u64,
+}
+
+/// Some bytes of a version, for a message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeSummary {
+    pub byte_count: u64,
+    /// The bounds of the first runs of groups.
+    pub first_ranges: Vec<FileRange>,
+}
+
+impl RangeSummary {
+    /// Adds `byte_count` bytes, and as many of their `ranges` as fit.
+    pub fn add_ranges(&mut self, byte_count: u64, ranges: impl IntoIterator<Item = FileRange>) {
+        self.byte_count += byte_count;
+        let capacity = MAX_SUMMARY_RANGE_COUNT.saturating_sub(self.first_ranges.len());
+        self.first_ranges.extend(ranges.into_iter().take(capacity));
+    }
+}

@@ -1,0 +1,62 @@
+//! What the catalog places on one node, whether or not it is running.
+
+use std::collections::BTreeMap;
+
+use cep_layout::{NodeId, VersionId};
+use cep_messages::catalog::{CatalogReply, VersionSummary};
+use cep_messages::replication::{Holding, ReplicationCall};
+use serde::Serialize;
+
+use super::list_batches;
+use crate::catalog::{self, call_catalog};
+use crate::{Error, SchedulerClient};
+
+/// A file of which a node holds some segments.
+#[derive(Clone, Debug, Serialize)]
+pub struct HeldFile {
+    pub file: String,
+    pub length: u64,
+    pub held_bytes: u64,
+}
+
+/// Returns the versions of which `node` holds anything, in the order of their names.
+pub async fn list_holdings(
+    client: &SchedulerClient,
+    node: NodeId,
+) -> Result<Vec<(VersionSummary, Holding)>, Error> {
+    let mut holdings = Vec::new();
+    for version in catalog::list_versions(client).await? {
+        let call = ReplicationCall::GetHolding {
+            node,
+            name: version.name.clone(),
+        };
+        let holding = call_catalog!(client, call.into() => Holding);
+        holdings.extend(holding.map(|holding| (version, holding)));
+    }
+    Ok(holdings)
+}
+
+/// Returns the files of `version` of which `node` holds any byte, in the order of their names.
+pub async fn list_held_files(
+    client: &SchedulerClient,
+    node: NodeId,
+    version: VersionId,
+) -> Result<Vec<HeldFile>, Error> {
+    let mut files = BTreeMap::new();
+    for batch in list_batches(client, version, Some(node)).await? {
+        let page = catalog::fetch_segment_records(client, version, &batch.segments).await?;
+        for record in page.files {
+            files.entry(record.id).or_insert(HeldFile {
+                file: record.name,
+                length: record.length,
+                held_bytes: 0,
+            });
+        }
+        for segment in page.segments {
+            files
+                .entry(segment.file)
+                .and_modify(|file| file.held_bytes += segment.extent.byte_count());
+        }
+    }
+    Ok(files.into_values().collect())
+}

@@ -1,0 +1,344 @@
+//! Runs passes over the incomplete batches of a drain, a replication or a scrub.
+//!
+//! A job succeeds only if every batch is complete according to a list of nodes that was read after
+//! the last report. A node that starts to drain later has the counted copies in its own drain.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::replication::{BatchCopies, NodeEntries};
+use cep_layout::{NodeId, RangeSet, VersionInfo};
+use cep_messages::catalog::CatalogReply;
+use cep_messages::replication::{DrainId, NodeEntry, ReplicationCall, get_key_segments};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::{Outcome, Progress, list_batches, list_nodes};
+use crate::scheduler_client::describe_wrong_reply;
+use crate::{Error, ErrorKind, SchedulerClient};
+
+/// The batches in progress. Each has one call, and a connection executes at most 64.
+const CONCURRENT_BATCH_COUNT: usize = 48;
+/// The tasks of one job on one node. They continue there if the job is interrupted.
+const TASKS_PER_NODE: usize = 2;
+const NODE_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// The delays after consecutive passes without progress. They outlast the restart of a node.
+const RETRY_DELAYS_S: [u64; 4] = [1, 2, 4, 8];
+
+#[derive(Clone, Copy)]
+pub(super) enum Goal {
+    Drain { node: NodeId, drain: DrainId },
+    Replicate { copy_count: usize },
+    Scrub,
+}
+
+impl Goal {
+    /// Returns the group keys of `copies` that need another copy.
+    pub(super) fn find_underreplicated(
+        self,
+        copies: &BatchCopies,
+        nodes: &NodeEntries,
+    ) -> RangeSet {
+        match self {
+            Self::Drain { .. } => copies.find_underreplicated(nodes, 1),
+            Self::Replicate { copy_count } => copies.find_underreplicated(nodes, copy_count),
+            Self::Scrub => RangeSet::new(),
+        }
+    }
+
+    /// Iterates over the holders whose check would serve this goal.
+    pub(super) fn iter_unchecked(
+        self,
+        copies: &BatchCopies,
+        nodes: &NodeEntries,
+    ) -> impl Iterator<Item = NodeId> {
+        let is_relevant = move |entry: &NodeEntry| match self {
+            // A node that was drained and stopped is not expected to return.
+            Self::Scrub => entry.is_alive() || entry.drain.is_none(),
+            _ => entry.is_eligible(),
+        };
+        let unchecked = copies.iter_unchecked(nodes);
+        unchecked.filter_map(move |(node, entry)| is_relevant(entry).then_some(node))
+    }
+
+    fn is_reached(self, copies: &BatchCopies, nodes: &NodeEntries) -> bool {
+        match self {
+            Self::Scrub => self.iter_unchecked(copies, nodes).next().is_none(),
+            _ => self.find_underreplicated(copies, nodes).is_empty(),
+        }
+    }
+
+    /// Returns whether `error` only says that a version was removed during a drain.
+    fn ignores_error(self, error: &Error) -> bool {
+        matches!(self, Self::Drain { .. }) && error.kind() == ErrorKind::NotFound
+    }
+}
+
+/// A batch, and why its last pass has left it incomplete.
+pub(super) struct Batch<'a> {
+    pub version: &'a VersionInfo,
+    pub copies: BatchCopies,
+    /// The group keys that a target has obtained from no source.
+    pub unavailable_keys: RangeSet,
+}
+
+/// The job's use of one node.
+struct NodeUsage {
+    task_permits: Arc<Semaphore>,
+    assigned_bytes: u64,
+    /// A failure in this pass, and the batch size from which it excludes the node.
+    failure: Option<(u64, Error)>,
+}
+
+enum Step {
+    Check,
+    Pin { segments: RangeSet },
+}
+
+pub(super) struct Job<'a> {
+    client: &'a SchedulerClient,
+    goal: Goal,
+    progress: &'a Mutex<Progress>,
+    nodes: Mutex<Arc<NodeEntries>>,
+    usage: Mutex<BTreeMap<NodeId, NodeUsage>>,
+}
+
+impl<'a> Job<'a> {
+    pub(super) fn new(
+        client: &'a SchedulerClient,
+        goal: Goal,
+        progress: &'a Mutex<Progress>,
+    ) -> Self {
+        Self {
+            client,
+            goal,
+            progress,
+            nodes: Mutex::default(),
+            usage: Mutex::default(),
+        }
+    }
+
+    pub(super) async fn run(&self, versions: &[VersionInfo]) -> Result<Outcome, Error> {
+        let mut batches = self.collect_batches(versions).await?;
+        let nodes = tokio::select! {
+            nodes = self.run_passes(&mut batches) => nodes?,
+            error = self.watch_nodes() => return Err(error),
+        };
+        let usage = std::mem::take(&mut *self.usage.lock()).into_iter();
+        let failures = usage.filter_map(|(node, usage)| Some((node, usage.failure?.1)));
+        Outcome::collect(
+            self.client,
+            self.goal,
+            &batches,
+            &nodes,
+            &failures.collect(),
+        )
+        .await
+    }
+
+    /// Returns the batches in random order, which spreads those in progress over the nodes.
+    async fn collect_batches<'v>(
+        &self,
+        versions: &'v [VersionInfo],
+    ) -> Result<Vec<Batch<'v>>, Error> {
+        let node = match self.goal {
+            Goal::Drain { node, .. } => Some(node),
+            _ => None,
+        };
+        let mut batches = Vec::new();
+        for version in versions {
+            let listed = match list_batches(self.client, version.id, node).await {
+                Err(error) if self.goal.ignores_error(&error) => continue,
+                result => result?,
+            };
+            for mut batch in listed {
+                self.progress.lock().total_bytes += batch.byte_count;
+                batch.holders.shuffle(&mut rand::rng());
+                batches.push(Batch {
+                    version,
+                    copies: BatchCopies::new(batch),
+                    unavailable_keys: RangeSet::new(),
+                });
+            }
+        }
+        batches.shuffle(&mut rand::rng());
+        Ok(batches)
+    }
+
+    /// Returns the nodes as they were after the last pass.
+    async fn run_passes(&self, batches: &mut [Batch<'_>]) -> Result<Arc<NodeEntries>, Error> {
+        let (mut min_pending_bytes, mut delays) = (u64::MAX, RETRY_DELAYS_S.iter());
+        loop {
+            let nodes = self.refresh_nodes().await?;
+            let pending = batches
+                .iter_mut()
+                .filter(|batch| !self.goal.is_reached(&batch.copies, &nodes));
+            let pending: Vec<_> = pending.collect();
+            let pending_bytes = pending
+                .iter()
+                .map(|batch| batch.copies.batch.byte_count)
+                .sum();
+            let total_bytes = self.progress.lock().total_bytes;
+            self.progress.lock().completed_bytes = total_bytes - pending_bytes;
+            if pending.is_empty() {
+                return Ok(nodes);
+            } else if pending_bytes < min_pending_bytes {
+                (min_pending_bytes, delays) = (pending_bytes, RETRY_DELAYS_S.iter());
+            } else if let Some(&delay) = delays.next() {
+                sleep(Duration::from_secs(delay)).await;
+            } else {
+                return Ok(nodes);
+            }
+            self.usage
+                .lock()
+                .values_mut()
+                .for_each(|usage| usage.failure = None);
+            stream::iter(pending)
+                .map(Ok)
+                .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.process_batch(batch))
+                .await?;
+        }
+    }
+
+    async fn watch_nodes(&self) -> Error {
+        loop {
+            sleep(NODE_REFRESH_INTERVAL).await;
+            if let Err(error) = self.refresh_nodes().await {
+                return error;
+            }
+        }
+    }
+
+    /// Fails if the drain has been cancelled, since the node may then have gained segments.
+    async fn refresh_nodes(&self) -> Result<Arc<NodeEntries>, Error> {
+        let nodes = Arc::new(list_nodes(self.client).await?);
+        if let Goal::Drain { node, drain } = self.goal
+            && nodes.get(&node).and_then(|entry| entry.drain) != Some(drain)
+        {
+            let message = format_args!("the drain of node {node} was cancelled");
+            return Err(Error::new(ErrorKind::Cancelled, message));
+        }
+        *self.nodes.lock() = nodes.clone();
+        Ok(nodes)
+    }
+
+    /// Checks holders, and then adds copies, until the goal is reached or no node is left to try.
+    async fn process_batch(&self, batch: &mut Batch<'_>) -> Result<(), Error> {
+        let byte_count = batch.copies.batch.byte_count;
+        let (mut checked, mut targets) = (BTreeSet::new(), BTreeSet::new());
+        batch.unavailable_keys = RangeSet::new();
+        loop {
+            let nodes = self.nodes.lock().clone();
+            if self.goal.is_reached(&batch.copies, &nodes) {
+                self.progress.lock().completed_bytes += byte_count;
+                return Ok(());
+            }
+            let holder = self
+                .goal
+                .iter_unchecked(&batch.copies, &nodes)
+                .find(|&node| checked.insert(node));
+            if let Some(holder) = holder {
+                self.run_step(batch, holder, Step::Check).await?;
+                continue;
+            }
+            let keys = self
+                .goal
+                .find_underreplicated(&batch.copies, &nodes)
+                .subtract(&batch.unavailable_keys);
+            let candidates = nodes
+                .keys()
+                .filter(|&node| !keys.is_empty() && !targets.contains(node));
+            let costs = candidates
+                .filter(|&&node| !self.has_failed(node, byte_count))
+                .filter_map(|&node| {
+                    let cost = batch.copies.get_target_cost(&nodes, node, &keys)?;
+                    let assigned_bytes = self.with_usage(node, |usage| usage.assigned_bytes);
+                    Some((cost, assigned_bytes, rand::random::<u32>(), node))
+                });
+            let Some((.., target)) = costs.min() else {
+                return Ok(());
+            };
+            targets.insert(target);
+            self.with_usage(target, |usage| usage.assigned_bytes += byte_count);
+            let segments = get_key_segments(&keys);
+            self.run_step(batch, target, Step::Pin { segments }).await?;
+        }
+    }
+
+    /// Records the report or the failure of `node`. An error ends the job.
+    async fn run_step(&self, batch: &mut Batch<'_>, node: NodeId, step: Step) -> Result<(), Error> {
+        let permits = self.with_usage(node, |usage| usage.task_permits.clone());
+        let _permit = permits.acquire().await;
+        let (nodes, version) = (self.nodes.lock().clone(), batch.version.id);
+        let find_alive = |node| nodes.get(&node).filter(|entry| entry.is_alive());
+        let (call, segments, required_bytes) = match &step {
+            Step::Check => {
+                let segments = &batch.copies.batch.segments;
+                let call = ReplicationCall::CheckCopies {
+                    version,
+                    node,
+                    segments: segments.clone(),
+                };
+                (call, segments.clone(), 0)
+            }
+            Step::Pin { segments } => {
+                let mut sources = batch.copies.batch.holders.clone();
+                sources.retain(|&source| find_alive(source).is_some());
+                sources.sort_by_key(|&source| Reverse(source == node));
+                let call = ReplicationCall::PinCopies {
+                    version,
+                    node,
+                    segments: segments.clone(),
+                    sources,
+                };
+                (call, segments.clone(), batch.copies.batch.byte_count)
+            }
+        };
+        let Some(entry) = find_alive(node).filter(|_| !self.has_failed(node, required_bytes))
+        else {
+            return Ok(());
+        };
+        match self.client.call_catalog(call.into()).await {
+            Ok(CatalogReply::Copies(report)) => {
+                batch
+                    .copies
+                    .add_report(node, entry.incarnation, &segments, &report);
+                self.progress.lock().copied_bytes += report.copied_bytes;
+                if let Step::Pin { .. } = step {
+                    batch.unavailable_keys = batch.unavailable_keys.union(&report.missing_keys);
+                }
+            }
+            Ok(_) => return Err(describe_wrong_reply("catalog")),
+            Err(error) if self.goal.ignores_error(&error) => {
+                batch.copies.batch.segments = RangeSet::new()
+            }
+            Err(error) if matches!(error.kind(), ErrorKind::Other | ErrorKind::Invalid) => {
+                tracing::info!("{error}");
+                self.with_usage(node, |usage| usage.failure = Some((required_bytes, error)));
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Returns whether a task of `node` that needs `required_bytes` of space is futile in this pass.
+    fn has_failed(&self, node: NodeId, required_bytes: u64) -> bool {
+        self.with_usage(
+            node,
+            |usage| matches!(usage.failure, Some((bytes, _)) if bytes <= required_bytes),
+        )
+    }
+
+    fn with_usage<T>(&self, node: NodeId, access: impl FnOnce(&mut NodeUsage) -> T) -> T {
+        access(self.usage.lock().entry(node).or_insert_with(|| NodeUsage {
+            task_permits: Arc::new(Semaphore::new(TASKS_PER_NODE)),
+            assigned_bytes: 0,
+            failure: None,
+        }))
+    }
+}

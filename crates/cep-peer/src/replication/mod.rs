@@ -1,0 +1,155 @@
+//! Drains, replications and scrubs, and the listing of a node's holdings.
+//!
+//! This process coordinates: it lists batches of segments, and has nodes check and copy them through
+//! the leader. The bytes go from node to node.
+
+mod holdings;
+mod job;
+mod outcome;
+
+use cep_core::replication::NodeEntries;
+use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo, VersionName};
+use cep_messages::admin::{AdminCall, AdminReply};
+use cep_messages::catalog::CatalogReply;
+use cep_messages::replication::{RangeSummary, ReplicationCall, SegmentBatch};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::catalog::{self, call_catalog};
+use crate::scheduler_client::describe_wrong_reply;
+use crate::{Error, ErrorKind, SchedulerClient};
+pub use holdings::{HeldFile, list_held_files, list_holdings};
+use job::{Goal, Job};
+pub use outcome::{Damage, Outcome};
+
+/// The progress of a drain, a replication or a scrub.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Progress {
+    /// The bytes of the version, or of the draining node.
+    pub total_bytes: u64,
+    /// Those that need no more work. It decreases when a node with counted copies fails.
+    pub completed_bytes: u64,
+    /// The size of the pinned copies that this run has added.
+    pub copied_bytes: u64,
+}
+
+/// Returns the ID of the only node whose name or ID is `text`.
+pub async fn find_node(client: &SchedulerClient, text: &str) -> Result<NodeId, Error> {
+    let mut nodes = list_nodes(client).await?;
+    if let Some(&node) = nodes.keys().find(|node| node.to_string() == text) {
+        return Ok(node);
+    }
+    nodes.retain(|_, entry| entry.name == text);
+    match nodes.keys().at_most_one() {
+        Ok(Some(&node)) => Ok(node),
+        Ok(None) => Err(Error::new(
+            ErrorKind::NotFound,
+            format_args!("no node has the name or ID {text:?}; `cep status` lists them"),
+        )),
+        Err(mut ids) => Err(Error::invalid(format_args!(
+            "several nodes have the name {text:?}; use one of the IDs {}",
+            ids.join(", ")
+        ))),
+    }
+}
+
+/// Marks `node` as draining, and gives each of its bytes a verified copy on another node.
+pub async fn drain_node(
+    client: &SchedulerClient,
+    node: NodeId,
+    progress: &Mutex<Progress>,
+) -> Result<Outcome, Error> {
+    let drain = call_catalog!(client, ReplicationCall::StartDrain(node).into() => Draining);
+    let versions = catalog::list_versions(client).await?.into_iter();
+    let versions: Vec<_> = versions.filter_map(|version| version.sealed).collect();
+    Job::new(client, Goal::Drain { node, drain }, progress)
+        .run(&versions)
+        .await
+}
+
+/// Ends the draining state of `node`. The copies that its drain has made stay.
+pub async fn cancel_drain(client: &SchedulerClient, node: NodeId) -> Result<(), Error> {
+    client
+        .call_catalog(ReplicationCall::CancelDrain(node).into())
+        .await
+        .map(drop)
+}
+
+/// Gives each byte of the sealed version `name` at least `copy_count` verified copies.
+pub async fn replicate_version(
+    client: &SchedulerClient,
+    name: &VersionName,
+    copy_count: usize,
+    progress: &Mutex<Progress>,
+) -> Result<Outcome, Error> {
+    let version = resolve_as_operator(client, name).await?;
+    let nodes = list_nodes(client).await?;
+    let node_count = nodes.values().filter(|entry| entry.drain.is_none()).count();
+    if copy_count > node_count {
+        return Err(Error::invalid(format_args!(
+            "--copies {copy_count} exceeds the number of nodes that are not draining, which is {node_count}"
+        )));
+    }
+    Job::new(client, Goal::Replicate { copy_count }, progress)
+        .run(&[version])
+        .await
+}
+
+/// Has every holder of the sealed version `name` hash all of its bytes.
+pub async fn scrub_version(
+    client: &SchedulerClient,
+    name: &VersionName,
+    progress: &Mutex<Progress>,
+) -> Result<Outcome, Error> {
+    let version = resolve_as_operator(client, name).await?;
+    Job::new(client, Goal::Scrub, progress)
+        .run(&[version])
+        .await
+}
+
+/// Resolves `name`. Fails on a wrong role, which a job would take for the failure of a node.
+async fn resolve_as_operator(
+    client: &SchedulerClient,
+    name: &VersionName,
+) -> Result<VersionInfo, Error> {
+    let version = catalog::resolve(client, name, &[]).await?.version;
+    describe_groups(client, version.id, RangeSet::new()).await?;
+    Ok(version)
+}
+
+async fn describe_groups(
+    client: &SchedulerClient,
+    version: VersionId,
+    keys: RangeSet,
+) -> Result<RangeSummary, Error> {
+    let call = ReplicationCall::DescribeGroups { version, keys };
+    Ok(call_catalog!(client, call.into() => Ranges))
+}
+
+async fn list_nodes(client: &SchedulerClient) -> Result<NodeEntries, Error> {
+    match client.call_admin(AdminCall::ListNodes).await? {
+        AdminReply::Nodes(nodes) => Ok(nodes),
+        _ => Err(describe_wrong_reply("listing")),
+    }
+}
+
+/// Returns the batches of `version`, or only those of `node`.
+async fn list_batches(
+    client: &SchedulerClient,
+    version: VersionId,
+    node: Option<NodeId>,
+) -> Result<Vec<SegmentBatch>, Error> {
+    let (mut batches, mut next) = (Vec::new(), Some(0));
+    while let Some(start) = next {
+        let call = ReplicationCall::ListBatches {
+            version,
+            node,
+            start,
+        };
+        let page = call_catalog!(client, call.into() => Batches);
+        batches.extend(page.batches);
+        next = page.next;
+    }
+    Ok(batches)
+}

@@ -1,0 +1,160 @@
+//! The leader's side of drains, replications and scrubs. It keeps no state outside the catalog.
+
+use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo, VersionName};
+use cep_messages::catalog::{CatalogCommand, CatalogReply};
+use cep_messages::publication::{Task, TaskOutput};
+use cep_messages::replication::{Holding, ReplicationCall};
+use cep_messages::session::CallError;
+use cep_transport::Identity;
+
+use super::seal::run_blocking;
+use super::{CatalogService, TaskError};
+
+impl CatalogService {
+    pub(super) async fn handle_replication_call(
+        &self,
+        identity: &Identity,
+        call: ReplicationCall,
+    ) -> Result<CatalogReply, CallError> {
+        match call {
+            ReplicationCall::StartDrain(node) => {
+                self.propose(CatalogCommand::StartDrain(node)).await
+            }
+            ReplicationCall::CancelDrain(node) => {
+                self.propose(CatalogCommand::CancelDrain(node)).await
+            }
+            ReplicationCall::GetHolding { node, name } => self
+                .get_holding(node, &name)
+                .await
+                .map(CatalogReply::Holding),
+            ReplicationCall::ListBatches {
+                version,
+                node,
+                start,
+            } => {
+                let lookup =
+                    self.read_linearizably(|catalog| catalog.require_sealed(version).cloned());
+                let sealed = lookup.await??;
+                let page = run_blocking(move || sealed.list_batches(node, start));
+                Ok(CatalogReply::Batches(page.await))
+            }
+            ReplicationCall::GetRecords { version, segments } => {
+                self.list_records(version, |sealed| sealed.list_segment_records(&segments))
+                    .await
+            }
+            ReplicationCall::CheckCopies {
+                version,
+                node,
+                segments,
+            } => {
+                let create_task = |version| Task::CheckCopies { version, segments };
+                self.run_copy_task(version, node, create_task).await
+            }
+            ReplicationCall::PinCopies {
+                version,
+                node,
+                segments,
+                sources,
+            } => {
+                self.raft
+                    .read(|state| state.catalog.check_not_draining(node))?;
+                let create_task = |version| Task::PinCopies {
+                    version,
+                    segments,
+                    sources,
+                };
+                self.run_copy_task(version, node, create_task).await
+            }
+            ReplicationCall::RecordCopies {
+                version,
+                node,
+                segments,
+            } => {
+                self.check_node_owner(identity, node)?;
+                self.record_copies(&version, node, &segments).await
+            }
+            ReplicationCall::DescribeGroups { version, keys } => {
+                let sealed = self.get_sealed(version).await?;
+                let summary = run_blocking(move || sealed.describe_groups(&keys));
+                Ok(CatalogReply::Ranges(summary.await))
+            }
+        }
+    }
+
+    async fn get_holding(
+        &self,
+        node: NodeId,
+        name: &VersionName,
+    ) -> Result<Option<Holding>, CallError> {
+        let lookup = self.read_linearizably(|catalog| {
+            let version = catalog.find_version(name).ok()?;
+            let open = catalog.get_open(version);
+            open.is_none_or(|open| open.publications.contains_key(&node))
+                .then(|| {
+                    (
+                        catalog.get_sealed(version).cloned(),
+                        catalog.get_pinned_bytes(version, node),
+                    )
+                })
+        });
+        Ok(match lookup.await? {
+            None => None,
+            Some((None, _)) => Some(Holding::default()),
+            Some((Some(sealed), pinned_bytes)) => {
+                let holding = run_blocking(move || sealed.sum_holding(node)).await;
+                (holding.file_count > 0).then_some(Holding {
+                    pinned_bytes,
+                    ..holding
+                })
+            }
+        })
+    }
+
+    /// Returns the report of the task, once `node` has announced what the task has changed.
+    async fn run_copy_task(
+        &self,
+        version: VersionId,
+        node: NodeId,
+        create_task: impl FnOnce(VersionInfo) -> Task,
+    ) -> Result<CatalogReply, CallError> {
+        let info = self.get_sealed(version).await?.info;
+        let error = match self.run_task(node, create_task(info.clone())).await {
+            Ok(TaskOutput::Copies(report)) => {
+                self.wait_until_bound(node, &info).await;
+                return Ok(CatalogReply::Copies(report));
+            }
+            Ok(_) => TaskError::unexpected_output(),
+            Err(error) => error,
+        };
+        // The removal of the version may be the cause.
+        self.get_sealed(version).await?;
+        Err(CallError::Failed(self.describe_task_error(node, &error)))
+    }
+
+    async fn record_copies(
+        &self,
+        info: &VersionInfo,
+        node: NodeId,
+        segments: &RangeSet,
+    ) -> Result<CatalogReply, CallError> {
+        let version = info.id;
+        if self.get_sealed(version).await?.info != *info {
+            return Err(CallError::NotFound(format!(
+                "the version with ID {version} is no longer {}",
+                info.name
+            )));
+        }
+        let segments = self
+            .raft
+            .read(|state| state.catalog.subtract_pinned(version, node, segments));
+        if segments.is_empty() {
+            return Ok(CatalogReply::Done);
+        }
+        self.propose(CatalogCommand::AddPinnedCopies {
+            version,
+            node,
+            segments,
+        })
+        .await
+    }
+}

@@ -1,0 +1,222 @@
+//! Pinned copies: segments that a node has pulled from other holders into its data directory.
+//!
+//! They form a binding like any other. Its file `N.data` has the bytes of its segments without gaps,
+//! so strided segments and small files take only their own size.
+//!
+//! The bytes and the trees are written to `pinning.{data,trees}` and synced. Both are then renamed,
+//! and their directory is synced. The index is the commit point, and the catalog entry follows it.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use cep_layout::{NodeId, RangeSet, SegmentRecord};
+use cep_messages::pull::BlockRequest;
+use cep_proof::VerifiedBlock;
+
+use super::binding::{BoundSegment, DATA_EXTENSION, SealedRecords, TREES_EXTENSION};
+use super::directory::NodeDirectory;
+use super::download::{Download, SegmentGroups};
+use super::error::HolderError;
+use super::fragment::Fragment;
+use super::groups::{get_group_bytes, list_groups};
+use super::source_file::SourceFile;
+use super::store::HolderStore;
+use super::stored_tree::StoredTree;
+use crate::files::{get_parent_directory, sync_directory, sync_file};
+use crate::io_error::IoContext;
+
+/// Pinned copies leave a twentieth of their file system free, or this much if that is less.
+const MAX_RESERVED_BYTES: u64 = 1 << 30;
+
+/// A blocking client of the holders of one version.
+pub trait FetchBlocks {
+    /// Returns the unverified payload of each of `blocks` from `holder`, if it answers. The last
+    /// block belongs to `last_segment`.
+    fn fetch_blocks(
+        &mut self,
+        holder: NodeId,
+        blocks: Vec<BlockRequest>,
+        last_segment: &SegmentRecord,
+    ) -> Option<Vec<bytes::Bytes>>;
+}
+
+/// A segment and its positions in the two files.
+struct StagedSegment {
+    record: SegmentRecord,
+    data_offset: u64,
+    tree: StoredTree,
+    absent_groups: RangeSet,
+}
+
+/// Verified and synced copies that are not bound yet. A store has at most one at a time. Dropping
+/// it removes its files.
+pub struct StagedCopies {
+    directory: NodeDirectory,
+    segments: Vec<StagedSegment>,
+    _exclusive: Box<dyn Send + Sync>,
+}
+
+impl HolderStore {
+    /// Checks the node's copies of the segments in `records`, and downloads each segment to which
+    /// `sources` can add a group. A group without a source stays absent. `exclusive` is the guard of
+    /// a lock that all callers share, and lasts as long as the result.
+    pub fn stage_copies<F: FetchBlocks>(
+        &self,
+        exclusive: impl Send + Sync + 'static,
+        records: &SealedRecords,
+        sources: &[NodeId],
+        create_fetcher: impl Fn() -> F + Sync,
+    ) -> Result<StagedCopies, HolderError> {
+        let download = Download {
+            sources,
+            create_fetcher,
+        };
+        let mut staged = StagedCopies {
+            directory: self.directory.clone(),
+            segments: Vec::new(),
+            _exclusive: Box::new(exclusive),
+        };
+        let (mut data_bytes, mut tree_bytes) = (0, 0);
+        let mut fetcher = (download.create_fetcher)();
+        for record in records.segments {
+            self.scrub_segment(records.version.id, record.id)?;
+            let missing = self.find_missing_groups(records.version.id, record.id);
+            if missing.is_some_and(|groups| !download.has_any_source(&mut fetcher, record, groups))
+            {
+                continue;
+            }
+            let tree = StoredTree::new(&record.extent, tree_bytes);
+            tree_bytes = tree.get_end_offset();
+            staged.segments.push(StagedSegment {
+                record: record.clone(),
+                data_offset: data_bytes,
+                tree,
+                absent_groups: RangeSet::new(),
+            });
+            data_bytes += record.extent.byte_count();
+        }
+        if !staged.is_empty() {
+            check_free_space(self.directory.root(), data_bytes + tree_bytes)?;
+            staged.write_files(&download)?;
+        }
+        Ok(staged)
+    }
+}
+
+impl StagedCopies {
+    /// Returns the number of bytes that have been downloaded.
+    pub fn count_bytes(&self) -> u64 {
+        let count = |segment: &StagedSegment| {
+            let (extent, absent) = (&segment.record.extent, segment.absent_groups.iter());
+            let absent_bytes = absent.map(|groups| extent.count_bytes(get_group_bytes(groups)));
+            extent.byte_count() - absent_bytes.sum::<u64>()
+        };
+        self.segments.iter().map(count).sum()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
+    /// Durably moves the files to `trees_path` and beside it, and returns their segments.
+    pub(super) fn move_files(
+        &mut self,
+        trees_path: &Path,
+    ) -> Result<Vec<BoundSegment>, HolderError> {
+        for extension in [DATA_EXTENSION, TREES_EXTENSION] {
+            let path = trees_path.with_extension(extension);
+            fs::rename(self.directory.get_pinning_path(extension), &path)
+                .context("create", &path)?;
+        }
+        // Both ends of the renames are durable, so no later staging can truncate these files.
+        for directory in [get_parent_directory(trees_path), self.directory.root()] {
+            sync_directory(directory).context("sync", directory)?;
+        }
+        let data_path = trees_path.with_extension(DATA_EXTENSION);
+        let fingerprint = (&data_path.metadata().context("access", &data_path)?).into();
+        let segments = self.segments.drain(..).map(|staged| BoundSegment {
+            id: staged.record.id,
+            extent: staged.record.extent,
+            root: staged.record.root,
+            first_cell: staged.record.first_cell,
+            source: SourceFile {
+                path: PathBuf::new(),
+                offset: staged.data_offset,
+                fingerprint,
+                packed_extent: None,
+            },
+            tree_offset: staged.tree.get_start_offset(),
+            is_verified: true,
+            fragment: Fragment::from_absent_groups(staged.absent_groups),
+        });
+        Ok(segments.collect())
+    }
+
+    /// Downloads the segments, syncs both files, and drops the segments of which nothing arrived.
+    fn write_files<F: FetchBlocks>(
+        &mut self,
+        download: &Download<impl Fn() -> F + Sync>,
+    ) -> Result<(), HolderError> {
+        let [data_path, trees_path] = [DATA_EXTENSION, TREES_EXTENSION]
+            .map(|extension| self.directory.get_pinning_path(extension));
+        let data_file = File::create(&data_path).context("create", &data_path)?;
+        let trees_file = File::create(&trees_path).context("create", &trees_path)?;
+        // Proofs read whole pages of hashes, also beside absent groups.
+        let tree_bytes = self
+            .segments
+            .last()
+            .map_or(0, |last| last.tree.get_end_offset());
+        trees_file
+            .set_len(tree_bytes)
+            .context("write", &trees_path)?;
+        let write_block = |index: usize, first_offset: u64, block: &VerifiedBlock| {
+            let segment = &self.segments[index];
+            let position =
+                segment.data_offset + segment.record.extent.count_bytes_before(first_offset);
+            data_file
+                .write_all_at(block.data, position)
+                .context("write", &data_path)?;
+            let result = segment.tree.write_hashes(&trees_file, block.hashes.iter());
+            Ok(result.context("write", &trees_path)?)
+        };
+        let segments = self
+            .segments
+            .iter()
+            .enumerate()
+            .map(|(index, segment)| SegmentGroups {
+                index,
+                record: &segment.record,
+                groups: list_groups(&segment.record.extent),
+            });
+        for (index, groups) in download.pull_segments(segments, write_block)? {
+            self.segments[index].absent_groups = groups;
+        }
+        self.segments
+            .retain(|segment| segment.absent_groups != list_groups(&segment.record.extent));
+        sync_file(&data_file).context("write", &data_path)?;
+        Ok(sync_file(&trees_file).context("write", &trees_path)?)
+    }
+}
+
+impl Drop for StagedCopies {
+    fn drop(&mut self) {
+        self.directory.remove_pinning_files();
+    }
+}
+
+fn check_free_space(directory: &Path, required_bytes: u64) -> Result<(), HolderError> {
+    let status = rustix::fs::statvfs(directory).map_err(std::io::Error::from);
+    let status = status.context("access", directory)?;
+    let reserved_bytes = (status.f_blocks * status.f_frsize / 20).min(MAX_RESERVED_BYTES);
+    let available_bytes = (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes);
+    // Some FUSE file systems report no size.
+    if status.f_blocks == 0 || required_bytes <= available_bytes {
+        return Ok(());
+    }
+    Err(HolderError::NoSpace {
+        directory: directory.to_owned(),
+        required_bytes,
+        available_bytes,
+    })
+}
