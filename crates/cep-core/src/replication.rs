@@ -162,3 +162,54 @@ fn measure_proximity(left: &NodeEntry, right: &NodeEntry) -> (usize, bool) {
         left.address.ip() == right.address.ip(),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use cep_layout::Location;
+
+    use super::*;
+
+    #[test]
+    fn copies_count_by_group_and_only_on_the_live_incarnation_of_a_node_that_is_not_draining() {
+        let entry = NodeEntry {
+            name: String::new(),
+            address: ([127, 0, 0, 1], 1).into(),
+            incarnation: PeerId(1),
+            drain: None,
+            location: Some(Location::default()),
+            processed_bytes: 0,
+        };
+        let segments = RangeSet::from(0..2);
+        let mut copies = BatchCopies::new(SegmentBatch {
+            segments: segments.clone(),
+            ..SegmentBatch::default()
+        });
+        let mut nodes = NodeEntries::new();
+        for (node, missing) in [(NodeId(0), 0..6), (NodeId(1), 4..9)] {
+            let report = CopyReport {
+                missing_keys: missing.into(),
+                ..CopyReport::default()
+            };
+            nodes.insert(node, entry.clone());
+            // A repeated report is no second copy.
+            copies.add_report(node, entry.incarnation, &segments, &report);
+            copies.add_report(node, entry.incarnation, &segments, &report);
+        }
+        let actual = [1, 2, 3].map(|copy_count| copies.find_underreplicated(&nodes, copy_count));
+        assert_eq!(
+            actual,
+            [(4..6).into(), (0..9).into(), get_group_keys(&segments)]
+        );
+
+        let changes: [fn(&mut NodeEntry); 3] = [
+            |entry| entry.drain = Some(1),
+            |entry| entry.location = None,
+            |entry| entry.incarnation = PeerId(2),
+        ];
+        for change in changes {
+            let mut nodes = nodes.clone();
+            change(nodes.get_mut(&NodeId(1)).unwrap());
+            assert_eq!(copies.find_underreplicated(&nodes, 1), (0..6).into());
+        }
+    }
+}

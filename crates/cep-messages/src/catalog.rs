@@ -67,6 +67,8 @@ pub enum CatalogCall {
         node: NodeId,
         running: Vec<TaskId>,
         generation: Option<u64>,
+        /// What the tasks in `running` have checked or downloaded so far.
+        processed_bytes: u64,
     },
     /// Delivers the result of a task: [`CatalogReply::Done`].
     CompleteTask {
@@ -234,6 +236,8 @@ pub enum NodeVersion {
     Absent,
     /// The catalog has no trace of this sealed version: the schedulers have old or empty disks.
     Unknown,
+    /// Another version has its name, so it was either removed or lost.
+    Replaced,
 }
 
 /// A change to the catalog in the replicated log. A repeated command does no harm.

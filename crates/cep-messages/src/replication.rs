@@ -120,6 +120,8 @@ pub struct NodeEntry {
     pub drain: Option<DrainId>,
     /// Set if and only if the node has a session.
     pub location: Option<Location>,
+    /// What its running tasks, of any command, have checked or downloaded so far.
+    pub processed_bytes: u64,
 }
 
 impl NodeEntry {

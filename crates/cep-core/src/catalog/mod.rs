@@ -208,14 +208,14 @@ impl Catalog {
         version: VersionId,
         sealed_name: Option<&VersionName>,
     ) -> NodeVersion {
-        let was_sealed =
-            |name| self.removed_digests.contains_key(name) || self.find_sealed(name).is_ok();
         if let Some(sealed) = self.sealed.get(&version) {
             NodeVersion::Sealed(sealed.info.clone())
         } else if self.open.contains_key(&version) {
             NodeVersion::Open
-        } else if sealed_name.is_none_or(was_sealed) {
+        } else if sealed_name.is_none_or(|name| self.removed_digests.contains_key(name)) {
             NodeVersion::Absent
+        } else if sealed_name.is_some_and(|name| self.find_sealed(name).is_ok()) {
+            NodeVersion::Replaced
         } else {
             NodeVersion::Unknown
         }

@@ -383,3 +383,56 @@ fn snapshot_keeps_the_numbered_parts() {
         "part 0/4294967295 is missing; parts 2/4294967295 to 4294967294/4294967295 are missing",
     );
 }
+
+#[test]
+fn draining_node_gains_nothing_from_commands_that_were_proposed_before_its_drain() {
+    let mut log = Log::default();
+    let version = log
+        .seal(&create_content(["a", "b", "c"].map(Into::into), 1))
+        .unwrap()
+        .info
+        .id;
+    let node = NodeId(7);
+    let name = "ocean@v2".parse().unwrap();
+    log.apply(CatalogCommand::Open { name }).unwrap();
+    let commands = [
+        CatalogCommand::AddPinnedCopies {
+            version,
+            node,
+            segments: (0..1).into(),
+        },
+        CatalogCommand::AddReplica {
+            version,
+            node,
+            segments: (2..3).into(),
+        },
+        CatalogCommand::AddPublication {
+            version: VersionId(log.last_index),
+            node,
+            source: "a".into(),
+            publication: PublicationId(1),
+        },
+    ];
+    log.apply(CatalogCommand::StartDrain(node)).unwrap();
+    for command in &commands {
+        assert_error(log.apply(command.clone()), "is draining");
+    }
+
+    log.apply(CatalogCommand::CancelDrain(node)).unwrap();
+    for command in commands.iter().chain(&commands) {
+        log.apply(command.clone()).unwrap();
+    }
+
+    let page = log
+        .catalog
+        .get_sealed(version)
+        .unwrap()
+        .list_batches(Some(node), 0);
+    let segments: Vec<_> = page
+        .batches
+        .iter()
+        .map(|batch| batch.segments.ranges())
+        .collect();
+    assert_eq!(segments, [[0..1, 2..3]]);
+    assert_error(log.remove(1), "1 bytes of pinned copies");
+}

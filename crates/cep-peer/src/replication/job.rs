@@ -91,6 +91,8 @@ pub(super) struct Batch<'a> {
 struct NodeUsage {
     task_permits: Arc<Semaphore>,
     assigned_bytes: u64,
+    /// The size of the batches of its running tasks.
+    running_bytes: u64,
     /// A failure in this pass, and the batch size from which it excludes the node.
     failure: Option<(u64, Error)>,
 }
@@ -223,6 +225,10 @@ impl<'a> Job<'a> {
             let message = format_args!("the drain of node {node} was cancelled");
             return Err(Error::new(ErrorKind::Cancelled, message));
         }
+        let in_flight = nodes.iter().map(|(&node, entry)| {
+            self.with_usage(node, |usage| usage.running_bytes.min(entry.processed_bytes))
+        });
+        self.progress.lock().in_flight_bytes = in_flight.sum();
         *self.nodes.lock() = nodes.clone();
         Ok(nodes)
     }
@@ -235,7 +241,9 @@ impl<'a> Job<'a> {
         loop {
             let nodes = self.nodes.lock().clone();
             if self.goal.is_reached(&batch.copies, &nodes) {
-                self.progress.lock().completed_bytes += byte_count;
+                let mut progress = self.progress.lock();
+                progress.completed_bytes += byte_count;
+                progress.in_flight_bytes = progress.in_flight_bytes.saturating_sub(byte_count);
                 return Ok(());
             }
             let holder = self
@@ -303,7 +311,11 @@ impl<'a> Job<'a> {
         else {
             return Ok(());
         };
-        match self.client.call_catalog(call.into()).await {
+        let byte_count = batch.copies.batch.byte_count;
+        self.with_usage(node, |usage| usage.running_bytes += byte_count);
+        let result = self.client.call_catalog(call.into()).await;
+        self.with_usage(node, |usage| usage.running_bytes -= byte_count);
+        match result {
             Ok(CatalogReply::Copies(report)) => {
                 batch
                     .copies
@@ -338,6 +350,7 @@ impl<'a> Job<'a> {
         access(self.usage.lock().entry(node).or_insert_with(|| NodeUsage {
             task_permits: Arc::new(Semaphore::new(TASKS_PER_NODE)),
             assigned_bytes: 0,
+            running_bytes: 0,
             failure: None,
         }))
     }

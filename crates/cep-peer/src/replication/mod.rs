@@ -30,6 +30,8 @@ pub struct Progress {
     pub total_bytes: u64,
     /// Those that need no more work. It decreases when a node with counted copies fails.
     pub completed_bytes: u64,
+    /// An estimate of the others that running tasks have checked or downloaded.
+    pub in_flight_bytes: u64,
     /// The size of the pinned copies that this run has added.
     pub copied_bytes: u64,
 }

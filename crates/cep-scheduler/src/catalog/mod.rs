@@ -119,8 +119,10 @@ impl CatalogService {
                 node,
                 running,
                 generation,
+                processed_bytes,
             } => {
                 self.check_node_owner(identity, node)?;
+                self.tasks.set_processed_bytes(node, processed_bytes);
                 self.raft
                     .run_while_serving(self.poll_tasks(node, &running, generation))
                     .await

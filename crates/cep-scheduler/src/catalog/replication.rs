@@ -11,6 +11,11 @@ use super::seal::run_blocking;
 use super::{CatalogService, TaskError};
 
 impl CatalogService {
+    /// Returns the progress of the running tasks of `node`, as of its last poll.
+    pub fn get_processed_bytes(&self, node: NodeId) -> u64 {
+        self.tasks.get_processed_bytes(node)
+    }
+
     pub(super) async fn handle_replication_call(
         &self,
         identity: &Identity,

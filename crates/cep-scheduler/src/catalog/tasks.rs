@@ -36,6 +36,7 @@ struct TaskQueue {
 struct QueueState {
     pending: BTreeMap<TaskId, (Task, oneshot::Sender<TaskResult>)>,
     last_poll: Option<Instant>,
+    processed_bytes: u64,
 }
 
 impl TaskQueues {
@@ -88,6 +89,14 @@ impl TaskQueues {
         if let Some((_, sender)) = self.get_queue(node).state.lock().pending.remove(&id) {
             let _ = sender.send(result);
         }
+    }
+
+    pub(super) fn set_processed_bytes(&self, node: NodeId, byte_count: u64) {
+        self.get_queue(node).state.lock().processed_bytes = byte_count;
+    }
+
+    pub(super) fn get_processed_bytes(&self, node: NodeId) -> u64 {
+        self.get_queue(node).state.lock().processed_bytes
     }
 
     fn get_queue(&self, node: NodeId) -> Arc<TaskQueue> {

@@ -137,6 +137,7 @@ impl Sessions {
                     address: record.address,
                     incarnation: record.peer,
                     drain: state.catalog.get_drain(node),
+                    processed_bytes: self.0.catalog.get_processed_bytes(node),
                     location: None,
                 };
                 (node, entry)

@@ -9,6 +9,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord};
 use cep_messages::pull::BlockRequest;
@@ -67,6 +68,7 @@ impl HolderStore {
         records: &SealedRecords,
         sources: &[NodeId],
         create_fetcher: impl Fn() -> F + Sync,
+        written_bytes: &AtomicU64,
     ) -> Result<StagedCopies, HolderError> {
         let download = Download {
             sources,
@@ -98,7 +100,7 @@ impl HolderStore {
         }
         if !staged.is_empty() {
             check_free_space(self.directory.root(), data_bytes + tree_bytes)?;
-            staged.write_files(&download)?;
+            staged.write_files(&download, written_bytes)?;
         }
         Ok(staged)
     }
@@ -157,6 +159,7 @@ impl StagedCopies {
     fn write_files<F: FetchBlocks>(
         &mut self,
         download: &Download<impl Fn() -> F + Sync>,
+        written_bytes: &AtomicU64,
     ) -> Result<(), HolderError> {
         let [data_path, trees_path] = [DATA_EXTENSION, TREES_EXTENSION]
             .map(|extension| self.directory.get_pinning_path(extension));
@@ -171,6 +174,7 @@ impl StagedCopies {
             .set_len(tree_bytes)
             .context("write", &trees_path)?;
         let write_block = |index: usize, first_offset: u64, block: &VerifiedBlock| {
+            written_bytes.fetch_add(block.data.len() as u64, Ordering::Relaxed);
             let segment = &self.segments[index];
             let position =
                 segment.data_offset + segment.record.extent.count_bytes_before(first_offset);

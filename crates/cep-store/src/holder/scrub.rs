@@ -18,8 +18,13 @@ use crate::files::{get_parent_directory, sync_directory};
 
 impl HolderStore {
     /// Hashes all bytes of the node's copies of `segment`, and retires or restores their groups.
-    pub fn scrub_segment(&self, version: VersionId, segment: SegmentId) -> Result<(), HolderError> {
-        let held = self.get_version(version);
+    /// Returns the size of the segment, or 0 without a copy.
+    pub fn scrub_segment(
+        &self,
+        version: VersionId,
+        segment: SegmentId,
+    ) -> Result<u64, HolderError> {
+        let (held, mut byte_count) = (self.get_version(version), 0);
         for copy in held.iter().flat_map(|held| held.iter_copies(segment)) {
             record_progress();
             copy.flush_page_cache()?;
@@ -28,8 +33,9 @@ impl HolderStore {
                 copy,
                 CheckScope::Groups(list_groups(&copy.bound.extent)),
             );
+            byte_count = copy.bound.extent.byte_count();
         }
-        Ok(())
+        Ok(byte_count)
     }
 
     /// Returns what the node lacks of `segments`, according to the latest checks. Does no I/O.

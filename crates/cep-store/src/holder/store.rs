@@ -22,6 +22,7 @@ use super::parts::has_publications;
 use super::segment::{CacheMiss, CopyKey, HeldSegment};
 use super::version::HeldVersion;
 use crate::BlockSource;
+use crate::files::{get_parent_directory, sync_directory};
 use crate::io_error::IoContext;
 
 /// The sealed data of one node.
@@ -52,6 +53,10 @@ impl HolderStore {
         let (mut versions, mut unbound_versions) = (BTreeMap::new(), BTreeSet::new());
         for id in directory.list_versions()? {
             let path = directory.get_version_directory(id);
+            // A crash may have come between the rename of an index and its fsync.
+            for directory in [&path, get_parent_directory(&path)] {
+                sync_directory(directory).context("sync", directory)?;
+            }
             unbound_versions.extend(has_publications(&path)?.then_some(id));
             let version = HeldVersion::load(&path)?;
             versions.extend(version.map(|version| (id, Arc::new(version))));

@@ -51,6 +51,7 @@ async fn show_progress(is_json: bool, progress: &Mutex<Progress>) -> Infallible 
     let (bar, mut interval_count) = (create_progress_bar(), 0);
     loop {
         let current = *progress.lock();
+        let processed_bytes = current.completed_bytes + current.in_flight_bytes;
         if is_json {
             let mut line = json!(current);
             line["event"] = "progress".into();
@@ -60,16 +61,12 @@ async fn show_progress(is_json: bool, progress: &Mutex<Progress>) -> Infallible 
             }
         } else if !bar.is_hidden() {
             bar.set_length(current.total_bytes);
-            bar.set_position(current.completed_bytes);
+            bar.set_position(processed_bytes);
         } else if interval_count % INTERVALS_PER_LINE == 1 && is_writable(std::io::stderr()) {
-            let [completed, total, copied] = [
-                current.completed_bytes,
-                current.total_bytes,
-                current.copied_bytes,
-            ]
-            .map(format_bytes);
+            let [processed, total, copied] =
+                [processed_bytes, current.total_bytes, current.copied_bytes].map(format_bytes);
             print_diagnostic(format_args!(
-                "{completed} of {total} verified, {copied} copied"
+                "{processed} of {total} verified, {copied} copied"
             ));
         }
         interval_count += 1;

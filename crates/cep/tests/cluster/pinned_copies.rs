@@ -267,8 +267,7 @@ fn drain_shows_progress_and_survives_a_failover_without_copying_twice() {
     let cluster = start_with_one_copy(1, &content);
     let _slow = start_node(&cluster, "slow", SLOW_DOWNLOAD);
     let mut drain = cluster.cep("drain node-0 --json").spawn();
-    drain.wait_for_json(|line| line["event"] == "progress" && line["total_bytes"] == FILE_BYTES);
-    wait_for_download(&cluster, "slow");
+    drain.wait_for_json(|line| line["event"] == "progress" && line["in_flight_bytes"] != 0);
 
     cluster.kill(&cluster.find_leader());
 
@@ -572,4 +571,28 @@ fn removal_of_pinned_copies_requires_confirmation() {
         list_node_files(&cluster, "node-1", "data").is_empty()
     });
     assert_content(&cluster.get_path("parts/0/ocean@v1/a.0"), &content);
+}
+
+#[test]
+fn pinned_copies_of_a_version_that_the_schedulers_have_lost_are_kept() {
+    let content = generate_bytes(16, 100_000);
+    let cluster = start_with_one_copy(2, &content);
+    cluster.cep("drain node-0").expect_success();
+    cluster.cep("cluster down cluster").expect_success();
+    for index in 0..3 {
+        fs::remove_dir_all(cluster.get_path(format!("cluster/scheduler-{index}"))).unwrap();
+    }
+    cluster.restart_missing();
+
+    cluster.publish_part("other@v1", "a", 0, b"other", 0..5);
+    cluster.publish_part("ocean@v1", "a", 0, b"other", 0..5);
+    cluster.cep("seal ocean@v1").expect_success();
+
+    let entry = wait_for("the orphaned directory", || {
+        fs::read_dir(cluster.get_path("cluster/node-1/orphaned"))
+            .ok()?
+            .next()
+    });
+    assert_content(&entry.unwrap().path().join("1.data"), &content);
+    cluster.assert_download(b"other");
 }

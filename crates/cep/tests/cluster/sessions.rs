@@ -140,6 +140,7 @@ impl Fixture {
                 node,
                 running: Vec::new(),
                 generation: None,
+                processed_bytes: 0,
             }),
             Call::Catalog(CatalogCall::CompleteTask {
                 node,

@@ -1,6 +1,8 @@
 //! The tasks that check a node's copies and add pinned ones.
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cep_layout::{NodeId, RangeSet, SegmentId, VersionInfo};
 use cep_messages::catalog::RecordPage;
@@ -17,12 +19,14 @@ impl TaskRunner {
         &self,
         version: VersionInfo,
         segments: RangeSet,
+        processed_bytes: Arc<AtomicU64>,
     ) -> Result<CopyReport, Error> {
         self.prepare_version(&version).await?;
         let store = self.store.clone();
         self.run_disk_operation(async {}, move |()| {
             for segment in segments.iter().flatten() {
-                store.scrub_segment(version.id, segment as SegmentId)?;
+                let byte_count = store.scrub_segment(version.id, segment as SegmentId)?;
+                processed_bytes.fetch_add(byte_count, Ordering::Relaxed);
             }
             Ok(store.report_copies(version.id, &segments))
         })
@@ -35,6 +39,7 @@ impl TaskRunner {
         version: VersionInfo,
         segments: RangeSet,
         sources: Vec<NodeId>,
+        processed_bytes: Arc<AtomicU64>,
     ) -> Result<CopyReport, Error> {
         self.prepare_version(&version).await?;
         let page = catalog::fetch_segment_records(&self.client, version.id, &segments).await?;
@@ -45,7 +50,7 @@ impl TaskRunner {
         let unplaced: RangeSet = unplaced
             .map(|record| record.id.into()..u64::from(record.id) + 1)
             .collect();
-        let staged = self.stage_copies(page, sources).await?;
+        let staged = self.stage_copies(page, sources, processed_bytes).await?;
         let (info, copied_bytes) = (version.clone(), staged.count_bytes());
         self.write(move |writer| writer.add_pinned_copies(&info, staged))
             .await?;
@@ -83,13 +88,20 @@ impl TaskRunner {
         &self,
         page: RecordPage,
         sources: Vec<NodeId>,
+        processed_bytes: Arc<AtomicU64>,
     ) -> Result<StagedCopies, Error> {
         let (store, endpoint) = (self.store.clone(), self.endpoint.clone());
         let (runtime, limiter) = (Handle::current(), self.download_limiter.clone());
         self.run_disk_operation(self.staging_lock.clone().lock_owned(), move |exclusive| {
             let create_fetcher =
                 || BlockFetcher::new(endpoint.clone(), runtime.clone(), limiter.clone(), &page);
-            store.stage_copies(exclusive, &borrow_records(&page), &sources, create_fetcher)
+            store.stage_copies(
+                exclusive,
+                &borrow_records(&page),
+                &sources,
+                create_fetcher,
+                &processed_bytes,
+            )
         })
         .await
     }

@@ -6,9 +6,10 @@
 
 mod copies;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionId, VersionInfo};
@@ -45,8 +46,8 @@ pub(super) struct TaskRunner {
     reconciliation_lock: tokio::sync::Mutex<()>,
     download_limiter: RateLimiter,
     disk_timeout: Duration,
-    /// The tasks that are queued or running. The leader has one per waiting publication or seal.
-    running: Mutex<BTreeSet<TaskId>>,
+    /// The tasks that are queued or running, each with the bytes that it has checked or downloaded.
+    running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
     catalog_changed: Notify,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,
@@ -101,10 +102,12 @@ impl TaskRunner {
     async fn poll_forever(&self, enqueue: impl Fn(TaskId, Task)) -> Infallible {
         let mut known_generation = None;
         loop {
-            let running = self.running.lock().iter().copied().collect();
+            let running = self.running.lock().clone();
+            let counts = running.values().map(|count| count.load(Ordering::Relaxed));
             let call = CatalogCall::PollTasks {
                 node: self.node,
-                running,
+                running: running.keys().copied().collect(),
+                processed_bytes: counts.sum(),
                 generation: known_generation,
             };
             let Ok(CatalogReply::Tasks { tasks, generation }) =
@@ -114,7 +117,7 @@ impl TaskRunner {
                 continue;
             };
             for (id, task) in tasks {
-                self.running.lock().insert(id);
+                self.running.lock().entry(id).or_default();
                 enqueue(id, task);
             }
             if known_generation.replace(generation) != Some(generation) {
@@ -148,7 +151,8 @@ impl TaskRunner {
                 result,
             })
         };
-        let delivery = match deliver(self.run_task(task).await).await {
+        let processed_bytes = self.running.lock().entry(id).or_default().clone();
+        let delivery = match deliver(self.run_task(task, processed_bytes).await).await {
             // The output exceeds a frame, so running the task again cannot help.
             Err(error) if error.kind() == ErrorKind::Invalid => deliver(Err(error)).await,
             delivery => delivery,
@@ -159,7 +163,11 @@ impl TaskRunner {
         self.running.lock().remove(&id);
     }
 
-    async fn run_task(&self, task: Task) -> Result<TaskOutput, Error> {
+    async fn run_task(
+        &self,
+        task: Task,
+        processed_bytes: Arc<AtomicU64>,
+    ) -> Result<TaskOutput, Error> {
         match task {
             Task::Adopt {
                 version,
@@ -197,7 +205,7 @@ impl TaskRunner {
                 Ok(TaskOutput::Done)
             }
             Task::CheckCopies { version, segments } => self
-                .check_copies(version, segments)
+                .check_copies(version, segments, processed_bytes)
                 .await
                 .map(TaskOutput::Copies),
             Task::PinCopies {
@@ -205,7 +213,7 @@ impl TaskRunner {
                 segments,
                 sources,
             } => self
-                .pin_copies(version, segments, sources)
+                .pin_copies(version, segments, sources, processed_bytes)
                 .await
                 .map(TaskOutput::Copies),
         }
