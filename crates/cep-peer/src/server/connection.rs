@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, PeerId, VersionId};
+use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{
     Absence, BlockRequest, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_BLOCK_COUNT,
     MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource,
@@ -35,6 +36,9 @@ use crate::pull::Receiver;
 const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
 /// The interval at which a waiting optional pull checks whether the server has become busy.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A busy cache refuses only a pull that has waited this long. Its readers are already spread over
+/// the idle nodes, and a scheduled request costs more than a short queue.
+const MAX_CACHE_WAIT: Duration = Duration::from_millis(500);
 /// A connection is closed when one response cannot be written for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -67,6 +71,13 @@ struct PendingPull {
     /// When to report it as deferred, unless that has been done.
     defer_at: Option<Instant>,
     stage: Stage,
+}
+
+impl PendingPull {
+    fn is_refusable(&self, now: Instant) -> bool {
+        let is_cached = self.pull.source.is_some_and(is_cache_peer);
+        self.pull.is_optional && (!is_cached || now >= self.received_at + MAX_CACHE_WAIT)
+    }
 }
 
 /// The result of an operation that runs concurrently with its connection.
@@ -363,7 +374,7 @@ impl<'a> Responder<'a> {
         if self.has_optional_pull() && contention.is_busy(now.into_std(), queue.has_backlog()) {
             for pending in self
                 .pulls
-                .extract_if(.., |pending| pending.pull.is_optional)
+                .extract_if(.., |pending| pending.is_refusable(now))
             {
                 if let Stage::Waiting(operation) = pending.stage {
                     operation.abort();
