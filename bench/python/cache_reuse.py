@@ -42,11 +42,16 @@ def read_windows(config: Path, version: str, source: Path) -> None:
             assert window == original.read(WINDOW_BYTES)
 
 
-def download_file(config: Path, version: str, source: Path) -> None:
+def download_file(config: Path, version: str, source: Path, *options: str) -> None:
     with tempfile.TemporaryDirectory() as directory:
         output = Path(directory, "output")
-        run_command("get", version, "a.nc", "--output", output, "--config", config, "--linger", 0)
+        command = ("get", version, "a.nc", "--output", output, "--config", config, "--linger", 0)
+        run_command(*command, *options)
         subprocess.run(["cmp", output, source / "a.nc"], check=True)
+
+
+def download_without_relay(config: Path, version: str, source: Path) -> None:
+    download_file(config, version, source, "--no-relay")
 
 
 Reader = Callable[[Path, str, Path], float | None]
@@ -59,6 +64,7 @@ ROWS: dict[str, tuple[Reader, int, float, int]] = {
     "late": (read_dataset, 8, 5, 1),
     "windows": (read_windows, 16, 1, 1),
     "waves": (download_file, 8, 0, 4),
+    "no-relay": (download_without_relay, 8, 0, 3),
     "single": (download_file, 1, 0, 5),
 }
 
@@ -115,9 +121,8 @@ def run_row(arguments: argparse.Namespace, row: str, source: Path, expected_sum:
             )
             previous = current
             print(
-                f"{row} wave {wave}: {seconds:.2f} s, slowest reader {max(durations):.2f} s, "
-                f"{reader_count * region_bytes / seconds / 1e6:.0f} MB/s; copies from the holders "
-                f"{holders:.2f}, from other nodes {others:.2f}",
+                f"{row} {wave} {seconds:.2f} {max(durations):.2f} "
+                f"{reader_count * region_bytes / seconds / 1e6:.0f} {holders:.2f} {others:.2f}",
                 flush=True,
             )
 
@@ -128,16 +133,18 @@ def main() -> None:
     parser.add_argument("--megabytes", type=int, default=104)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--upload-limit", default="50MB", help="the rate of each node, or 0")
-    parser.add_argument("--cache-size", default="1GiB")
-    parser.add_argument("--cache-memory", default="256MiB")
+    parser.add_argument("--cache-size")
+    parser.add_argument("--cache-memory")
     parser.add_argument("--extra-waves", type=int, default=0, help="repetitions of each row")
     parser.add_argument("--restart", action="store_true", help="kill all nodes before each of them")
     arguments = parser.parse_args()
-    os.environ.update(CEP_CACHE_SIZE=arguments.cache_size, CEP_CACHE_MEMORY=arguments.cache_memory)
+    settings = {"CEP_CACHE_SIZE": arguments.cache_size, "CEP_CACHE_MEMORY": arguments.cache_memory}
+    os.environ.update({name: value for name, value in settings.items() if value})
     dataset = build_dataset(arguments.megabytes)
     with tempfile.TemporaryDirectory() as directory:
         dataset.to_netcdf(Path(directory, "a.nc"))
         WRITERS["chunks.zarr"](dataset, Path(directory, "a.zarr"))
+        print("row, wave, s, slowest reader, MB/s, copies from the holders and from other nodes")
         for row in arguments.rows:
             run_row(arguments, row, Path(directory), compute_sum(dataset.v))
 

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from cep._arguments import split_url
 from cep._packed import PackedOutput
-from cep._storage import ClusterStorage, Read, StorageFile, execute_reads
+from cep._storage import ClusterStorage, IndexedResults, Read, StorageFile, execute_reads
 from cep.client import Client
 from cep.errors import InvalidRequestError
 
@@ -54,6 +54,10 @@ class RecordingStorage(ClusterStorage):
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
         self.reads += reads
         return await super().read_many(reads)
+
+    def iter_results(self, reads: Sequence[Read], window_bytes: int) -> IndexedResults:
+        self.reads += reads
+        return super().iter_results(reads, window_bytes)
 
     def build_selection(self) -> dict[str, list[list[int]]]:
         """Returns the patterns of `reads` by path, in a canonical order. Completes `listing`."""
@@ -103,8 +107,8 @@ class OutputStorage:
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
         return await asyncio.to_thread(lambda: list(map(self._execute_read, reads)))
 
-    def count_busy_replies(self) -> int:
-        return 0
+    def iter_results(self, reads: Sequence[Read], window_bytes: int) -> IndexedResults:
+        yield from enumerate(map(self._execute_read, reads))
 
     def _execute_read(self, read: Read) -> bytes | None:
         if read.url in self._absent_files:

@@ -3,20 +3,24 @@
 import asyncio
 import io
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import contextmanager
-from typing import NamedTuple, Protocol
+from contextlib import closing, contextmanager
+from typing import NamedTuple, Protocol, TypeAlias
 
 from fsspec.asyn import get_loop
 
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
 from cep._asyncio import run_operation
 from cep._file import SmallReadCache
-from cep.client import Client
+from cep.client import Client, iter_stream
 
 # Metadata lies in many small pieces, and larger blocks would mostly transfer unselected data.
 _METADATA_BLOCK_BYTES = 8 * 1024
+# This many patterns fit the 8 MiB of an encoded selection.
+_MAX_REQUEST_PATTERN_COUNT = 100_000
+
+IndexedResults: TypeAlias = Generator[tuple[int, bytes | None], None, None]
 
 
 class Read(NamedTuple):
@@ -89,8 +93,8 @@ class Storage(Protocol):
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
         """Returns the result of each read. It is None for a slice of an absent file."""
 
-    def count_busy_replies(self) -> int:
-        """Returns how many reads a holder has refused so far, because others were waiting."""
+    def iter_results(self, reads: Sequence[Read], window_bytes: int) -> IndexedResults:
+        """Yields what `read_many` returns, in any order and with a buffer of `window_bytes`."""
 
 
 class ClusterStorage:
@@ -105,9 +109,6 @@ class ClusterStorage:
     def list_directory(self, url: str) -> list[str]:
         return [entry.url.rpartition("/")[2] for entry in self.client.list_directory(url)]
 
-    def count_busy_replies(self) -> int:
-        return self.client.get_statistics().busy_pull_count
-
     def read_range(self, url: str, start: int, end: int) -> bytes:
         return self.client.read(url, start, end)
 
@@ -119,14 +120,6 @@ class ClusterStorage:
         return StorageFile(cache._fetch, size)
 
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
-        batches: dict[str, dict[int, NativeRead]] = defaultdict(dict)
-        for index, read in enumerate(reads):
-            version, path = split_url(read.url)
-            batches[version][index] = (
-                build_slice_read(path, read.start, read.end)
-                if read.patterns is None
-                else build_pattern_read(path, read.patterns)
-            )
         results: list[bytes | None] = [None] * len(reads)
 
         async def read_batch(version: str, batch: dict[int, NativeRead]) -> None:
@@ -138,15 +131,42 @@ class ClusterStorage:
                 else binding.read_all(version, values, False)
             )
             for index, result in zip(batch, await run_operation(operation), strict=True):
-                if isinstance(result, bytes):
-                    results[index] = result
-                elif reads[index].patterns is not None or not isinstance(
-                    result, FileNotFoundError | IsADirectoryError
-                ):
-                    raise result
+                results[index] = _check_result(reads[index], result)
 
-        await asyncio.gather(*(read_batch(*batch) for batch in batches.items()))
+        await asyncio.gather(*(read_batch(*batch) for batch in _group_reads(reads)))
         return results
+
+    def iter_results(self, reads: Sequence[Read], window_bytes: int) -> IndexedResults:
+        for version, batch in _group_reads(reads):
+            indexes, arguments = list(batch), (version, list(batch.values()), window_bytes)
+            with closing(iter_stream(self.client.binding.stream_results(*arguments))) as blocks:
+                for positions, results in blocks:
+                    for position, result in zip(positions, results, strict=True):
+                        yield indexes[position], _check_result(reads[indexes[position]], result)
+
+
+def _group_reads(reads: Sequence[Read]) -> list[tuple[str, dict[int, NativeRead]]]:
+    """Returns the version of each request, and its reads by their index."""
+    batches: dict[tuple[str, int], dict[int, NativeRead]] = defaultdict(dict)
+    pattern_count = 0
+    for index, read in enumerate(reads):
+        version, path = split_url(read.url)
+        pattern_count += 1 if read.patterns is None else len(read.patterns)
+        batches[version, pattern_count // _MAX_REQUEST_PATTERN_COUNT][index] = (
+            build_slice_read(path, read.start, read.end)
+            if read.patterns is None
+            else build_pattern_read(path, read.patterns)
+        )
+    return [(version, batch) for (version, _), batch in batches.items()]
+
+
+def _check_result(read: Read, result: bytes | Exception) -> bytes | None:
+    """Returns None for a slice of an absent file, and raises any other failure."""
+    if isinstance(result, bytes):
+        return result
+    if read.patterns is None and isinstance(result, FileNotFoundError | IsADirectoryError):
+        return None
+    raise result
 
 
 @contextmanager

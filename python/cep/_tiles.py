@@ -1,7 +1,7 @@
 """Loads selections of decoded variables, whose values lie in one or several files.
 
-A selection is divided into blocks, which xarray decodes one at a time. The blocks arrive in
-batches, each as one request, so the memory beyond the result is a small fraction of it.
+A selection is divided into blocks, which xarray decodes one at a time. They arrive through
+one ordered request, so the memory beyond the result is a small fraction of it.
 """
 
 import bisect
@@ -9,8 +9,7 @@ import itertools
 import math
 import os
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -30,16 +29,15 @@ from cep._indexes import (
     shift_indexes,
     split_key,
 )
-from cep._storage import Read, Storage, start_reads
-from cep.errors import InvalidRequestError
+from cep._storage import IndexedResults, Read, Storage, execute_reads, start_reads
+from cep.errors import CepError, InvalidRequestError
 
-# A read of up to this size is one batch, and one block for each file of each variable.
+# A read of up to this size arrives at once, as one block for each file of each variable.
 _MAX_UNDIVIDED_BYTES = 32 << 20
-# A larger one has about this many of each. With the copies in the client and what the allocator
-# retains of them, a batch takes up to 8 times its size in memory.
-_BATCH_COUNT, _BLOCK_COUNT = 48, 192
-# The readers of a busy holder share its link only through large requests, which they relay.
-_MIN_BUSY_BATCH_BYTES = 256 << 20
+# A larger one has about this many blocks.
+_BLOCK_COUNT = 192
+# Its window has this share of its size, within these limits.
+_WINDOW_SHARE, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 / 8, 1 << 20, 256 << 20
 
 
 class Tile(NamedTuple):
@@ -225,20 +223,14 @@ def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDAr
     """Returns the outer product of the indexes in each array."""
     _check_result_size(requests)
     results, blocks = _plan_results(requests)
-    batches = _group_blocks(storage, blocks)
-    with ExitStack() as stack:
-
-        def start_batch() -> tuple[list[Block], Future[list[bytes | None]]] | None:
-            batch = next(batches, [])
-            reads = [read for block in batch for read in _get_reads(block)]
-            return (batch, stack.enter_context(start_reads(storage, reads))) if batch else None
-
-        pending = start_batch()
-        while pending is not None:
-            batch, contents = pending[0], pending[1].result()
-            # The next batch arrives while this one is decoded.
-            pending = start_batch()
-            _decode_blocks(batch, contents)
+    reads = [read for block in blocks for read in _get_reads(block)]
+    total_bytes = sum(block.byte_count for block in blocks)
+    if total_bytes <= _MAX_UNDIVIDED_BYTES:
+        _decode_blocks(blocks, _drain_results(execute_reads(storage, reads)))
+    else:
+        window_bytes = np.clip(total_bytes * _WINDOW_SHARE, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES)
+        with closing(storage.iter_results(reads, int(window_bytes))) as contents:
+            _decode_blocks(blocks, contents)
     return [result.get_values() for result in results]
 
 
@@ -252,18 +244,35 @@ def prefetch_arrays(
     with start_reads(storage, [read for block in blocks for read in _get_reads(block)]) as future:
 
         def wait_for_arrays() -> list[NDArray[Any]]:
-            _decode_blocks(blocks, future.result())
+            _decode_blocks(blocks, _drain_results(future.result()))
             return [result.get_values() for result in results]
 
         yield wait_for_arrays
 
 
-def _decode_blocks(blocks: Sequence[Block], contents: list[bytes | None]) -> None:
-    """Empties `contents`, the results of the reads of `blocks`, while it decodes them."""
+def _drain_results(contents: list[bytes | None]) -> IndexedResults:
+    """Removes each of `contents` as it is yielded, so that it is freed once it is decoded."""
+    for index, content in enumerate(contents):
+        contents[index] = None
+        yield index, content
+
+
+def _decode_blocks(blocks: Sequence[Block], contents: IndexedResults) -> None:
+    """Decodes each of `blocks` as soon as `contents` has yielded the results of its reads."""
+    owners: list[tuple[Block, dict[int, bytes | None]]] = []
     for block in blocks:
-        read_count = len(_get_reads(block))
-        block.decode_values(contents[:read_count])
-        del contents[:read_count]
+        owners += [(block, {})] * len(_get_reads(block))
+        if not _get_reads(block):
+            block.decode_values([])
+    result_count = 0
+    for index, content in contents:
+        block, received = owners[index]
+        received[index] = content
+        if len(received) == len(_get_reads(block)):
+            result_count += len(received)
+            block.decode_values([received.pop(key) for key in sorted(received)])
+    if result_count != len(owners):
+        raise CepError(f"the request has ended after {result_count} of {len(owners)} reads")
 
 
 def plan_blocks(requests: Sequence[ArrayRequest]) -> list[Block]:
@@ -357,24 +366,3 @@ def _split_spans(
         parts[new_axis_count + axis] = [span[start:end] for start, end in bounds]
         byte_count = byte_count // len(starts) * chunk_count
     return itertools.product(*parts)
-
-
-def _group_blocks(storage: Storage, blocks: list[Block]) -> Iterator[list[Block]]:
-    """Yields batches. Each spans the whole selection, so that all of its holders send at once."""
-    total_bytes = sum(block.byte_count for block in blocks)
-    if total_bytes <= _MAX_UNDIVIDED_BYTES:
-        yield blocks
-        return
-    batch_bytes, busy_count = total_bytes // _BATCH_COUNT, storage.count_busy_replies()
-    batch: list[Block] = []
-    byte_count = 0
-    for first in range(_BATCH_COUNT):
-        for block in blocks[first::_BATCH_COUNT]:
-            if batch and byte_count + block.byte_count > batch_bytes:
-                yield batch
-                batch, byte_count = [], 0
-                if storage.count_busy_replies() > busy_count:
-                    batch_bytes = max(batch_bytes, _MIN_BUSY_BATCH_BYTES)
-            batch.append(block)
-            byte_count += block.byte_count
-    yield batch

@@ -5,7 +5,7 @@ import os
 from collections.abc import Generator, Iterable
 from functools import cached_property
 from os.path import expanduser
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from cep import _native
 from cep._arguments import (
@@ -24,6 +24,8 @@ from cep._arguments import (
 )
 from cep._iterator import BlockIterator
 from cep.errors import InvalidRequestError
+
+_Block = TypeVar("_Block")
 
 
 class Publication(NamedTuple):
@@ -279,7 +281,7 @@ class Client:
         """
         window = None if window is None else str(window)
         stream = self.binding.stream(*_build_query(url, patterns), window, str(skip_bytes))
-        return BlockIterator(_read_blocks(stream))
+        return BlockIterator(iter_stream(stream))
 
     def get_statistics(self) -> Statistics:
         """Returns the traffic that reads into memory have caused so far."""
@@ -296,7 +298,8 @@ def _build_query(
     return version, [path] if path else [], selection
 
 
-def _read_blocks(stream: _native.Stream) -> Generator[bytes, None, None]:
+def iter_stream(stream: _native.Stream[_Block]) -> Generator[_Block, None, None]:
+    """Yields the blocks of `stream`, and ends its request on exit."""
     try:
         while (block := stream.read_block().wait()) is not None:
             yield block

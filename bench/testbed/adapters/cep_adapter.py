@@ -4,8 +4,8 @@ cep is given addresses, each host's rack, each holder's own extents and each wor
 It is not given link rates, arrival times or faults. The start of each worker process is timed.
 
 Options: `binary=PATH` selects the executable, `linger=DURATION` makes workers relay after their
-completion, `locations=false` omits the racks, and `window=SHARE` makes each worker an ordered
-stream whose window is that share of its request.
+completion, `locations=false` omits the racks, `cache=SIZE` is the holders' `--cache-size`, and
+`window=SHARE` makes each worker an ordered stream whose window is that share of its request.
 """
 
 from __future__ import annotations
@@ -32,6 +32,7 @@ MIN_WINDOW_BYTES = 256 << 10
 RECEIVED_BYTES_PATTERN = re.compile(r'"received_bytes":(\d+)[,}]')
 DEFAULT_OPTIONS = {
     "binary": str(Path(__file__).resolve().parents[3] / "target" / "release" / "cep"),
+    "cache": "",
     "linger": "0",
     "locations": "true",
     "window": "",
@@ -51,6 +52,7 @@ class CepAdapter(Adapter):
             raise ValueError(f"expected locations=true or false, got {options['locations']!r}")
         self._has_locations = options["locations"] == "true"
         self._window_share = float(options["window"]) if options["window"] else None
+        self._cache_options = ["--cache-size", options["cache"]] if options["cache"] else []
         if not self._binary.is_file():
             raise FileNotFoundError(f"{self._binary} does not exist; run `cargo build --release`")
         self._config_directory = context.run_directory / "cluster"
@@ -97,6 +99,7 @@ class CepAdapter(Adapter):
         return [
             *self._build_location_prefix(holder),
             *self._build_command("node", "node", "--data", data_directory, "--listen", address),
+            *self._cache_options,
         ]
 
     def get_worker_command(self, worker: Worker) -> Command:

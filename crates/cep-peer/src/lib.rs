@@ -21,7 +21,9 @@ pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 pub use cep_store::holder::PublicationSource;
 pub use cep_transport::Config;
-pub use client::{ByteSelection, ByteStream, Client, ClientError, Read, ReadStatistics};
+pub use client::{
+    ByteSelection, ByteStream, Client, ClientError, IndexedResult, Read, ReadStatistics,
+};
 pub use error::{Error, ErrorKind};
 pub use options::{PeerOptions, PeerSettings, parse_rate};
 pub use publish::{PublishOptions, PublishSummary};

@@ -7,8 +7,10 @@ use cep_peer::{
     Config, Destination, PeerOptions, PublicationSource, PublishOptions, Query, SealOptions,
     StreamOptions,
 };
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 
+use crate::buffer::copy_to_python;
 use crate::convert::{
     PatternFields, PeerFields, ReadFields, WaitFields, build_peer_settings, build_read,
     build_unnamed_patterns, build_wait_limits, convert_entry, convert_results, convert_seal,
@@ -254,7 +256,28 @@ impl Client {
             skip_bytes: parse_size(skip_bytes)?,
         };
         let _guard = get_runtime(py)?.enter();
-        Ok(Stream::new(self.get_client(py)?.stream(query, options)))
+        let blocks = self.get_client(py)?.stream(query, options);
+        Ok(Stream::new(blocks, |py, block| {
+            copy_to_python(py, &block, false)
+        }))
+    }
+
+    /// Each block has the indexes of some reads, and their results as in `read_many`.
+    fn stream_results(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        reads: Vec<ReadFields>,
+        window_bytes: u64,
+    ) -> PyResult<Stream> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        let reads = reads.into_iter().map(build_read).collect::<PyResult<_>>()?;
+        let _guard = get_runtime(py)?.enter();
+        let blocks = client.stream_results(version, reads, window_bytes);
+        Ok(Stream::new(blocks, |py, block| {
+            let (indexes, results): (Vec<_>, Vec<_>) = block.into_iter().unzip();
+            (indexes, convert_results(py, results, false)?).into_py_any(py)
+        }))
     }
 
     /// Returns the fields of [`cep_peer::ReadStatistics`] in their order.

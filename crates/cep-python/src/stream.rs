@@ -1,23 +1,32 @@
-//! The binding of [`cep_peer::ByteStream`].
+//! The binding of the client's streams.
 
 use std::sync::Arc;
 
-use futures_util::TryStreamExt;
+use cep_peer::ClientError;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::Mutex;
 
-use crate::buffer::copy_to_python;
-use crate::operation::Operation;
+use crate::operation::{Operation, Outcome};
 use crate::runtime::ProcessLocal;
 
+type Blocks = BoxStream<'static, Result<Outcome, ClientError>>;
+
 /// The request ends when this object is dropped.
-#[pyclass(frozen, module = "cep._native")]
-pub struct Stream(ProcessLocal<Arc<Mutex<cep_peer::ByteStream>>>);
+#[pyclass(frozen, generic, module = "cep._native")]
+pub struct Stream(ProcessLocal<Arc<Mutex<Blocks>>>);
 
 impl Stream {
-    pub fn new(stream: cep_peer::ByteStream) -> Self {
-        Self(ProcessLocal::new(Arc::new(Mutex::new(stream))))
+    /// Returns the stream that passes each of `blocks` to `convert`.
+    pub fn new<T: Send + 'static>(
+        blocks: impl futures_util::Stream<Item = Result<T, ClientError>> + Send + 'static,
+        convert: fn(Python<'_>, T) -> PyResult<Py<PyAny>>,
+    ) -> Self {
+        let blocks =
+            blocks.map_ok(move |block| -> Outcome { Box::new(move |py| convert(py, block)) });
+        Self(ProcessLocal::new(Arc::new(Mutex::new(blocks.boxed()))))
     }
 }
 
@@ -30,10 +39,7 @@ impl Stream {
         })?;
         Ok(Operation::with_conversion(
             async move { stream.lock().await.try_next().await },
-            |py, block| match block {
-                Some(block) => copy_to_python(py, &block, false),
-                None => Ok(py.None()),
-            },
+            |py, block| block.map_or_else(|| Ok(py.None()), |convert| convert(py)),
         ))
     }
 }

@@ -13,6 +13,7 @@ mod packed;
 mod partial;
 mod read;
 mod scheduled;
+mod split;
 mod statistics;
 mod stream;
 
@@ -22,8 +23,11 @@ use bytes::Bytes;
 use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 use cep_transport::{Config, Endpoint, RateLimiter, Role};
+use futures_util::stream::BoxStream;
+use futures_util::{FutureExt, StreamExt};
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::transfer::PriorWait;
+use crate::transfer::{PriorWait, resume_panic};
 use crate::{
     Destination, Error, GetRequest, PeerOptions, PublishOptions, PublishSummary, Query,
     SchedulerClient, Summary, Transfer, catalog,
@@ -34,7 +38,7 @@ pub use error::ClientError;
 pub(crate) use holders::HolderPool;
 use locations::Locations;
 use read::FailurePolicy;
-pub use read::{ByteSelection, Read};
+pub use read::{ByteSelection, IndexedResult, Read};
 use scheduled::ScheduledReader;
 pub use statistics::ReadStatistics;
 use statistics::SharedStatistics;
@@ -183,6 +187,29 @@ impl Client {
     ) -> Result<Vec<Bytes>, ClientError> {
         let results = self.0.read_many(version, reads, FailurePolicy::Abort);
         results.await?.into_iter().collect()
+    }
+
+    /// Executes `reads` as one ordered request with a window of `window_bytes`, and yields each
+    /// result with its index as soon as it is complete. Must be called within a tokio runtime.
+    ///
+    /// The stream ends after the last result, or with an outer error. Any unavailable range causes
+    /// one within the deadline of [`Self::read_all`].
+    pub fn stream_results(
+        &self,
+        version: VersionName,
+        reads: Vec<Read>,
+        window_bytes: u64,
+    ) -> BoxStream<'static, Result<Vec<IndexedResult>, ClientError>> {
+        let (state, (sender, mut receiver)) = (self.0.clone(), tokio::sync::mpsc::channel(1));
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            (state.send_results(version, reads, window_bytes, sender)).await
+        }));
+        let results = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
+        let find_error = async |outcome| -> Option<Result<_, _>> {
+            Result::err(resume_panic(outcome).await).map(Err)
+        };
+        let failure = task.into_stream().filter_map(find_error);
+        results.map(Ok).chain(failure).boxed()
     }
 
     /// Writes `query` to `destination` as `cep get` does. The same call resumes after a failure.

@@ -24,16 +24,20 @@ impl PartialDelivery {
             return Some(Ok(bytes.into()));
         }
         let ranges = self.unavailable.intersect(read.get_path(), &read.extent);
+        (!ranges.is_empty()).then(|| Err(self.describe_loss(ranges)))
+    }
+
+    /// Returns the error for `ranges`, a nonempty part of the unavailable ones.
+    pub fn describe_loss(&self, ranges: UnavailableRanges) -> ClientError {
         let version = &self.store.layout().version().name;
-        if ranges.is_empty() {
-            None
-        } else if self.is_confirmed {
-            Some(Err(ClientError::unavailable(version, ranges)))
-        } else {
-            let report = ranges.describe(version);
-            let message = format_args!("{report}; overload or congestion may be the cause");
-            Some(Err(Error::retry(message).into()))
+        if self.is_confirmed {
+            return ClientError::unavailable(version, ranges);
         }
+        let report = ranges.describe(version);
+        Error::retry(format_args!(
+            "{report}; overload or congestion may be the cause"
+        ))
+        .into()
     }
 
     fn extract_bytes(&self, read: &LocatedRead) -> Option<Vec<u8>> {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::{Extent, LayoutError, Pattern, VersionName};
+use tokio::sync::mpsc;
 
 use super::locations::Location;
 use super::packed::{LocatedRead, extract_bytes, find_file_index, unite_reads};
@@ -21,6 +22,9 @@ static MAX_BATCH_BYTES: LazyLock<u64> = LazyLock::new(|| {
     let system = rustix::system::sysinfo();
     system.totalram.saturating_mul(system.mem_unit.into())
 });
+
+/// The result of one read of a batch, and the index of that read.
+pub type IndexedResult = (usize, Result<Bytes, ClientError>);
 
 /// Some bytes of one file.
 #[derive(Clone, Debug)]
@@ -116,6 +120,46 @@ impl FailurePolicy {
 }
 
 impl ClientState {
+    /// Returns the reads that select some bytes, and the results of the others.
+    async fn locate_reads(
+        &self,
+        version: &VersionName,
+        reads: Vec<Read>,
+    ) -> Result<(Vec<(usize, LocatedRead)>, Vec<IndexedResult>), ClientError> {
+        let paths: Vec<&str> = reads.iter().map(|read| read.path.as_str()).collect();
+        let locations = self.locations.find_all(version, &paths).await?;
+        let (mut pending, mut decided) = (Vec::with_capacity(reads.len()), Vec::new());
+        for (index, (read, location)) in reads.into_iter().zip(locations).enumerate() {
+            match location.and_then(|location| read.locate(version, location)) {
+                Ok(Some(read)) => pending.push((index, read)),
+                result => decided.push((index, result.map(|_| Bytes::new()))),
+            }
+        }
+        Ok((pending, decided))
+    }
+
+    /// Sends the result of each of `reads` to `sender`, unless it fails.
+    pub(super) async fn send_results(
+        &self,
+        version: VersionName,
+        reads: Vec<Read>,
+        window_bytes: u64,
+        sender: mpsc::Sender<Vec<IndexedResult>>,
+    ) -> Result<(), ClientError> {
+        let started_at = Instant::now();
+        let (pending, decided) = self.locate_reads(&version, reads).await?;
+        let prior_wait = PriorWait {
+            started_at: Instant::now() - started_at.elapsed().min(MAX_LOOKUP_WAIT),
+            failed_holders: self.holders.list_failed(),
+        };
+        if sender.send(decided).await.is_err() || pending.is_empty() {
+            return Ok(());
+        }
+        (self.scheduled)
+            .send_results(version, pending, prior_wait, window_bytes, sender)
+            .await
+    }
+
     pub(super) async fn read_many(
         &self,
         version: &VersionName,
@@ -123,17 +167,11 @@ impl ClientState {
         policy: FailurePolicy,
     ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
         let started_at = Instant::now();
-        let paths: Vec<&str> = reads.iter().map(|read| read.path.as_str()).collect();
-        let locations = self.locations.find_all(version, &paths).await?;
-        let located_at = Instant::now();
         let mut results = vec![Ok(Bytes::new()); reads.len()];
-        // The reads that have no result yet, with their indexes.
-        let mut pending = Vec::with_capacity(reads.len());
-        for (index, (read, location)) in reads.into_iter().zip(locations).enumerate() {
-            match location.and_then(|location| read.locate(version, location)) {
-                Ok(read) => pending.extend(read.map(|read| (index, read))),
-                Err(error) => results[index] = Err(error),
-            }
+        let (mut pending, decided) = self.locate_reads(version, reads).await?;
+        let located_at = Instant::now();
+        for (index, result) in decided {
+            results[index] = result;
         }
         policy.check_results(&results)?;
         check_batch_size(pending.iter().map(|(_, read)| read))?;

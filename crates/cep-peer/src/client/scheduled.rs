@@ -10,19 +10,20 @@ use cep_layout::{NamedPattern, VersionName};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::ClientError;
 use super::direct::MAX_DIRECT_BYTES;
 use super::packed::{FileSelection, LocatedRead, extract_bytes, find_file_index, unite_reads};
 use super::partial::PartialDelivery;
-use super::read::FailurePolicy;
+use super::read::{FailurePolicy, IndexedResult};
+use super::split::StreamSplitter;
 use super::statistics::SharedStatistics;
 use crate::transfer::PriorWait;
 use crate::{
-    Destination, Error, GetRequest, PeerOptions, Query, ReportState, SchedulerClient, Summary,
-    Transfer, TransferEvent,
+    Destination, Error, GetRequest, PeerOptions, Query, ReportState, SchedulerClient,
+    StreamOptions, Summary, Transfer, TransferEvent,
 };
 
 /// How long a small request waits for other reads to join it.
@@ -125,6 +126,55 @@ impl ScheduledReader {
         Ok(results)
     }
 
+    /// Executes `reads` as one ordered request, and sends each result once it is complete.
+    pub async fn send_results(
+        &self,
+        version: VersionName,
+        reads: Vec<(usize, LocatedRead)>,
+        prior_wait: PriorWait,
+        window_bytes: u64,
+        sender: mpsc::Sender<Vec<IndexedResult>>,
+    ) -> Result<(), ClientError> {
+        let (submitter, located) = (&self.submitter, reads.iter().map(|(_, read)| read));
+        let (files, query) = (unite_reads(located.clone())?, build_query(version, located));
+        let destination = Destination::Stream(StreamOptions {
+            window_bytes,
+            skip_bytes: 0,
+        });
+        let mut transfer = submitter.start_transfer(query, destination, prior_wait);
+        let mut reader = transfer.take_reader().expect("a stream has a reader");
+        let mut splitter = StreamSplitter::new(files, reads);
+        let (partial, mut updates) = watch::channel(None);
+        let consume = async {
+            while let Some(block) = reader.read_block().await? {
+                let results = splitter.split_block(&block).into_iter();
+                let results = Vec::from_iter(results.map(|(index, bytes)| (index, Ok(bytes))));
+                if !results.is_empty() {
+                    // Dropping the receiver aborts this task.
+                    let _ = sender.send(results).await;
+                }
+            }
+            Ok(())
+        };
+        let follow = async {
+            tokio::select! {
+                summary = submitter.follow_transfer(&mut transfer, &partial) => {
+                    ClientError::check_summary(&summary)
+                }
+                Ok(state) = updates.wait_for(Option::is_some) => {
+                    let state = state.as_ref().expect("the predicate has held");
+                    Err(state.describe_loss(state.unavailable.clone()))
+                }
+            }
+        };
+        let outcome = tokio::try_join!(consume, follow);
+        match outcome {
+            Ok(_) => submitter.relay_in_background(transfer, window_bytes),
+            Err(_) => drop(tokio::spawn(transfer.shutdown())),
+        }
+        outcome.map(drop)
+    }
+
     /// Adds `batch` to the open request of `version`, or to a new one.
     fn join_request(
         &self,
@@ -198,6 +248,21 @@ fn find_result(
 }
 
 impl Submitter {
+    fn start_transfer(
+        &self,
+        query: Query,
+        destination: Destination,
+        prior_wait: PriorWait,
+    ) -> Transfer {
+        let request = GetRequest {
+            query,
+            destination,
+            peer: self.peer.clone(),
+        };
+        self.statistics.lock().scheduled_request_count += 1;
+        Transfer::start_with(&self.scheduler, request, prior_wait)
+    }
+
     async fn submit(
         &self,
         version: VersionName,
@@ -205,13 +270,8 @@ impl Submitter {
         partial: &watch::Sender<Option<PartialDelivery>>,
     ) -> Result<Delivery, ClientError> {
         let files = unite_reads(&reads)?;
-        let request = GetRequest {
-            query: build_query(version.clone(), &reads),
-            destination: Destination::Memory,
-            peer: self.peer.clone(),
-        };
-        self.statistics.lock().scheduled_request_count += 1;
-        let mut transfer = Transfer::start_with(&self.scheduler, request, prior_wait);
+        let query = build_query(version, &reads);
+        let mut transfer = self.start_transfer(query, Destination::Memory, prior_wait);
         let summary = self.follow_transfer(&mut transfer, partial).await;
         if let Err(error) = ClientError::check_summary(&summary) {
             // The scheduler learns of the outcome while the caller goes on.
@@ -279,8 +339,11 @@ impl Submitter {
     }
 }
 
-fn build_query(version: VersionName, reads: &[LocatedRead]) -> Query {
-    let patterns = reads.iter().flat_map(|read| {
+fn build_query<'a>(
+    version: VersionName,
+    reads: impl IntoIterator<Item = &'a LocatedRead>,
+) -> Query {
+    let patterns = reads.into_iter().flat_map(|read| {
         read.patterns.iter().map(|pattern| NamedPattern {
             file: Some(read.get_path().to_owned()),
             pattern: pattern.clone(),

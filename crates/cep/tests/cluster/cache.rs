@@ -197,7 +197,10 @@ fn readers_pass_a_paused_or_dead_cache() {
 #[test]
 fn full_caches_keep_their_lines_until_those_are_idle() {
     let fixture = Fixture::start("2300KiB");
-    fixture.fill_caches("ocean@v1", 2 * MIB);
+    wait_until("less than a line of free space in each cache", || {
+        fixture.download("ocean@v1") >= 2 * MIB
+            && fixture.count_cached_bytes() + MIB > 2 * 2300 * 1024
+    });
     fixture.publish("ocean@v2");
     for _ in 0..3 {
         fixture.download("ocean@v2");
