@@ -70,12 +70,12 @@ ROWS: dict[str, tuple[Reader, int, float, int]] = {
 
 
 def time_reader(
-    reader: Reader, barrier: Barrier, delay: float, *arguments: object
+    reader: Reader, barrier: Barrier, delay: float, task: tuple[Path, str, Path]
 ) -> tuple[float, float | None]:
     barrier.wait(300)
     time.sleep(delay)
     start = time.perf_counter()
-    result = reader(*arguments)
+    result = reader(*task)
     return time.perf_counter() - start, result
 
 
@@ -109,7 +109,7 @@ def run_row(arguments: argparse.Namespace, row: str, source: Path, expected_sum:
                 previous = (0, 0)
             barrier, task = manager.Barrier(reader_count), (cluster.config, version, source)
             futures = [
-                pool.submit(time_reader, reader, barrier, index * interval, *task)
+                pool.submit(time_reader, reader, barrier, index * interval, task)
                 for index in range(reader_count)
             ]
             durations, sums = zip(*(future.result() for future in futures), strict=True)

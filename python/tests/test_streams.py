@@ -96,3 +96,32 @@ def test_blocks_before_a_loss_are_yielded(own_cluster: LocalCluster, tmp_path: P
             next(blocks)
         with pytest.raises(cep.CepError, match="UnavailableError"):
             next(blocks)
+
+
+def test_large_read_is_one_request_for_interleaved_variables(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    values = np.random.default_rng(1).random((3000, 1001))
+    original = xr.Dataset(
+        {"a": (("time", "x"), values), "b": (("time", "x"), -values), "c": ("time", values[:, 0])}
+    )
+    original.to_netcdf(tmp_path / "a.nc", format="NETCDF3_64BIT", unlimited_dims=["time"])
+    client = cep.CepFileSystem(config=cluster.config).client
+    with cep.DatasetReader(
+        f"{cluster.publish_path(tmp_path)}/a.nc", config=cluster.config
+    ) as reader:
+        request_count = client.get_statistics().scheduled_request_count
+        xr.testing.assert_equal(reader.read(), original)
+    assert client.get_statistics().scheduled_request_count == request_count + 1
+
+
+def test_large_read_raises_before_it_reaches_a_loss(
+    own_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    xr.Dataset({"a": ("x", np.arange(6e6))}).to_netcdf(tmp_path / "a.nc", format="NETCDF3_64BIT")
+    version = own_cluster.publish_thirds("a.nc", (tmp_path / "a.nc").read_bytes())
+    own_cluster.send_signal("node-2", signal.SIGKILL)
+    # At this rate, the bytes before the loss take longer than the test's timeout.
+    options = {"download_limit": "100kB"}
+    with pytest.raises(cep.UnavailableError):
+        cep.read_dataset(f"{version}/a.nc", config=own_cluster.config, storage_options=options)

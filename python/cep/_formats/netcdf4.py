@@ -286,7 +286,8 @@ def open_netcdf4(
         # HDF5 crashes if it closes a Python file after the interpreter has ended.
         stack.callback(weakref.finalize(root, root.close))
         group = _open_group(root, url, group_path)
-        with h5netcdf.File(file, "r", decode_vlen_strings=True, phony_dims="access") as netcdf_file:
+        # Closing a handle of its own would take time in proportion to all open files.
+        with h5netcdf.File(root, "r", decode_vlen_strings=True, phony_dims="access") as netcdf_file:
             store = xr.backends.H5NetCDFStore(netcdf_file, group=group_path or None, mode="r")
             variables, attributes = store.load()  # type: ignore[no-untyped-call]
             encoding = store.get_encoding()  # type: ignore[no-untyped-call]
