@@ -1,11 +1,13 @@
 //! One run of `cep get`, with every line, the exit status and the output recorded.
 
-use std::fs;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{Arc, LazyLock};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -21,8 +23,9 @@ use super::dataset::Version;
 use super::network::{Host, Traffic};
 use super::output::check_output;
 use super::ranges::{Ranges, expand_selection};
-use super::record::{Client, Event, Exit, Line, Recorder, Request, get_time};
+use super::record::{Client, Effect, Event, Exit, Line, Recorder, Request, get_time};
 use super::service::{Process, open_log, wait_until};
+use super::stream::consume_stream;
 
 /// Reads the lines of all attempts, so that they need no thread each.
 static READER_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -58,7 +61,7 @@ impl Download {
         let (output_directory, selection_path) =
             (directory.join("disk"), directory.join("selection.json"));
         fs::create_dir_all(&output_directory)?;
-        write_json(&selection_path, &request.selection)?;
+        write_json(&selection_path, &request.build_client_selection())?;
         recorder.record(Event::Request(request.clone()));
         Ok(Self {
             requested: expand_selection(&request.selection),
@@ -74,7 +77,12 @@ impl Download {
 
     /// Returns the `cep get` command, without options for rates or lingering.
     pub fn build_command(&self, cli: &Cli) -> Command {
-        let mut command = cli.build_command("reader", &["get", &self.version.name]);
+        self.build_command_as(cli, "reader")
+    }
+
+    /// Like `build_command`, with the configuration `CREDENTIAL.toml`.
+    pub fn build_command_as(&self, cli: &Cli, credential: &str) -> Command {
+        let mut command = cli.build_command(credential, &["get", &self.version.name]);
         if self.version.is_tree() {
             command.args(
                 self.version
@@ -87,8 +95,46 @@ impl Download {
         }
         command.args(self.request.allows_partial.then_some("--allow-partial"));
         command.args((self.request.waits_for_holders).then_some("--wait-for-holders=10m"));
-        command.arg("--json").arg("--output").arg(&self.output_path);
+        command.args(["--json", "--output"]);
+        match self.request.stream {
+            Some(stream) => command.arg("-").args([
+                format!("--window={}", stream.window_bytes),
+                format!("--skip-bytes={}", stream.skip_bytes),
+            ]),
+            None => command.arg(&self.output_path),
+        };
         command
+    }
+
+    /// Starts a thread that reads `stream`, the output of `attempt`, and records the result.
+    /// Unparking the thread ends its blockage.
+    pub fn start_consumer(
+        &self,
+        attempt: String,
+        stream: impl Read + Send + 'static,
+    ) -> thread::JoinHandle<()> {
+        let (recorder, name) = (self.recorder.clone(), self.request.name.clone());
+        let (seed, requested) = (self.version.seed, self.requested.clone());
+        let mut blockage = self.request.stream.filter(|stream| stream.blocked_s > 0.0);
+        thread::spawn(move || {
+            let block_once = |byte_count| {
+                if let Some(stream) = blockage.take_if(|stream| byte_count >= stream.blocked_offset)
+                {
+                    let _fault = recorder.begin_fault(
+                        "stream_consumer_blocked",
+                        &name,
+                        Effect::ConsumerBlocked,
+                    );
+                    thread::park_timeout(Duration::from_secs_f64(stream.blocked_s));
+                }
+            };
+            recorder.record(match consume_stream(stream, seed, &requested, block_once) {
+                Ok(output) => Event::StreamEnded { attempt, output },
+                Err(error) => {
+                    Event::Malfunction(format!("reading the stream of {attempt}: {error}"))
+                }
+            });
+        })
     }
 
     /// Compares the output with the requested bytes and records the result.
@@ -120,13 +166,26 @@ impl Download {
             is_duplicate,
             client: Client::CommandLine,
         });
-        let mut process = Process::spawn(&self.host, command.stdout(Stdio::piped()).stderr(log))?;
+        let stderr = match self.request.stream {
+            Some(_) => Stdio::piped(),
+            None => log.try_clone()?.into(),
+        };
+        let mut process =
+            Process::spawn(&self.host, command.stdout(Stdio::piped()).stderr(stderr))?;
         let stdout = process.0.stdout.take().context("no pipe from `cep get`")?;
+        let (lines, log, consumer): (OwnedFd, _, _) = match process.0.stderr.take() {
+            Some(stderr) => (
+                stderr.into(),
+                Some(log),
+                Some(self.start_consumer(id.clone(), stdout)),
+            ),
+            None => (stdout.into(), None, None),
+        };
         let progress = Arc::<Mutex<Progress>>::default();
         let _context = READER_RUNTIME.enter();
-        let stdout = pipe::Receiver::from_owned_fd(stdout.into())?;
         let reader = tokio::spawn(record_lines(
-            stdout,
+            pipe::Receiver::from_owned_fd(lines)?,
+            log,
             id.clone(),
             progress.clone(),
             self.recorder.clone(),
@@ -137,6 +196,7 @@ impl Download {
             process,
             progress,
             reader,
+            consumer,
             initial_traffic,
         })
     }
@@ -152,13 +212,15 @@ pub struct Progress {
     pub state: Option<String>,
 }
 
+/// Records the JSON `lines`. Other lines are allowed only if there is a `log` to receive them.
 async fn record_lines(
-    stdout: pipe::Receiver,
+    lines: pipe::Receiver,
+    mut log: Option<File>,
     attempt: String,
     progress: Arc<Mutex<Progress>>,
     recorder: Recorder,
 ) {
-    let (mut reader, mut text) = (BufReader::new(stdout), String::new());
+    let (mut reader, mut text) = (BufReader::new(lines), String::new());
     // A line without a newline was interrupted by a kill.
     while reader.read_line(&mut text).await.is_ok() && text.ends_with('\n') {
         match serde_json::from_str::<Line>(&text) {
@@ -174,9 +236,12 @@ async fn record_lines(
                 progress.durable_bytes = line.durable_bytes.unwrap_or(progress.durable_bytes);
                 progress.state = progress.state.take().or(line.state);
             }
-            Err(error) => recorder.record(Event::Malfunction(format!(
-                "{attempt} printed {text:?}: {error}"
-            ))),
+            Err(error) => match log.as_mut().filter(|_| !text.contains("{\"")) {
+                Some(log) => drop(log.write_all(text.as_bytes())),
+                None => recorder.record(Event::Malfunction(format!(
+                    "{attempt} printed {text:?}: {error}"
+                ))),
+            },
         }
         text.clear();
     }
@@ -184,11 +249,12 @@ async fn record_lines(
 
 /// A running `cep get`.
 pub struct Attempt<'a> {
-    download: &'a Download,
+    pub download: &'a Download,
     id: String,
     process: Process,
     progress: Arc<Mutex<Progress>>,
     reader: JoinHandle<()>,
+    consumer: Option<thread::JoinHandle<()>>,
     /// `None` if there are no counters, or after the traffic has been recorded.
     initial_traffic: Option<Traffic>,
 }
@@ -288,6 +354,10 @@ impl Attempt<'_> {
     fn record_exit(mut self, exit: Exit) -> anyhow::Result<bool> {
         self.process.send_signal(Signal::SIGKILL);
         self.process.0.wait()?;
+        if let Some(consumer) = self.consumer.take() {
+            consumer.thread().unpark();
+            consumer.join().expect("the consumer panicked");
+        }
         self.record_traffic()?;
         wait_until(Duration::from_secs(60), || self.reader.is_finished());
         self.download.recorder.record(Event::AttemptEnded {

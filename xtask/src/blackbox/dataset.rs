@@ -31,7 +31,7 @@ pub struct Version {
 }
 
 /// Returns the testbed's content: little-endian SplitMix64 outputs, indexed by `offset / 8`.
-pub(super) fn generate_content(seed: u64, range: &Range<u64>) -> Vec<u8> {
+pub fn generate_content(seed: u64, range: &Range<u64>) -> Vec<u8> {
     let mut content = Vec::with_capacity((range.end - range.start) as usize + 16);
     for index in range.start / 8..range.end.div_ceil(8) {
         let mut word = (index + 1)

@@ -11,3 +11,4 @@ pub mod output;
 pub mod ranges;
 pub mod record;
 pub mod service;
+pub mod stream;

@@ -15,6 +15,7 @@ use super::dataset::Version;
 use super::network::Traffic;
 use super::output::OutputStatus;
 use super::ranges::Selection;
+use super::stream::{StreamOptions, StreamOutput};
 
 /// An event and its time in seconds since the Unix epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +73,11 @@ pub enum Event {
         request: String,
         status: OutputStatus,
     },
+    /// The consumer of a stream has reached the end of file.
+    StreamEnded {
+        attempt: String,
+        output: StreamOutput,
+    },
     FaultStarted(Fault),
     FaultEnded {
         fault: String,
@@ -105,6 +111,7 @@ pub enum Event {
 pub enum Client {
     #[default]
     CommandLine,
+    /// A download or a stream.
     PythonDownload,
     /// A read into memory.
     PythonRead,
@@ -124,6 +131,17 @@ pub struct Request {
     pub waits_for_holders: bool,
     /// Whether no other answer than `complete` is allowed, whatever the recorded faults allow.
     pub must_complete: bool,
+    /// Present for an ordered stream. It has no saved state, so each attempt starts anew.
+    pub stream: Option<StreamOptions>,
+}
+
+impl Request {
+    /// Returns the selection that the client is given, which includes the skipped bytes.
+    pub fn build_client_selection(&self) -> Selection {
+        let skip_bytes = self.stream.map_or(0, |stream| stream.skip_bytes);
+        let skipped = (skip_bytes > 0).then(|| vec![0, skip_bytes]);
+        self.selection.iter().cloned().chain(skipped).collect()
+    }
 }
 
 /// The documented fields of a line of `cep get --json`.
@@ -223,6 +241,10 @@ pub enum Effect {
     Cancelled,
     /// The version is removed with `cep rm`.
     Removed,
+    /// The consumer of the request's stream does not read.
+    ConsumerBlocked,
+    /// The request's credential is revoked.
+    Revoked,
     /// Nothing may change.
     Harmless,
 }

@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 use super::environment::{Environment, SmallDisk};
 use super::overload::{LONG_STOP_DURATION, starve_process};
 use super::placement::build_versions;
-use crate::blackbox::cli::{Cli, retry_operation};
+use crate::blackbox::cli::{Cli, retry_operation, run_with_statuses};
 use crate::blackbox::dataset::Version;
 use crate::blackbox::network::{Host, Network};
 use crate::blackbox::record::{ActiveFault, Effect, Event, Recorder};
@@ -28,6 +28,7 @@ use crate::checker::RECORD_FILE_NAME;
 
 const HOLDER_COUNT: usize = 6;
 const WORKER_COUNT: usize = 12;
+const STREAM_WORKER_COUNT: usize = 3;
 /// Holders stage a range only if at least 16 requests wait for it.
 const BURST_WORKER_COUNT: usize = 24;
 /// The usual size of the file systems that faults fill. It is only a limit, and uses no memory.
@@ -48,10 +49,14 @@ pub struct Cluster<'a> {
     pub network: Option<Network>,
     pub schedulers: Vec<Service>,
     pub holders: Vec<Service>,
-    /// Holds only the versions of the detector episodes.
+    /// Holds only the versions of the scripted episodes.
     pub lone_holder: Service,
+    /// A second such holder, which runs only during the episodes that need it.
+    pub spare_holder: Service,
     /// Each of these hosts runs one request at a time, so that its counters belong to it.
     pub workers: Vec<Host>,
+    /// Like `workers`, for ordered streams.
+    pub stream_workers: Vec<Host>,
     /// These all start a request for the same range when `has_pending_burst` is set.
     pub burst_workers: Vec<Host>,
     pub has_pending_burst: AtomicBool,
@@ -61,7 +66,7 @@ pub struct Cluster<'a> {
     pub scratch_worker: Host,
     /// Runs the reads through the Python package.
     pub python_worker: Host,
-    /// Runs all requests of the detector episodes.
+    /// Runs all requests of the scripted episodes.
     pub shared_worker: Host,
     /// The relay of a detector episode, or the other end of its competing flows.
     pub relay_worker: Host,
@@ -72,6 +77,8 @@ pub struct Cluster<'a> {
     pub has_weak_uplinks: bool,
     /// Held during every fault of a scheduler, so that only planned faults overlap.
     pub scheduler_lock: Mutex<()>,
+    /// The same for `holders`. It is acquired before `scheduler_lock`.
+    pub holder_lock: Mutex<()>,
     /// Per worker host: whether its process is to be preempted now.
     pub preemptions: Vec<AtomicBool>,
     /// By host name: the file systems of every second service, which can be filled.
@@ -151,6 +158,8 @@ impl<'a> Cluster<'a> {
                 .map(create_holder)
                 .collect::<anyhow::Result<_>>()?,
             lone_holder: create_holder(create_host("lone-holder")?)?,
+            spare_holder: create_holder(create_host("spare-holder")?)?,
+            stream_workers: create_hosts("stream-worker", STREAM_WORKER_COUNT)?,
             workers: create_hosts("worker", WORKER_COUNT)?,
             burst_workers: create_hosts("burst-worker", BURST_WORKER_COUNT)?,
             has_pending_burst: AtomicBool::new(false),
@@ -165,6 +174,7 @@ impl<'a> Cluster<'a> {
                 .into(),
             has_weak_uplinks: seed & 2 != 0,
             scheduler_lock: Mutex::new(()),
+            holder_lock: Mutex::new(()),
             preemptions: (0..WORKER_COUNT).map(|_| AtomicBool::new(false)).collect(),
             deadline: Instant::now(),
             cli,
@@ -382,6 +392,22 @@ impl<'a> Cluster<'a> {
     /// Returns whether the time for new faults and requests is over.
     pub fn has_ended(&self) -> bool {
         Instant::now() >= self.deadline || self.environment.is_interrupted.load(Ordering::Relaxed)
+    }
+
+    /// Returns the time that is left for new faults and requests.
+    pub fn get_remaining_time(&self) -> Duration {
+        self.deadline.saturating_duration_since(Instant::now())
+    }
+
+    /// Runs `cep ARGUMENTS` with the credential of `role`. Another status than `expected_status` is an error.
+    pub fn run_operation(
+        &self,
+        role: &str,
+        arguments: &[&str],
+        expected_status: i32,
+    ) -> anyhow::Result<()> {
+        let mut command = self.cli.build_command(role, arguments);
+        run_with_statuses(&self.operator, &mut command, &[expected_status]).map(drop)
     }
 
     /// Sleeps for `duration`, or until the run ends.

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use rand::Rng;
@@ -30,16 +31,21 @@ impl Damage {
         if !paths.is_empty() && rng.random_bool(0.6) {
             paths = vec![paths.swap_remove(rng.random_range(0..paths.len()))];
         }
-        for path in paths {
-            let length = fs::metadata(&path)?.len();
-            let offset = rng.random_range(0..length.max(1));
-            match self {
-                Self::Zeroed => fs::write(path, vec![0; length as usize])?,
-                Self::Truncated => File::options().write(true).open(path)?.set_len(offset)?,
-                Self::Changed if length == 0 => {}
-                Self::Changed => flip_byte(&path, offset)?,
-                Self::Deleted => fs::remove_file(path)?,
-            }
+        paths
+            .iter()
+            .try_for_each(|path| Ok(self.apply_to_file(path, rng)?))
+    }
+
+    /// Damages the file at `path`.
+    pub fn apply_to_file(self, path: &Path, rng: &mut impl Rng) -> io::Result<()> {
+        let length = fs::metadata(path)?.len();
+        let offset = rng.random_range(0..length.max(1));
+        match self {
+            Self::Zeroed => fs::write(path, vec![0; length as usize])?,
+            Self::Truncated => File::options().write(true).open(path)?.set_len(offset)?,
+            Self::Changed if length == 0 => {}
+            Self::Changed => flip_byte(path, offset)?,
+            Self::Deleted => fs::remove_file(path)?,
         }
         Ok(())
     }

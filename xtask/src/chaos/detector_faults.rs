@@ -1,236 +1,26 @@
 //! Episodes that a failure detector can get wrong: slow is not dead, and a loss is not a stall.
-//!
-//! Each has its own versions on a holder that no other episode disturbs, and its own workers. The
-//! faults of schedulers overlap with them, except where an episode needs a leader or its absence.
 
-use std::fs;
-use std::slice;
-use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
-use clap::ValueEnum;
+use rand::Rng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 
 use super::cluster::{Cluster, Disruption};
 use super::environment::block_reads;
 use super::holder_faults::get_file_path;
-use super::load::{ANSWER_TIMEOUT, create_request, repeat_attempt, run_request};
+use super::jobs::{Job, Jobs, run_jobs, run_with_version, split_into_jobs, start_attempt};
+use super::load::{ANSWER_TIMEOUT, create_request, run_request};
 use super::overload::{delay_reads, run_competing_flows};
-use super::python::{IN_MEMORY_METHODS, Reader};
 use super::scheduler_faults::{disrupt_all, list_replicas, run_exclusively};
-use super::version_faults::{create_version, publish_and_seal, run_removal};
-use crate::blackbox::attempt::{Attempt, Download};
-use crate::blackbox::dataset::Version;
+use crate::blackbox::attempt::Download;
 use crate::blackbox::network::{Direction, Host};
-use crate::blackbox::record::{Effect, Request};
+use crate::blackbox::record::Effect;
 use crate::blackbox::service::wait_until;
 
-/// Longer than the limit of 30 s for a report, so that a false one has time to end a request.
-const LONG_FAULT_S: std::ops::Range<f64> = 35.0..50.0;
 /// A slow shared link: 4 Mbit/s.
 const LINK_BYTES_PER_S: u64 = 500_000;
 
-#[derive(Clone, Copy, Debug, ValueEnum)]
-pub enum DetectorEpisode {
-    /// One worker reads short runs from a disk with a seek for each read.
-    SlowDisk,
-    /// Reads of one file block, while another version on that holder is requested.
-    BlockedFile,
-    /// 64 workers wait for a holder that has a fraction of a percent of a core.
-    StarvedHolder,
-    /// 128 workers share a slow downlink, or their holder has a slow uplink.
-    CongestedLink,
-    /// Only a relay reaches the holder, and the transfer takes more than 30 s.
-    RelayOnly,
-    /// The only holder is down for 25 to 60 s, and some requests wait for it.
-    HolderReboot,
-    /// A path passes small packets and drops large ones.
-    LargePacketLoss,
-    /// An acknowledged request is run again while the schedulers have no quorum.
-    RerunWithoutQuorum,
-    /// Other TCP flows fill the holder's uplink or the workers' downlink.
-    CompetingTraffic,
-}
-
-/// Runs `episode`, unless the machine lacks what it needs.
-pub fn run_episode(
-    cluster: &Cluster,
-    episode: DetectorEpisode,
-    rng: &mut StdRng,
-) -> anyhow::Result<()> {
-    cluster.lone_holder.restart_after_crash()?;
-    let can_block_reads = cluster.environment.can_block_reads;
-    let can_shape_links = cluster.environment.can_shape_links;
-    match episode {
-        DetectorEpisode::SlowDisk if can_block_reads => read_from_slow_disk(cluster, rng),
-        DetectorEpisode::BlockedFile if can_block_reads => block_one_file(cluster, rng),
-        DetectorEpisode::StarvedHolder => starve_holder(cluster, rng),
-        DetectorEpisode::CongestedLink if can_shape_links => congest_link(cluster, rng),
-        DetectorEpisode::RelayOnly if can_shape_links => read_through_relay(cluster, rng),
-        DetectorEpisode::HolderReboot => reboot_holder(cluster, rng),
-        DetectorEpisode::LargePacketLoss if can_shape_links => drop_large_packets(cluster, rng),
-        DetectorEpisode::RerunWithoutQuorum => rerun_without_quorum(cluster, rng),
-        DetectorEpisode::CompetingTraffic if can_shape_links => compete_for_link(cluster, rng),
-        _ => Ok(()),
-    }
-    .with_context(|| format!("episode {episode:?}"))?;
-    cluster.sleep_randomly(rng, 0.5..3.0);
-    Ok(())
-}
-
-/// Calls `run` with a new version of `byte_count` bytes on the lone holder, and then removes it.
-fn run_with_version(
-    cluster: &Cluster,
-    byte_count: u64,
-    rng: &mut StdRng,
-    run: impl FnOnce(&Arc<Version>, &mut StdRng) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let holders = [&cluster.lone_holder];
-    let version = create_version(cluster, &holders, slice::from_ref(&(0..byte_count)), rng);
-    let lock = cluster.scheduler_lock.lock();
-    publish_and_seal(cluster, &version, &holders)?;
-    drop(lock);
-    run(&version, rng)?;
-    let _lock = cluster.scheduler_lock.lock();
-    run_removal(cluster, &version)?;
-    let directory = version.get_holder_directory(&cluster.lone_holder.directory);
-    Ok(fs::remove_dir_all(directory)?)
-}
-
-/// A request that is run until it completes.
-struct Job {
-    version: Arc<Version>,
-    request: Request,
-    /// Further options of `cep get`, or `None` for an in-memory read in Python.
-    options: Option<&'static [&'static str]>,
-}
-
-impl Job {
-    /// Returns a `cep get` of the selection `item` on the shared worker host.
-    fn new(cluster: &Cluster, version: &Arc<Version>, item: &[u64]) -> Self {
-        let selection = vec![item.to_vec()];
-        Self {
-            request: create_request(cluster, &cluster.shared_worker, version, selection),
-            version: version.clone(),
-            options: Some(&[]),
-        }
-    }
-
-    fn with_options(mut self, options: &'static [&'static str]) -> Self {
-        self.options = Some(options);
-        self
-    }
-
-    fn with_python(mut self) -> Self {
-        self.options = None;
-        self
-    }
-
-    fn with_waiting(mut self) -> Self {
-        self.request.waits_for_holders = true;
-        self
-    }
-
-    fn with_expected_completion(mut self) -> Self {
-        self.request.must_complete = true;
-        self
-    }
-
-    fn run(self, cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
-        let host = &cluster.shared_worker;
-        match (self.options, &cluster.environment.python_interpreter) {
-            (Some(options), _) => {
-                run_request(cluster, host, self.version, self.request, |download| {
-                    repeat_attempt(|_| {
-                        start_attempt(cluster, download, options)?.finish(ANSWER_TIMEOUT)
-                    })
-                })
-            }
-            (None, Some(interpreter)) => {
-                let mut reader = Reader::start(cluster, host, interpreter)?;
-                run_request(cluster, host, self.version, self.request, |download| {
-                    reader.complete_read(cluster, download, IN_MEMORY_METHODS, rng)
-                })
-            }
-            (None, None) => Ok(()),
-        }
-    }
-}
-
-fn start_attempt<'a>(
-    cluster: &Cluster,
-    download: &'a Download,
-    options: &[&str],
-) -> anyhow::Result<Attempt<'a>> {
-    let mut command = download.build_command(&cluster.cli);
-    command.args(options);
-    download.start_attempt(command, false)
-}
-
-/// Starts the jobs of an episode concurrently, and waits for them.
-struct Jobs<'scope, 'env> {
-    cluster: &'env Cluster<'env>,
-    scope: &'scope thread::Scope<'scope, 'env>,
-    threads: Vec<thread::ScopedJoinHandle<'scope, anyhow::Result<()>>>,
-    rng: StdRng,
-}
-
-impl Jobs<'_, '_> {
-    fn start(&mut self, jobs: impl IntoIterator<Item = Job>) {
-        for job in jobs {
-            let (cluster, mut rng) = (self.cluster, StdRng::from_rng(&mut self.rng));
-            let run_job = move || job.run(cluster, &mut rng);
-            self.threads.push(self.scope.spawn(run_job));
-        }
-    }
-
-    /// Waits until the jobs or the run have ended, or for a duration from `range_s`.
-    fn wait(&mut self, range_s: std::ops::Range<f64>) {
-        let timeout = Duration::from_secs_f64(self.rng.random_range(range_s));
-        wait_until(timeout, || {
-            self.cluster.has_ended() || self.threads.iter().all(|thread| thread.is_finished())
-        });
-    }
-
-    /// Starts `jobs`, and waits for them or until a fault has lasted long enough.
-    fn run_during_fault(&mut self, jobs: impl IntoIterator<Item = Job>) -> anyhow::Result<()> {
-        self.start(jobs);
-        self.wait(LONG_FAULT_S);
-        Ok(())
-    }
-}
-
-/// Calls `inject_fault`, which starts jobs and ends its fault, and then waits for those jobs.
-fn run_jobs<'env>(
-    cluster: &'env Cluster,
-    rng: &mut StdRng,
-    inject_fault: impl for<'scope> FnOnce(&mut Jobs<'scope, 'env>) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    thread::scope(|scope| {
-        let mut jobs = Jobs {
-            cluster,
-            scope,
-            threads: Vec::new(),
-            rng: StdRng::from_rng(rng),
-        };
-        inject_fault(&mut jobs)?;
-        let mut threads = jobs.threads.into_iter();
-        threads.try_for_each(|thread| thread.join().expect("a request panicked"))
-    })
-}
-
-/// Returns `count` jobs for consecutive parts of `version`, and one Python read of the first part.
-fn split_into_jobs(cluster: &Cluster, version: &Arc<Version>, count: u64) -> Vec<Job> {
-    let length = version.get_byte_count() / count;
-    let create_job = |index| Job::new(cluster, version, &[index * length, length]);
-    let python_job = create_job(0).with_python();
-    (0..count).map(create_job).chain([python_job]).collect()
-}
-
-fn read_from_slow_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn read_from_slow_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const DENSE_BYTES: u64 = 16 << 20;
     const STRIDE: u64 = 20_000;
     const RUN_COUNT: u64 = 3_000;
@@ -261,7 +51,7 @@ fn read_from_slow_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()
     })
 }
 
-fn block_one_file(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn block_one_file(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const VERSION_BYTES: u64 = 2_000_000;
     let holder = &cluster.lone_holder;
     run_with_version(cluster, VERSION_BYTES, rng, |healthy, rng| {
@@ -287,7 +77,7 @@ fn block_one_file(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     })
 }
 
-fn starve_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn starve_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const VERSION_BYTES: u64 = 2_000_000;
     const REQUEST_BYTES: u64 = 500_000;
     let holder = &cluster.lone_holder;
@@ -323,7 +113,7 @@ fn choose_link<'a>(cluster: &'a Cluster, rng: &mut StdRng) -> (&'a str, &'a Host
     }
 }
 
-fn congest_link(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn congest_link(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const WORKER_COUNT: u64 = 128;
     let (name, host, direction) = choose_link(cluster, rng);
     run_with_version(cluster, WORKER_COUNT << 18, rng, |version, rng| {
@@ -340,7 +130,7 @@ fn congest_link(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     })
 }
 
-fn compete_for_link(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn compete_for_link(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     let (name, host, direction) = choose_link(cluster, rng);
     let (source, destination) = match direction {
         Direction::Inbound => (&cluster.relay_worker, host),
@@ -363,7 +153,7 @@ fn compete_for_link(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
 }
 
 /// Every request has a working source throughout, so its first attempt must complete.
-fn read_through_relay(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn read_through_relay(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const VERSION_BYTES: u64 = 18 * LINK_BYTES_PER_S;
     let (network, host) = (cluster.get_network()?, &cluster.shared_worker);
     let (relay_host, holder_host) = (&cluster.relay_worker, &cluster.lone_holder.host);
@@ -391,7 +181,7 @@ fn read_through_relay(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()>
     })
 }
 
-fn reboot_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn reboot_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const PART_BYTES: u64 = 1_000_000;
     let holder = &cluster.lone_holder;
     run_with_version(cluster, 4 * PART_BYTES, rng, |version, rng| {
@@ -419,7 +209,7 @@ fn reboot_holder(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     })
 }
 
-fn drop_large_packets(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn drop_large_packets(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     let host = &cluster.shared_worker;
     run_with_version(cluster, 3_000_000, rng, |version, rng| {
         run_jobs(cluster, rng, |jobs| {
@@ -433,7 +223,7 @@ fn drop_large_packets(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()>
     })
 }
 
-fn rerun_without_quorum(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+pub fn rerun_without_quorum(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     const VERSION_BYTES: u64 = 3_000_000;
     let host = &cluster.shared_worker;
     run_with_version(cluster, VERSION_BYTES, rng, |version, rng| {

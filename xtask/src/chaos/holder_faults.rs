@@ -28,7 +28,7 @@ const SLOW_UPLOAD_LIMIT: &str = "60kB";
 const UPLINK_BYTES_PER_S: u64 = 4_000_000;
 /// Control traffic alone stays far below this within seconds.
 const MIN_STAGED_BYTES: f64 = 300_000.0;
-const DISRUPTIONS: [(u32, Disruption); 4] = [
+pub const DISRUPTIONS: [(u32, Disruption); 4] = [
     (4, Disruption::Kill),
     (3, Disruption::Pause),
     (2, Disruption::Partition),
@@ -58,6 +58,7 @@ const EPISODES: [(u32, Episode); 18] = [
 /// Runs one random episode.
 pub fn run_episode(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     cluster.sleep_randomly(rng, 0.5..4.0);
+    let _lock = cluster.holder_lock.lock();
     cluster
         .holders
         .iter()

@@ -15,8 +15,9 @@ use super::worker_faults::FaultyWorker;
 use crate::blackbox::attempt::Download;
 use crate::blackbox::dataset::Version;
 use crate::blackbox::network::Host;
-use crate::blackbox::ranges::Selection;
+use crate::blackbox::ranges::{Selection, count_bytes, expand_selection};
 use crate::blackbox::record::Request;
+use crate::blackbox::stream::StreamOptions;
 
 /// Exceeds the longest sequence of faults that can delay one attempt.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(150);
@@ -36,6 +37,45 @@ pub fn run_bulk_request(cluster: &Cluster, index: usize, rng: &mut StdRng) -> an
         selection,
         rng,
     )
+}
+
+/// Like `run_bulk_request`, for an ordered stream on `host`.
+pub fn run_stream(cluster: &Cluster, host: &Host, rng: &mut StdRng) -> anyhow::Result<()> {
+    cluster.sleep_randomly(rng, 0.0..1.0);
+    let (version, selection) = choose_bulk_request(cluster, rng);
+    let mut stream = choose_stream_options(&selection, rng);
+    if rng.random_bool(0.2) {
+        let range_s = if rng.random_bool(0.25) {
+            33.0..40.0
+        } else {
+            0.1..5.0
+        };
+        stream.blocked_s = cluster
+            .get_remaining_time()
+            .as_secs_f64()
+            .min(rng.random_range(range_s));
+        stream.blocked_offset = rng.random_range(0..count_bytes(&expand_selection(&selection)));
+    }
+    let request = Request {
+        stream: Some(stream),
+        waits_for_holders: rng.random_bool(0.1),
+        ..create_request(cluster, host, &version, selection)
+    };
+    run_request(cluster, host, version, request, |download| {
+        let preemption = AtomicBool::new(false);
+        let mut worker = FaultyWorker::new(cluster, &preemption, download, rng);
+        repeat_attempt(|attempt_index| worker.run_attempt(attempt_index))
+    })
+}
+
+/// Returns a window of 256 KiB to 16 MiB, and in half of the calls some bytes to skip.
+pub fn choose_stream_options(selection: &Selection, rng: &mut StdRng) -> StreamOptions {
+    let first_offset = selection.iter().map(|item| item[0]).min().unwrap_or(0);
+    StreamOptions {
+        window_bytes: 1 << rng.random_range(18..=24),
+        skip_bytes: rng.random_range(0..=first_offset) * rng.random_range(0..2),
+        ..StreamOptions::default()
+    }
 }
 
 /// If a burst is pending, all its workers request the same part of the hot region at once.

@@ -1,15 +1,20 @@
 //! `cargo xtask chaos`: injects faults into local clusters under load, then checks the records.
 
+mod cache_faults;
 mod cluster;
 mod damage;
 mod detector_faults;
 mod environment;
+mod episodes;
 mod holder_faults;
+mod jobs;
 mod load;
 mod overload;
+mod pinned_copies;
 mod placement;
 mod python;
 mod replica_loss;
+mod revocation;
 mod scheduler_faults;
 mod version_faults;
 mod worker_faults;
@@ -32,8 +37,8 @@ use crate::blackbox::record::Event;
 use crate::checker::history::History;
 use crate::checker::{Verdict, read_cluster_records};
 use cluster::Cluster;
-use detector_faults::DetectorEpisode;
 use environment::Environment;
+use episodes::ScriptedEpisode;
 
 const AUDIT_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -55,9 +60,9 @@ pub struct Arguments {
     /// An interpreter that has the `cep` package. If given, its clients are checked too.
     #[arg(long)]
     python: Option<PathBuf>,
-    /// The detector episodes that run beside the other faults. By default, all in turn.
+    /// The scripted episodes that run beside the other faults. By default, all in turn.
     #[arg(long, value_delimiter = ',')]
-    episodes: Vec<DetectorEpisode>,
+    episodes: Vec<ScriptedEpisode>,
     /// The parent of the temporary directory for datasets and outputs.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     data_directory: PathBuf,
@@ -78,7 +83,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
         .binary
         .map_or_else(build_binary, |path| Ok(fs::canonicalize(path)?))?;
     let episodes = match arguments.episodes.as_slice() {
-        [] => DetectorEpisode::value_variants(),
+        [] => ScriptedEpisode::value_variants(),
         episodes => episodes,
     };
     let environment = Environment::prepare(binary, arguments.python)?;
@@ -145,7 +150,7 @@ fn build_binary() -> anyhow::Result<PathBuf> {
 }
 
 /// Runs the load and the faults of schedulers, holders and workers concurrently.
-fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [DetectorEpisode]) {
+fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [ScriptedEpisode]) {
     let mut seeds = StdRng::seed_from_u64(seed);
     thread::scope(|scope| {
         let mut spawn_loop = |step: Box<Step<'a>>| {
@@ -165,11 +170,14 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [DetectorEpiso
                 load::run_bulk_request(cluster, index, rng)
             }));
         }
+        for host in &cluster.stream_workers {
+            spawn_loop(Box::new(|rng| load::run_stream(cluster, host, rng)));
+        }
         // The clusters of a run start with different episodes.
         let episode_count = Cell::new(seed as usize);
         spawn_loop(Box::new(move |rng| {
             let index = episode_count.replace(episode_count.get() + 1) % episodes.len();
-            detector_faults::run_episode(cluster, episodes[index], rng)
+            episodes::run_episode(cluster, episodes[index], rng)
         }));
         // An audit may fail while there is no quorum. Only the last one has to succeed.
         repeat_step(cluster, || {

@@ -1,5 +1,6 @@
 //! Reads through the Python package, recorded like attempts of `cep get`.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -14,7 +15,10 @@ use rand::rngs::StdRng;
 use serde_json::json;
 
 use super::cluster::Cluster;
-use super::load::{ANSWER_TIMEOUT, repeat_attempt, run_download, select_ranges};
+use super::load::{
+    ANSWER_TIMEOUT, choose_stream_options, create_request, repeat_attempt, run_request,
+    select_ranges,
+};
 use crate::blackbox::attempt::Download;
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version};
 use crate::blackbox::network::Host;
@@ -76,8 +80,14 @@ impl Reader {
         rng: &mut StdRng,
     ) -> anyhow::Result<()> {
         let host = &cluster.python_worker;
-        run_download(cluster, host, version, selection, |download| {
-            self.complete_read(cluster, download, METHODS, rng)
+        let mut request = create_request(cluster, host, &version, selection);
+        let mut methods = METHODS;
+        if rng.random_bool(0.2) {
+            request.stream = Some(choose_stream_options(&request.selection, rng));
+            methods = &["stream"];
+        }
+        run_request(cluster, host, version, request, |download| {
+            self.complete_read(cluster, download, methods, rng)
         })
     }
 
@@ -121,7 +131,8 @@ impl Reader {
             .collect();
         let message = json!({
             "path": format!("{}/{SINGLE_FILE_NAME}", request.version),
-            "selection": request.selection,
+            "selection": request.build_client_selection(),
+            "stream": request.stream,
             "ranges": ranges,
             "output": download.output_path,
             "method": method,
@@ -150,6 +161,11 @@ impl Reader {
                 Some(_) => break 1,
             }
         };
+        if request.stream.is_some() {
+            let consumer =
+                download.start_consumer(attempt.clone(), File::open(&download.output_path)?);
+            consumer.join().expect("the consumer panicked");
+        }
         recorder.record(Event::AttemptEnded {
             attempt,
             exit: Exit::Status(status),

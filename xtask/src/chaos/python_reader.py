@@ -40,6 +40,11 @@ def write_output(client: cep.Client, filesystem: CepFileSystem, request: dict[st
         output.write_bytes(b"".join(parts))
     elif request["method"] == "read_patterns":
         output.write_bytes(client.read_patterns(path, request["selection"]))
+    elif request["method"] == "stream":
+        window, skip_bytes = request["stream"]["window_bytes"], request["stream"]["skip_bytes"]
+        with output.open("wb") as file:
+            blocks = client.stream(path, request["selection"], window=window, skip_bytes=skip_bytes)
+            file.writelines(blocks)
     else:
         client.download(path, output, patterns=request["selection"])
 

@@ -156,9 +156,10 @@ pub fn run_removal(cluster: &Cluster, version: &Version) -> anyhow::Result<()> {
     let run = || {
         run_with_statuses(
             &cluster.operator,
-            &mut cluster
-                .cli
-                .build_command("publisher", &["rm", &version.name]),
+            &mut cluster.cli.build_command(
+                "publisher",
+                &["rm", &version.name, "--delete-pinned-copies"],
+            ),
             &[0, 2],
         )
     };

@@ -58,22 +58,25 @@ pub struct FaultyWorker<'a> {
 }
 
 impl<'a> FaultyWorker<'a> {
-    const SCENARIOS: [(u32, Scenario<'a>); 15] = [
+    const PROCESS_SCENARIOS: [(u32, Scenario<'a>); 9] = [
         (45, Self::run_without_fault),
         (18, Self::kill_at_random_time),
-        (5, Self::kill_before_rename),
-        (5, Self::kill_after_rename),
         (3, Self::terminate_process),
         (2, Self::cancel_request),
         (8, Self::pause_process),
         (8, Self::partition_worker),
         (2, Self::partition_from_sources),
+        (2, Self::jump_clock),
+        (3, Self::starve_worker),
+    ];
+    /// These do not apply to a stream.
+    const FILE_SCENARIOS: [(u32, Scenario<'a>); 6] = [
+        (5, Self::kill_before_rename),
+        (5, Self::kill_after_rename),
         (9, Self::damage_state),
         (6, Self::damage_relayed_output),
         (6, Self::fill_disk),
         (3, Self::start_second_process),
-        (2, Self::jump_clock),
-        (3, Self::starve_worker),
     ];
 
     /// Returns a runner for `download`.
@@ -100,7 +103,11 @@ impl<'a> FaultyWorker<'a> {
         if attempt_index >= MAX_FAULTY_ATTEMPT_COUNT || self.cluster.has_ended() {
             return self.start_attempt()?.finish(ANSWER_TIMEOUT);
         }
-        choose_weighted(self.rng, &Self::SCENARIOS)(self)
+        let mut scenarios = Self::PROCESS_SCENARIOS.to_vec();
+        if self.download.request.stream.is_none() {
+            scenarios.extend(Self::FILE_SCENARIOS);
+        }
+        choose_weighted(self.rng, &scenarios)(self)
     }
 
     fn build_command(&self) -> Command {
@@ -299,6 +306,7 @@ impl<'a> FaultyWorker<'a> {
             let mut faults = Vec::new();
             if self.rng.random_bool(0.5) {
                 peers.extend(cluster.workers.iter().chain(&cluster.burst_workers));
+                peers.extend(&cluster.stream_workers);
                 faults.push(cluster.begin_fault("worker_cut_from_peers", host, Effect::Down));
             } else {
                 faults.extend(peers.iter().map(|holder| {

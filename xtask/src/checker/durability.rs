@@ -103,10 +103,10 @@ fn is_resumable(history: &History, request: &RequestHistory, attempt: &AttemptHi
         .rfind(|time_s| *time_s < attempt.lifetime.start)
         .is_some_and(|time_s| {
             let (request, interval) = (&request.request, time_s..attempt.lifetime.end);
-            let has_fault = |target, effect| history.faults.has_fault(target, &effect, &interval);
-            !has_fault(&request.name, Effect::StateDamaged)
-                && !has_fault(&request.name, Effect::OutputDamaged)
-                && !has_fault(&request.version, Effect::Removed)
+            !history.is_state_lost(request, &interval)
+                && !history
+                    .faults
+                    .has_fault(&request.version, &Effect::Removed, &interval)
         })
 }
 
@@ -126,13 +126,7 @@ fn check_identity(history: &History, request: &RequestHistory, verdict: &mut Ver
         .collect();
     for pair in acknowledgements.windows(2) {
         let ((previous_s, previous), (time_s, line)) = (pair[0], pair[1]);
-        let is_state_lost = [Effect::StateDamaged, Effect::OutputDamaged]
-            .iter()
-            .any(|effect| {
-                history
-                    .faults
-                    .has_fault(&request.request.name, effect, &(*previous_s..*time_s))
-            });
+        let is_state_lost = history.is_state_lost(&request.request, &(*previous_s..*time_s));
         // A removal answers the request. A version that is sealed again gets new requests.
         let is_removed = history.faults.has_fault(
             &request.request.version,

@@ -87,9 +87,12 @@ impl FaultLog {
 
     /// Returns when the process of `host` was stopped.
     pub fn list_pauses(&self, host: &str) -> Vec<Interval> {
-        self.select_intervals(|fault| {
-            fault.effect == Effect::Paused && self.covers(&fault.target, host)
-        })
+        self.list_intervals(host, &Effect::Paused)
+    }
+
+    /// Returns the intervals of the faults of `effect` on `target`.
+    pub fn list_intervals(&self, target: &str, effect: &Effect) -> Vec<Interval> {
+        self.select_intervals(|fault| fault.effect == *effect && self.covers(&fault.target, target))
     }
 
     /// Returns the intervals of the faults that satisfy `predicate`.

@@ -14,6 +14,7 @@ use crate::blackbox::ranges::{Ranges, expand_selection};
 use crate::blackbox::record::{
     Client, Effect, Event, Exit, Line, Record, Request, UnavailableRange,
 };
+use crate::blackbox::stream::StreamOutput;
 
 /// Everything that the checker knows about one cluster.
 #[derive(Default)]
@@ -48,6 +49,7 @@ pub struct AttemptHistory {
     pub lifetime: Range<f64>,
     pub lines: Vec<(f64, Line)>,
     pub traffic: Option<Traffic>,
+    pub stream_output: Option<StreamOutput>,
     /// `None` if the recorder died together with the process.
     pub exit: Option<Exit>,
 }
@@ -122,6 +124,10 @@ impl History {
                 self.extend_attempt(request_by_attempt, &attempt, time_s)?
                     .exit = Some(exit);
             }
+            Event::StreamEnded { attempt, output } => {
+                self.extend_attempt(request_by_attempt, &attempt, time_s)?
+                    .stream_output = Some(output);
+            }
             Event::OutputChecked { request, status } => {
                 self.get_request(&request)?
                     .output_checks
@@ -190,6 +196,14 @@ impl History {
             }
         }
         losses
+    }
+
+    /// Returns whether an attempt after `interval` may lack the state of one before it.
+    pub fn is_state_lost(&self, request: &Request, interval: &Interval) -> bool {
+        let has_fault = |effect| self.faults.has_fault(&request.name, &effect, interval);
+        request.stream.is_some()
+            || has_fault(Effect::StateDamaged)
+            || has_fault(Effect::OutputDamaged)
     }
 
     /// Returns the dataset offsets of `entries`. Entries of unknown files map past the end.

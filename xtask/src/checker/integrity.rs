@@ -7,6 +7,9 @@ use crate::blackbox::record::Effect;
 
 /// Checks every comparison of the output with the requested bytes.
 pub fn check_outputs(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
+    if request.request.stream.is_some() {
+        return;
+    }
     let damage = history.faults.select_intervals(|fault| {
         fault.effect == Effect::OutputDamaged && fault.target == request.request.name
     });

@@ -92,7 +92,11 @@ fn find_exit_error(
         (Some("unavailable"), 3) => !request.request.waits_for_holders,
         (Some("invalid"), 2) => may_refuse || is_removed,
         (Some("cancelled"), 1) => has_fault(Effect::Cancelled, attempt.lifetime.start),
-        (Some("error"), 1) => may_refuse || has_fault(Effect::DiskFull, attempt.lifetime.start),
+        (Some("error"), 1) => {
+            may_refuse
+                || has_fault(Effect::DiskFull, attempt.lifetime.start)
+                || has_fault(Effect::Revoked, attempt.lifetime.start)
+        }
         _ => false,
     };
     (!is_expected).then(|| {

@@ -12,7 +12,9 @@ mod integrity;
 mod interface;
 mod losses;
 mod resend;
+mod revocation;
 mod stalls;
+mod streams;
 #[cfg(test)]
 mod tests;
 
@@ -41,6 +43,8 @@ pub enum Promise {
     /// The converse of `BoundedSilence`: a range with a reachable holder is not reported.
     NoFalseReport,
     NoResend,
+    /// A revoked credential is refused within 10 s.
+    Revocation,
     /// The documented lines and exit statuses, and the absence of crashes.
     Interface,
 }
@@ -149,6 +153,8 @@ fn check_request(history: &History, request: &RequestHistory) -> Verdict {
         availability::check_reports,
         stalls::check_stalls,
         resend::check_resumption,
+        streams::check_streams,
+        revocation::check_refusal,
         interface::check_exits,
     ] {
         check(history, request, &mut verdict);

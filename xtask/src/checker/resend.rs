@@ -26,14 +26,7 @@ pub fn check_resumption(history: &History, request: &RequestHistory, verdict: &m
     let (mut durable_bytes, mut previous_start_s) = (0, 0.0);
     for attempt in request.list_primary_attempts() {
         let since_previous = previous_start_s..attempt.lifetime.start;
-        let is_state_lost = [Effect::StateDamaged, Effect::OutputDamaged]
-            .iter()
-            .any(|effect| {
-                history
-                    .faults
-                    .has_fault(&request.request.name, effect, &since_previous)
-            });
-        if is_state_lost {
+        if history.is_state_lost(&request.request, &since_previous) {
             durable_bytes = 0;
         }
         verdict.add_count("resumed_attempts", (durable_bytes > 0).into());

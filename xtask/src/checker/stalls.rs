@@ -5,7 +5,7 @@ use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::{Loss, REPORT_LIMIT_S, Severity, Sources};
 use super::{Promise, Verdict};
 use crate::blackbox::ranges::{Ranges, count_bytes, subtract_ranges};
-use crate::blackbox::record::{Client, Line};
+use crate::blackbox::record::{Client, Effect, Line};
 
 /// A running worker must gain durable bytes, have an open report or print `stalled` every 30 s.
 pub fn check_stalls(history: &History, request: &RequestHistory, verdict: &mut Verdict) {
@@ -38,7 +38,7 @@ pub fn check_stalls(history: &History, request: &RequestHistory, verdict: &mut V
     }
 }
 
-fn is_stalled(line: &Line) -> bool {
+pub fn is_stalled(line: &Line) -> bool {
     line.event.as_deref() == Some("stalled")
 }
 
@@ -55,13 +55,14 @@ impl StallCheck<'_> {
         let lifetime = self.attempt.lifetime.start..self.attempt.get_answer_time();
         let sources = std::cell::LazyCell::new(|| Sources::new(self.history, self.request));
         let mut excluded = faults.list_pauses(&request.host);
+        excluded.extend(faults.list_intervals(&request.name, &Effect::ConsumerBlocked));
         if self.attempt.client != Client::CommandLine {
             // A call of the Python package does not show its progress.
             let losses = sources.by_holder.values().flat_map(|source| &source.losses);
             let is_excused = |loss: &&Loss| loss.severity <= Severity::Overload;
             excluded.extend(losses.filter(is_excused).map(|loss| loss.interval.clone()));
         }
-        let (mut durable_bytes, mut open_report) = (0, Ranges::new());
+        let (mut previous_bytes, mut open_report) = (0, Ranges::new());
         for (time_s, line) in &self.attempt.lines {
             match line.event.as_deref() {
                 Some("unavailable") => {
@@ -71,13 +72,17 @@ impl StallCheck<'_> {
                 Some("logged_report") => open_report = self.request.requested.clone(),
                 _ => {}
             }
-            if line.durable_bytes > Some(durable_bytes)
+            let progress_bytes = match request.stream {
+                Some(_) => line.received_bytes,
+                None => line.durable_bytes,
+            };
+            if progress_bytes > Some(previous_bytes)
                 || !matches!(line.event.as_deref(), Some("progress" | "stalled"))
                 || !open_report.is_empty() && self.may_stay_open(&sources, &open_report, *time_s)
             {
                 excluded.push(*time_s..*time_s);
             }
-            durable_bytes = line.durable_bytes.unwrap_or(durable_bytes);
+            previous_bytes = progress_bytes.unwrap_or(previous_bytes);
         }
         list_gaps(&lifetime, excluded)
     }

@@ -1,6 +1,8 @@
 //! Shows that each check passes on a correct record and fails on the defect that it targets.
 
 mod detector;
+mod revocation;
+mod streams;
 
 use serde_json::{Value, json};
 
