@@ -40,6 +40,12 @@ pub fn check_accounting(history: &History, request: &RequestHistory, verdict: &m
                     "durable_bytes={:?} exceeds {requested_bytes}",
                     line.durable_bytes
                 ))
+            } else if request.request.stream.is_some()
+                && !reported.is_empty()
+                && line.state.as_deref() == Some("unavailable")
+            {
+                // It ends at the first reported byte, which `check_streams` verifies.
+                None
             } else {
                 find_total_error(line, requested_bytes, count_bytes(&reported))
             };

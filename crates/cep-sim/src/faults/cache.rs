@@ -11,12 +11,12 @@ use cep_messages::cache::{CacheCommand, CacheReport, Line, get_line_shift};
 use cep_messages::pull::BlockRequest;
 use cep_messages::session::{HolderReport, Report};
 
-use super::Counter;
 use super::dataset::{Leaves, join_leaves};
 use super::host::Store;
 use super::network::{HostId, ProcessId};
 use super::scheduler::VERSION;
 use super::world::World;
+use super::{Counter, InjectedBug};
 
 /// The cache and the demand of one holder. It outlasts the holder's processes.
 #[derive(Default)]
@@ -41,15 +41,24 @@ impl Cache {
     pub fn handle_attachment(&mut self) {
         self.reported = Default::default();
     }
-
-    pub fn handle_command(&mut self, command: &CacheCommand) {
-        if let CacheCommand::RemoveVersion(_) = command {
-            self.evict_all();
-        }
-    }
 }
 
 impl World {
+    pub fn handle_cache_command(&mut self, host: HostId, command: &CacheCommand) {
+        if matches!(command, CacheCommand::RemoveVersion(_))
+            && !self.has_bug(InjectedBug::IgnoreCacheRemoval)
+        {
+            self.hosts[host].cache.evict_all();
+        }
+    }
+
+    /// Returns a holder that caches a line, and is not lost permanently.
+    pub fn find_caching_holder(&self) -> Option<HostId> {
+        self.hosts
+            .iter()
+            .position(|host| !host.is_lost && !host.cache.lines.is_empty())
+    }
+
     /// Records the demand for the published `blocks` of `host`.
     pub fn record_demand(&mut self, host: HostId, blocks: &[BlockRequest]) {
         for block in blocks {

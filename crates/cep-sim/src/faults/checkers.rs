@@ -165,7 +165,11 @@ impl World {
                 }
             }
         }
-        self.check_liveness();
+        if self.has_ended() {
+            self.check_cache_removal();
+        } else {
+            self.check_liveness();
+        }
         self.network
             .schedule(self.network.now + CHECK_INTERVAL, Event::Check);
     }
@@ -259,6 +263,21 @@ impl World {
         let host = &self.hosts[self.network.get_host(process)];
         !host.outage.contains(&self.network.now)
             && host.job.as_ref().is_none_or(|job| job.accepts_connections)
+    }
+
+    /// Removes the version after the last request, and checks that the caches delete it.
+    fn check_cache_removal(&mut self) {
+        if self.cluster.state.catalog.get_sealed(VERSION).is_some() {
+            self.remove_version();
+            self.faults_end_at = self.faults_end_at.max(self.network.now);
+        } else if self.network.now > self.faults_end_at + STALL_LIMIT
+            && let Some(host) = self.find_caching_holder()
+        {
+            self.report_violation(
+                Promise::CacheRemoval,
+                format!("holder {host} still caches the removed version"),
+            );
+        }
     }
 
     fn check_liveness(&mut self) {

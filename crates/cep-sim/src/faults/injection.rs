@@ -58,15 +58,17 @@ impl World {
             FaultKind::RepeatedCommands(host) => self.repeat_commands(host),
             FaultKind::Cancellation(host) => self.cancel_request(host),
             FaultKind::NewReplica(holder) => self.add_replica(holder),
-            FaultKind::VersionRemoval => {
-                let command = CatalogCommand::Remove {
-                    name: create_version_name(),
-                    nonce: 0,
-                };
-                // Without a leader, the operator's command fails and changes nothing.
-                let _ = self.commit_operator_command(Command::Catalog(command));
-            }
+            FaultKind::VersionRemoval => self.remove_version(),
         }
+    }
+
+    pub fn remove_version(&mut self) {
+        let command = CatalogCommand::Remove {
+            name: create_version_name(),
+            nonce: 0,
+        };
+        // Without a leader, the operator's command fails and changes nothing.
+        let _ = self.commit_operator_command(Command::Catalog(command));
     }
 
     fn cancel_request(&mut self, host: HostId) {

@@ -53,6 +53,8 @@ pub enum Promise {
     Liveness,
     /// A stream stores no more than its window.
     BoundedWindow,
+    /// After the last fault, no running holder caches a removed version.
+    CacheRemoval,
     /// No state machine panics.
     NoPanic,
 }
@@ -74,6 +76,10 @@ pub enum InjectedBug {
     IgnoreJournal,
     /// A stream pulls everything at once.
     IgnoreWindow,
+    /// A stream discards its store before the consumer has read it.
+    DiscardUnconsumed,
+    /// A cache keeps a removed version.
+    IgnoreCacheRemoval,
     /// A worker tells a second leader that it needs nothing, and then stays silent. It also sends
     /// no direct pull, which would make up for that.
     SkipSnapshotAfterFailover,

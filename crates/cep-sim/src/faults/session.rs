@@ -92,7 +92,7 @@ impl World {
             }
             FromScheduler::Notice(_, Notice::Cache(command)) if session.is_attached => {
                 let host = self.network.get_host(process);
-                self.hosts[host].cache.handle_command(&command);
+                self.handle_cache_command(host, &command);
             }
             FromScheduler::Notice(_, Notice::Closed(CloseReason::Cancelled)) => {
                 self.handle_cancellation(process);

@@ -67,6 +67,9 @@ impl World {
     /// Lets the consumer of a stream take what its rate allows, and checks those bytes.
     pub fn advance_consumer(&mut self, process: ProcessId) {
         let (now, host) = (self.network.now, self.network.get_host(process));
+        if self.has_bug(InjectedBug::DiscardUnconsumed) {
+            self.hosts[host].store.discarded = self.hosts[host].store.held.clone();
+        }
         let receiver = self
             .receivers
             .get_mut(&process)

@@ -74,11 +74,24 @@ fn streams_keep_every_promise() {
     }
 }
 
+fn assert_detected_in_streams(bug: InjectedBug, promise: Promise) {
+    let mut violations = SEEDS.filter_map(|seed| run_streams(seed, Some(bug)).err());
+    assert!(violations.any(|violation| violation.promise == promise));
+}
+
 #[test]
 fn window_checker_detects_a_stream_that_stores_everything() {
-    let mut violations =
-        SEEDS.filter_map(|seed| run_streams(seed, Some(InjectedBug::IgnoreWindow)).err());
-    assert!(violations.any(|violation| violation.promise == Promise::BoundedWindow));
+    assert_detected_in_streams(InjectedBug::IgnoreWindow, Promise::BoundedWindow);
+}
+
+#[test]
+fn coverage_checker_detects_a_stream_of_discarded_leaves() {
+    assert_detected_in_streams(InjectedBug::DiscardUnconsumed, Promise::ExactCoverage);
+}
+
+#[test]
+fn removal_checker_detects_a_cache_that_keeps_the_version() {
+    assert_detected(InjectedBug::IgnoreCacheRemoval, Promise::CacheRemoval);
 }
 
 #[test]

@@ -185,7 +185,9 @@ impl World {
                 Event::Fault(fault) => self.inject_fault(fault),
                 Event::QuorumRestored => self.restore_quorum(),
                 Event::ContactTimeout(term_index) => self.handle_contact_timeout(term_index),
-                Event::Check if self.has_ended() => return self.check_final_states(),
+                Event::Check if self.has_ended() && self.find_caching_holder().is_none() => {
+                    return self.check_final_states();
+                }
                 Event::Check => self.run_periodic_checks(),
             }
         }
