@@ -63,3 +63,11 @@ pub fn check_journal(input: &[u8]) {
         gather_bytes(VERSION.get_content(0), &offsets)
     );
 }
+
+#[test]
+fn a_wrong_hash_or_edge_byte_in_a_valid_record_is_not_used() {
+    for offset in (0..12_000usize).step_by(31) {
+        let splices = [vec![(offset, 1u8, b"x".as_slice())], vec![], vec![], vec![]];
+        check_journal(&cep_messages::encode(&splices));
+    }
+}

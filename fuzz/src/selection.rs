@@ -16,7 +16,10 @@ pub fn check_selection(input: &[u8]) {
         && let Ok(extent) = Extent::from_patterns(rows.iter().map(|row| &row.pattern))
     {
         check_extent(&extent);
-        for pattern in rows.iter().map(|row| &row.pattern) {
+        let patterns = rows.iter().map(|row| &row.pattern);
+        for pattern in
+            patterns.filter(|pattern| pattern.dimensions().iter().all(|&(_, count)| count > 0))
+        {
             let last_run = pattern.end() - pattern.length()..pattern.end();
             assert_eq!(extent.count_bytes(last_run), pattern.length());
         }

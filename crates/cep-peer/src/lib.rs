@@ -19,6 +19,7 @@ mod transfer;
 pub use cep_core::worker::{ReportState, StallReason, UnavailableExtent, UnavailableReason};
 pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
+pub use cep_messages::publication::PartNumber;
 pub use cep_store::holder::PublicationSource;
 pub use cep_transport::Config;
 pub use client::{

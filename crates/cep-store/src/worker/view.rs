@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use cep_layout::{Hash, RangeSet, SegmentRecord, intersect_ranges};
-use cep_proof::{Node, TreeSource};
+use cep_proof::{GROUP_LEVEL, Node, TreeSource};
 
 use super::WorkerStore;
 use super::block_index::Entry;
@@ -19,7 +19,8 @@ const MAX_READ_GAP_BYTES: u64 = 4096;
 pub(super) struct View<'a> {
     store: &'a WorkerStore,
     segment: &'a SegmentRecord,
-    records: Vec<Arc<Record>>,
+    /// Each record, with its intact leaves if some of its groups are damaged.
+    records: Vec<(Arc<Record>, Option<Arc<RangeSet>>)>,
     pub held_leaves: RangeSet,
     /// Whether a record was left out because it could not be read.
     pub is_damaged: bool,
@@ -58,7 +59,7 @@ impl<'a> View<'a> {
         for entry in entries {
             if let Some(record) = store.load_record(entry.location) {
                 held_runs.extend(entry.intact_leaves.as_deref().unwrap_or(&record.leaves));
-                records.push(record);
+                records.push((record, entry.intact_leaves.clone()));
             }
         }
         Self {
@@ -79,7 +80,7 @@ impl<'a> View<'a> {
             store,
             segment,
             held_leaves: record.leaves.clone(),
-            records: vec![record],
+            records: vec![(record, None)],
             is_damaged: false,
         }
     }
@@ -89,7 +90,7 @@ impl<'a> View<'a> {
         let mut reads = Vec::new();
         let mut run_position = 0;
         for run in offsets {
-            for record in &self.records {
+            for (record, _) in &self.records {
                 let first = record
                     .pieces
                     .partition_point(|piece| piece.offsets.end <= run.start);
@@ -148,8 +149,15 @@ impl TreeSource for View<'_> {
     type Error = io::Error;
 
     fn get_stored_hash(&mut self, node: Node) -> io::Result<Option<Hash>> {
-        let mut records = self.records.iter();
-        Ok(records.find_map(|record| record.hashes.get_hash(node)))
+        // A hash within a damaged group may be the damage.
+        let group = Node::covering(node.get_leaves().start, GROUP_LEVEL).get_leaves();
+        let mut records = self.records.iter().filter(|(_, intact_leaves)| {
+            node.level >= GROUP_LEVEL
+                || intact_leaves
+                    .as_ref()
+                    .is_none_or(|leaves| leaves.overlaps(&group))
+        });
+        Ok(records.find_map(|(record, _)| record.hashes.get_hash(node)))
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {
