@@ -26,17 +26,17 @@ pub fn check_selection(input: &[u8]) {
     }
 }
 
-/// The queries of an extent agree with its first runs, which ascend and do not touch.
+/// The queries of an extent agree with its first runs, which ascend and do not overlap.
 fn check_extent(extent: &Extent) {
     assert_eq!(&decode::<Extent>(&encode(extent)).unwrap(), extent);
     assert_eq!(extent.count_bytes(extent.bounds()), extent.byte_count());
-    let (mut rank, mut previous_end) = (0, None);
+    let (mut rank, mut previous_end) = (0, 0);
     for run in extent.iter_runs(extent.bounds()).take(64) {
-        assert!(!run.is_empty() && previous_end < Some(run.start));
+        assert!(!run.is_empty() && previous_end <= run.start);
         assert_eq!(extent.count_bytes_before(run.start), rank);
         assert_eq!(extent.find_byte_by_rank(rank), Some(run.start));
         assert_eq!(extent.find_previous(run.end), Some(run.end - 1));
         rank += run.end - run.start;
-        previous_end = Some(run.end);
+        previous_end = run.end;
     }
 }

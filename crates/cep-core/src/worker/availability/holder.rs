@@ -50,8 +50,9 @@ pub(super) struct Holder {
     pub unlisted: RangeSet,
     /// The end of its current or last period as a source of direct transfers.
     pub direct_until: Duration,
-    /// When it may next be asked for its holdings and for the positions that it lacks.
+    /// When it may next be asked for its holdings, and for the positions that it lacks.
     pub next_query_at: Duration,
+    pub next_test_at: Duration,
     path: PathState,
     evidence_at: Duration,
     /// When a heartbeat last arrived at any replica, plus twice its delay: a retransmission

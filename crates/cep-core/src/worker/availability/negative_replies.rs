@@ -6,7 +6,7 @@ use std::time::Duration;
 use cep_layout::RangeSet;
 use rangemap::RangeMap;
 
-use super::UnavailableReason;
+use super::{PROBE_TIMEOUT, UnavailableReason};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct NegativeReply {
@@ -24,7 +24,9 @@ impl NegativeReplies {
         self.0.is_empty()
     }
 
-    /// Records a reply for `positions`. Those without an earlier one can be final from `final_at`.
+    /// Records a reply for `positions`. Those without an earlier one can be final from `final_at`,
+    /// or with their repetition once the holder has given the same reason for that long. Otherwise
+    /// each range of one failed disk would add its own wait.
     pub fn add(
         &mut self,
         now: Duration,
@@ -32,15 +34,17 @@ impl NegativeReplies {
         reason: UnavailableReason,
         final_at: Duration,
     ) {
+        let earlier = self.0.iter().filter(|(_, reply)| reply.reason == reason);
+        let final_at_s = earlier
+            .map(|(_, reply)| reply.final_at_s.unwrap_or(0))
+            .map(|time_s| time_s.max((now + PROBE_TIMEOUT).as_secs()))
+            .fold(final_at.as_secs(), u64::min);
         for range in positions.ranges() {
             let repeated = self.0.overlapping(range).map(|(known, reply)| {
                 let overlap = cep_layout::intersect_ranges(known, range);
                 (overlap, reply.final_at_s)
             });
-            let first = self
-                .0
-                .gaps(range)
-                .map(|gap| (gap, Some(final_at.as_secs())));
+            let first = self.0.gaps(range).map(|gap| (gap, Some(final_at_s)));
             let replies = repeated.chain(first).map(|(range, final_at_s)| {
                 let final_at_s = final_at_s.filter(|&time_s| now.as_secs() < time_s);
                 (range, NegativeReply { reason, final_at_s })
@@ -76,4 +80,23 @@ impl NegativeReplies {
         let replies = self.0.iter().filter(|(_, reply)| predicate(reply));
         replies.map(|(range, _)| range.clone()).collect()
     }
+}
+
+#[test]
+fn a_further_range_with_the_same_reason_needs_only_one_repetition() {
+    let mut replies = NegativeReplies::default();
+    let mut add_reply = |time_s, range: Range<u64>, reason| {
+        let now = Duration::from_secs(time_s);
+        replies.add(now, &range.into(), reason, now + super::CONFIRMATION_DELAY);
+        replies.select_final(None)
+    };
+    assert!(add_reply(0, 0..1, UnavailableReason::Unreachable).is_empty());
+    assert!(add_reply(11, 1..2, UnavailableReason::Unreachable).is_empty());
+    assert!(add_reply(11, 2..3, UnavailableReason::Corrupt).is_empty());
+    assert!(add_reply(13, 1..2, UnavailableReason::Unreachable).is_empty());
+    assert!(add_reply(14, 2..3, UnavailableReason::Corrupt).is_empty());
+    assert_eq!(
+        add_reply(14, 1..2, UnavailableReason::Unreachable),
+        (1..2).into()
+    );
 }

@@ -38,6 +38,8 @@ pub struct DirectPull {
 pub struct ProbePlan {
     pub actions: Vec<Action>,
     pub direct_pulls: Vec<DirectPull>,
+    /// The positions that no pull has claimed, and no test of this plan will claim.
+    unclaimed: RangeSet,
 }
 
 impl Availability {
@@ -59,13 +61,17 @@ impl Availability {
             return plan;
         }
         plan.actions.extend(self.take_refresh(now));
+        let sought = self.unsupported.union(&unplanned);
+        plan.unclaimed = sought.subtract(&coverage.intersect_in_flight(&sought));
         // Without a leader, the holders of a stream's window must not wait for their time slot.
         let sources = if self.has_leader(now) {
             self.select_direct_sources(now, &unplanned)
         } else {
             self.select_direct_sources(now, &unplanned.subtract(&coverage.deferred))
         };
-        for (&node, holder) in &mut self.holders {
+        let mut holders: Vec<_> = self.holders.iter_mut().collect();
+        holders.sort_by_key(|(_, holder)| holder.next_test_at);
+        for (&node, holder) in holders {
             let unsupported = holder.positions.intersect(&self.unsupported);
             let unplanned = sources.contains(&node).then_some(&unplanned);
             plan.add_holder(now, node, holder, &unsupported, unplanned);
@@ -98,12 +104,17 @@ impl Availability {
     }
 
     /// Returns the current sources of `unplanned`, completed by those that have waited longest.
+    /// Holders that have refused all of it come last.
     fn select_direct_sources(&mut self, now: Duration, unplanned: &RangeSet) -> Vec<NodeId> {
         let mut nodes: Vec<_> = self.iter_holders(unplanned).collect();
         nodes.retain(|node| !self.holders[node].is_failing());
         nodes.sort_by_key(|node| {
             let holder = &self.holders[node];
+            let needed = holder.positions.intersect(unplanned);
             (
+                needed
+                    .subtract(&holder.negative_replies.select_all())
+                    .is_empty(),
                 now >= holder.direct_until,
                 holder.direct_until,
                 node.0 ^ self.seed,
@@ -153,18 +164,26 @@ impl ProbePlan {
         }
         let refused = holder.negative_replies.select_all();
         let mut tested = refused.intersect(unsupported);
+        if is_query_due && (unplanned.is_some() || !tested.is_empty()) {
+            self.actions.push(Action::ListHoldings(address));
+        }
         if let Some(unplanned) = unplanned {
             if now >= holder.direct_until {
                 holder.direct_until = now + PROBE_INTERVAL;
-            }
-            if is_query_due {
-                self.actions.push(Action::ListHoldings(address));
             }
             let needed = holder.positions.intersect(unplanned);
             let lacking = needed.intersect(&holder.unlisted.union(&refused));
             add_pull(needed.subtract(&lacking), TRANSFER_PRIORITY, true);
             tested = tested.union(&lacking);
         }
-        add_pull(tested, TEST_PRIORITY, is_query_due);
+        // A leaf is in one pull at a time, so a test stays due until it has one to ask for.
+        let is_test_due = now >= holder.next_test_at
+            && !holder.is_failing()
+            && !tested.intersect(&self.unclaimed).is_empty();
+        if is_test_due {
+            holder.next_test_at = now + PROBE_TIMEOUT;
+            self.unclaimed = self.unclaimed.subtract(&tested);
+        }
+        add_pull(tested, TEST_PRIORITY, is_test_due);
     }
 }

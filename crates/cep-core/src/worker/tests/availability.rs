@@ -305,10 +305,10 @@ fn damage_behind_a_backlog_is_reported_in_time() {
 
 #[test]
 fn small_range_that_many_replicas_have_lost_is_reported_in_time() {
-    for replica_count in 1..=8 {
+    for replica_count in 1..=16 {
         let mut scenario = Scenario::new();
         scenario.add_replicas(1..=replica_count);
-        // The lost range fits one pull, so the replicas must take turns.
+        // The lost range fits one pull, so the replicas are asked one after another.
         scenario.assign(1, 0..63, &[20]);
         scenario.run(TICK, &serve_all);
         scenario.lost_cells = None;
