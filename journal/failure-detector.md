@@ -71,3 +71,18 @@ The chaos checker and 100,000 seeds then found these, which `chaos-checker.md` d
 
 Left: in seed 82,682 a restarted holder's first response fails its proof, so an intact leaf in it stays reported until the
 next probe, 8 s later. An earlier probe would make the rate depend on failures.
+
+## Waits that added up
+
+The independent check found three late reports, of up to 30.9 s, in 2,874 faults, and four late withdrawals in 100,000 simulator seeds.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Six truncated replicas of one small range | A leaf is in one pull at a time. All six tests were due together, one got the leaves, and the others lost their slot for 3 s | A test stays due until it has leaves. Holders that have refused everything no longer occupy the 8 direct sources, which a test with 16 replicas needed |
+| Seven ranges on one blocked disk | Each waited 12 s from its own first negative reply | A further range with the same reason inherits the holder's earliest deadline, and needs one repetition |
+| A report stayed 10 s after a disk had recovered | The worker stopped asking for holdings once the leader listed no lost cell, and its test pull was queued | It asks as long as it has negative replies |
+| A restarted holder's first response failed its proof | That counted as a failed probe, and the next came after 8 s | One failed proof repeats the probe. Resetting it in the handler of negative replies changed nothing: a failed proof never gets there |
+
+Seed 93,478 remains. A holder crashes while its worker is cut off, and its kernel delivers two old responses 8 s later. They count
+as evidence, so the report comes 23 s after those bytes and 31 s after the crash. Dating a response by its request would fix that,
+and would make every congested link look dead.

@@ -44,7 +44,8 @@ impl SourceError {
     pub fn classify(&self) -> PathError {
         match self {
             Self::Transport(error) => classify_error(error),
-            Self::Malformed(_) | Self::Corrupt(_) => PathError::Rejection,
+            Self::Malformed(_) => PathError::Rejection,
+            Self::Corrupt(_) => PathError::FailedProof,
             Self::Stopped => PathError::Local,
         }
     }

@@ -289,7 +289,7 @@ impl World {
             FromSource::Blocks { corrupt, .. } if is_verifying && !corrupt.is_empty() => {
                 self.increment(Counter::FailedProofs);
                 self.send_to_source(process, address, ToSource::Check(corrupt));
-                return self.handle_source_closure(process, connection, PathError::Rejection);
+                return self.handle_source_closure(process, connection, PathError::FailedProof);
             }
             FromSource::Blocks { delivery, corrupt } => {
                 self.store_delivery(process, delivery, &corrupt);

@@ -22,8 +22,10 @@ const FAILURE_COUNT: u32 = 2;
 pub enum PathError {
     /// The kernel got no acknowledgement, or has no route.
     Timeout,
-    /// A refusal, a reset, a failed handshake or proof, or an invalid response.
+    /// A refusal, a reset, a failed handshake, or an invalid response.
     Rejection,
+    /// A block has failed verification, and the source has been asked to check its copy.
+    FailedProof,
     /// This process lacks a resource, such as a descriptor. That says nothing about the source.
     Local,
 }
@@ -64,6 +66,8 @@ pub(super) struct Holder {
     error_count: u32,
     probed_at: Option<Duration>,
     error_at: Duration,
+    /// Whether a proof has failed since its last valid response.
+    has_failed_proof: bool,
     probe_phase: Duration,
     /// The last evidence before the first failure since its last verified block.
     unserved_since: Option<Duration>,
@@ -127,7 +131,7 @@ impl Holder {
     }
 
     pub fn handle_response(&mut self, now: Duration, served: impl Iterator<Item = Range<u64>>) {
-        self.path = PathState::Open;
+        (self.path, self.has_failed_proof) = (PathState::Open, false);
         self.add_evidence(now, now);
         for run in served {
             self.unserved_since = None;
@@ -164,7 +168,11 @@ impl Holder {
     }
 
     /// Only a response ends a series of failed pulls, so the evidence since the first is discarded.
-    pub fn handle_pull_error(&mut self, now: Duration, failed_at: Duration) {
+    pub fn handle_pull_error(&mut self, now: Duration, failed_at: Duration, error: PathError) {
+        // After its check a holder serves the intact rest, so one failed proof repeats the probe.
+        if error == PathError::FailedProof && !std::mem::replace(&mut self.has_failed_proof, true) {
+            self.probed_at = None;
+        }
         let since = match self.path {
             PathState::Failed(since) => since,
             _ => failed_at.min(self.evidence_at),

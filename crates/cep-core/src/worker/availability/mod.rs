@@ -210,7 +210,7 @@ impl Availability {
         self.has_timed_out |= error == PathError::Timeout;
         for holder in self.holders.values_mut() {
             if holder.address == Some(address) {
-                holder.handle_pull_error(now, failed_at);
+                holder.handle_pull_error(now, failed_at, error);
             } else if error == PathError::Timeout {
                 holder.suspect_path(now, failed_at);
             }
