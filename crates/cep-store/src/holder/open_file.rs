@@ -186,7 +186,9 @@ impl OpenFile {
         }
         let length = buffer.len();
         let buffers = &mut [IoSliceMut::new(buffer)];
-        match rustix::io::preadv2(&self.file, buffers, position, ReadWriteFlags::NOWAIT) {
+        let result = rustix::io::preadv2(&self.file, buffers, position, ReadWriteFlags::NOWAIT);
+        restart_call_clock();
+        match result {
             Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => {
                 self.has_nowait.store(false, Ordering::Relaxed);
                 None

@@ -47,8 +47,8 @@ impl InlineReader {
         let task = tokio::spawn(async move {
             let thread = threads.try_acquire_owned().ok();
             let thread = thread.filter(|_| !calls.is_stalled(&file))?;
-            let (_call, _thread) = (calls.register_call(&lane, &file, None), thread);
-            read()
+            let (call, _thread) = (calls.register_call(&lane, &file, None), thread);
+            call.observe_reads(read)
         });
         let result = self
             .calls
