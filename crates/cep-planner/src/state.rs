@@ -23,12 +23,23 @@ const MIN_HOLDER_PRICE: f64 = 0.5;
 /// The time without a report after which a peer with work is suspect: in seconds and in rounds.
 const SILENCE_S: f64 = 1.5;
 const SILENCE_ROUNDS: f64 = 4.0;
+/// One step runs further phases of an update until it has visited this many peers.
+const STEP_VISIT_COUNT: usize = 32_768;
 
 /// A command for one peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     Worker(WorkerCommand),
     Holder(StageCommand),
+}
+
+/// A part of the update of the estimates, which visits each peer a few times.
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    Priors,
+    Delays,
+    Links,
+    Pace { upload_rate: f64 },
 }
 
 #[derive(Debug)]
@@ -50,6 +61,10 @@ pub struct State {
     pub outputs: VecDeque<(PeerId, Output)>,
     /// The source of assignment IDs, ranks and stage IDs.
     sequence: u64,
+    /// The next phase of [`Self::update_estimates`].
+    phase: Phase,
+    /// Whether any rate had been measured before the update in progress.
+    was_measured: bool,
 }
 
 impl State {
@@ -70,6 +85,8 @@ impl State {
             histories: SecondaryMap::new(),
             outputs: VecDeque::new(),
             sequence: 0,
+            phase: Phase::Priors,
+            was_measured: false,
         }
     }
 
@@ -158,38 +175,66 @@ impl State {
             .sum()
     }
 
-    /// Updates the rates, the job's remaining time, the round and the prices.
-    pub fn update_estimates(&mut self) {
-        let incomplete = || {
-            self.index
-                .iter()
-                .filter(|(_, request)| request.missing_cell_count > 0)
-        };
-        self.active_versions = incomplete().map(|(_, request)| request.version).collect();
+    /// Updates the rates, the job's remaining time, the round and the prices. Returns false if the
+    /// peers are so many that the update needs a further call.
+    pub fn update_estimates(&mut self) -> bool {
+        let silence_s = SILENCE_S.max(SILENCE_ROUNDS * self.pace.round_s);
+        for _ in 0..STEP_VISIT_COUNT.div_ceil(self.histories.len().max(1)) {
+            self.phase = match self.phase {
+                Phase::Priors => {
+                    self.update_priors();
+                    Phase::Delays
+                }
+                Phase::Delays => {
+                    let (network, silent_since) = (&mut self.network, self.now - silence_s);
+                    self.assignments
+                        .attribute_delays(network, self.now, &self.pace, silent_since);
+                    Phase::Links
+                }
+                Phase::Links => Phase::Pace {
+                    upload_rate: self.network.update_links(self.now, &self.pace, silence_s),
+                },
+                Phase::Pace { upload_rate } => {
+                    self.update_pace(upload_rate);
+                    self.phase = Phase::Priors;
+                    return true;
+                }
+            };
+        }
+        false
+    }
+
+    /// Returns the total and the missing bytes of each worker that is downloading.
+    fn list_workers(&self) -> Vec<(PeerKey, f64, f64)> {
+        let workers = self.index.iter().filter(|(_, request)| {
+            request.missing_cell_count > 0
+                && request.role != Role::Stage
+                && !request.is_waiting_for_consumer()
+        });
+        workers
+            .map(|(key, request)| (key, request.shape.total_bytes, request.get_missing_bytes()))
+            .collect()
+    }
+
+    fn update_priors(&mut self) {
+        let requests = self.index.iter().map(|(_, request)| request);
+        let incomplete = requests.filter(|request| request.missing_cell_count > 0);
+        self.active_versions = incomplete.map(|request| request.version).collect();
         self.active_versions.sort_unstable();
         self.active_versions.dedup();
-        let workers: Vec<_> = incomplete()
-            .filter(|(_, request)| {
-                request.role != Role::Stage && !request.is_waiting_for_consumer()
-            })
-            .map(|(key, request)| (key, request.shape.total_bytes, request.get_missing_bytes()))
-            .collect();
-        let (was_measured, old_round_s) = (self.network.is_measured, self.pace.round_s);
+        self.was_measured = self.network.is_measured;
+        let workers = self.list_workers();
         if !workers.is_empty() {
             let mean_bytes =
                 workers.iter().map(|worker| worker.1).sum::<f64>() / workers.len() as f64;
             self.network
                 .update_priors(workers.iter().map(|worker| worker.0), mean_bytes);
         }
-        let silence_s = SILENCE_S.max(SILENCE_ROUNDS * old_round_s);
-        self.assignments.attribute_delays(
-            &mut self.network,
-            self.now,
-            &self.pace,
-            self.now - silence_s,
-        );
-        let upload_rate = self.network.update_links(self.now, &self.pace, silence_s);
+    }
 
+    /// Updates the round and the prices. All uplinks together have `upload_rate`.
+    fn update_pace(&mut self, upload_rate: f64) {
+        let (workers, old_round_s) = (self.list_workers(), self.pace.round_s);
         let get_first_copy_s = |holder| {
             (
                 holder,
@@ -243,7 +288,7 @@ impl State {
                 },
             );
         }
-        if !was_measured {
+        if !self.was_measured {
             self.assignments
                 .scale_due_times(self.now, self.pace.round_s / old_round_s);
         }

@@ -68,8 +68,13 @@ impl Planner {
     /// Does a bounded amount of work, and returns whether more is pending.
     pub fn run_step(&mut self, now: Duration) -> bool {
         self.state.now = now.as_secs_f64();
-        if self.next_tick_at.is_some_and(|time| time <= now) {
-            self.run_tick(now);
+        if self.next_tick_at.is_some_and(|time| time <= now) && !self.has_orphans() {
+            // Stages are sized for the demand, so they wait until it has stopped growing quickly.
+            let is_stable = 20 * self.joined_bulk_count <= self.state.pace.active_count;
+            if !self.state.update_estimates() {
+                return true;
+            }
+            self.run_tick(now, is_stable);
         }
         if self.has_orphans() {
             self.dispatcher.replace_orphans(&mut self.state);
@@ -144,12 +149,10 @@ impl Planner {
         }
     }
 
-    fn run_tick(&mut self, now: Duration) {
-        // Stages are sized for the demand, so they wait until it has stopped growing quickly.
-        let is_stable = 20 * self.joined_bulk_count <= self.state.pace.active_count;
+    /// Does the periodic work that follows an update of the estimates.
+    fn run_tick(&mut self, now: Duration, is_stable: bool) {
         (self.joined_count, self.joined_bulk_count) = (0, 0);
         let state = &mut self.state;
-        state.update_estimates();
         for id in state.active_versions.clone() {
             let get_rate = |holder| state.network.get_uplink(holder).bytes_per_s;
             if state.settings.first_copy_flow
