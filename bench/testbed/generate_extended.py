@@ -17,6 +17,7 @@ from generate import SCALES, Scale
 from workload import SMALL_REQUEST_BYTES, Fault, Holder, Worker, Workload
 
 RESTART_DELAY_S = 10.0
+SCHEDULER_PAUSE_S = 14.0  # Long enough for every worker to pull without a leader.
 
 Variant = Callable[[random.Random, Scale, Workload], Workload]
 
@@ -97,7 +98,7 @@ VARIANTS: dict[str, list[Variant]] = {
     "worker-kills": [kill_tenth("worker")],
     "all-kills": [kill_host("leader"), kill_tenth("holder"), kill_tenth("worker")],
 }
-KINDS = [*generate.KINDS, "family", "spread-hotspot", *VARIANTS]
+KINDS = [*generate.KINDS, "family", "spread-hotspot", "basins-scheduler-pause", *VARIANTS]
 
 
 def build_workload(kind: str, scale_name: str, seed: int) -> Workload:
@@ -109,6 +110,11 @@ def build_workload(kind: str, scale_name: str, seed: int) -> Workload:
         limit_s = generate.SCALES[scale_name].nominal_s
         workers = [replace(w, start_s=round(rng.uniform(0, limit_s), 3)) for w in base.workers]
         return replace(base, name=f"{kind}-{scale_name}", workers=workers)
+    if kind == "basins-scheduler-pause":
+        base = generate.build_workload("basins", scale_name, seed)
+        at_s = 0.35 * generate.SCALES[scale_name].nominal_s
+        faults = [Fault(at_s, "pause", f"scheduler-{i}", SCHEDULER_PAUSE_S) for i in range(3)]
+        return replace(base, name=f"{kind}-{scale_name}", faults=faults)
     if kind not in VARIANTS:
         return generate.build_workload(kind, scale_name, seed)
     workload, rng = generate.build_workload("mixed", scale_name, seed), random.Random(f"{seed}")
