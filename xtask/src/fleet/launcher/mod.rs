@@ -24,6 +24,9 @@ use crate::blackbox::record::{
 };
 use crate::checker::RECORD_FILE_NAME;
 
+/// The time in which the schedulers exit after their audit.
+const SHUTDOWN_DURATION_S: f64 = 2.0;
+
 /// The arguments of `cargo xtask fleet launch`.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -130,6 +133,10 @@ pub fn launch_machine(arguments: Arguments) -> anyhow::Result<()> {
         }
         launcher.record_error(launcher.run_workers(&workers));
     });
+    // The holders of a run that follows at once would otherwise publish to this run's schedulers.
+    thread::sleep(get_duration_until(
+        launcher.end_time_s + services::AUDIT_DURATION_S + SHUTDOWN_DURATION_S,
+    ));
     Ok(())
 }
 
