@@ -238,11 +238,25 @@ impl Collector<'_> {
             let mut candidate = self.create_candidate(relay.key, Some(relay.entry), relay.cells);
             candidate.held &= relay.held;
             (candidate.points, candidate.is_dense) = (points, is_dense);
+            if router.is_replacement && level > 0 {
+                candidate.offered &= !self.select_forwarded_cells(relay, depth);
+            }
             self.record_copies(&candidate);
             if usable & candidate.offered != 0 && (is_available || !is_dense) {
                 self.result.list.push(candidate);
             }
         }
+    }
+
+    /// Returns the cells for which `relay` waits on another relay within `depth`. They are no copy in
+    /// that location: after the failure of the assignment that enters it, the others would otherwise
+    /// be replaced by each other without end.
+    fn select_forwarded_cells(&self, relay: &Member, depth: usize) -> CellMask {
+        let is_inside = |key| self.state.peers.contains(key) && self.get_depth(key) >= depth;
+        let assignments = self.state.assignments[relay.key].assignments.iter();
+        assignments
+            .filter(|active| active.is_cut_through && is_inside(active.get_source()))
+            .fold(0, |cells, active| cells | active.get_cells(relay.entry))
     }
 
     /// Returns the points of a sparse relay. Without a quota, it matters only if it has bytes that
