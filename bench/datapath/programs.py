@@ -20,8 +20,8 @@ class Cluster:
     binary: Path
     directory: Path
 
-    def build_command(self, *arguments: str | Path) -> Command:
-        return [self.binary, "--config", self.directory / "cluster.toml", *arguments]
+    def build_command(self, *arguments: str | Path, config_name: str = "cluster.toml") -> Command:
+        return [self.binary, "--config", self.directory / config_name, *arguments]
 
     def publish_version(self, version: str, path: Path, holder_count: int) -> None:
         """Publish a replica of `path` on each of `holder_count` nodes, and seal it."""
