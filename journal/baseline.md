@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 15bd44c2da3614f5a8e9472b5142b5efc7d6a64c. It already had cut-through
+The baseline is commit 15bd44c2da3614f5a8e9472b5142b5efc7d6a64c. It already had cut-through
 relay, staging on idle holders and the send queue, with BBR and an untuned policy. A comparison with
 it therefore shows the gain of the later tuning, not of those mechanisms.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The tag `baseline` fetched 4 GiB from four holders at 1.43 GB/s, and from one at 0.57 GB/s. Each
+Commit 15bd44c fetched 4 GiB from four holders at 1.43 GB/s, and from one at 0.57 GB/s. Each
 connection's task received, decrypted, verified and wrote, so a source could not deliver more than
 one core's ceiling. `journal/output-writes.md` covers the write stage.
 
