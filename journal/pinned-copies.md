@@ -55,6 +55,7 @@ These were decided by reading the code and by arithmetic. Only the chosen ones w
   task downloaded the batch again. The failover test found it by the binding's number.
 - Progress first advanced only per batch. 48 batches of 1 GiB from one source at 100 MB/s would show nothing for 8 minutes. Nodes now
   send their tasks' byte counts with each poll.
+- The download threads ran their pulls with `Handle::block_on`, so SIGTERM made their timers panic and the node exit with 1. Each pull is now a task.
 - Three rules were harmless while a data directory had only hashes, and would have destroyed only copies: a newer replica
   displaced an older one, a damaged index was ignored, and a version that the catalog had lost was deleted when its name or ID was
   reused. Now a published file displaces no pinned copy, the index has a mirror, and such a version moves to `orphaned/`.

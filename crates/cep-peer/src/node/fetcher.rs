@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -85,55 +86,35 @@ impl BlockFetcher {
             blocks,
             read_ahead,
         };
-        let result = self.runtime.clone().block_on(async {
-            let mut exchange = pin!(self.exchange_pull(holder, address, pull));
-            loop {
-                match timeout(PROGRESS_INTERVAL, &mut exchange).await {
-                    Ok(result) => return result,
-                    Err(_) => record_progress(),
-                }
-            }
+        let (endpoint, limiter) = (self.endpoint.clone(), self.download_limiter.clone());
+        let (connection, (sender, receiver)) = (self.connections.remove(&holder), mpsc::channel());
+        // The node's shutdown drops a task, whereas a timer in `Handle::block_on` would panic.
+        self.runtime.spawn(async move {
+            let exchange = async {
+                let mut connection = match connection {
+                    Some(connection) => connection,
+                    None => wait_for_reply(connect_source(&endpoint, address)).await?,
+                };
+                let payloads = exchange_pull(&mut connection, pull, &limiter).await?;
+                Ok::<_, Error>((connection, payloads))
+            };
+            let _ = sender.send(exchange.await);
         });
-        if let Err(error) = &result {
-            tracing::warn!("cannot pull from holder {address}: {error}");
-            self.addresses.remove(&holder);
-        }
-        result.ok()
-    }
-
-    async fn exchange_pull(
-        &mut self,
-        holder: NodeId,
-        address: SocketAddr,
-        pull: Pull,
-    ) -> Result<Vec<Bytes>, Error> {
-        let mut connection = match self.connections.remove(&holder) {
-            Some(connection) => connection,
-            None => wait_for_reply(connect_source(&self.endpoint, address)).await?,
-        };
-        connection
-            .writer
-            .send(&ToSource::Pull(pull))
-            .await
-            .map_err(Error::other)?;
-        let (headers, mut payload) = loop {
-            if let (FromSource::Blocks { blocks, .. }, payload) =
-                read_frame(&mut connection).await?
-            {
-                break (blocks, payload);
+        loop {
+            match receiver.recv_timeout(PROGRESS_INTERVAL) {
+                Ok(Ok((connection, payloads))) => {
+                    self.connections.insert(holder, connection);
+                    return Some(payloads);
+                }
+                Ok(Err(error)) => {
+                    tracing::warn!("cannot pull from holder {address}: {error}");
+                    self.addresses.remove(&holder);
+                    return None;
+                }
+                Err(RecvTimeoutError::Timeout) => record_progress(),
+                Err(RecvTimeoutError::Disconnected) => return None,
             }
-        };
-        self.connections.insert(holder, connection);
-        let delay = self
-            .download_limiter
-            .reserve(Instant::now(), payload.len() as u64);
-        if !delay.is_zero() {
-            sleep(delay).await;
         }
-        let lengths = headers.iter().map(|header| header.payload_bytes as usize);
-        Ok(lengths
-            .map(|length| payload.split_to(length.min(payload.len())))
-            .collect())
     }
 }
 
@@ -147,6 +128,32 @@ impl FetchBlocks for BlockFetcher {
         let read_ahead = select_read_ahead(&last_segment.extent, &blocks.last()?.leaves);
         self.run_pull(holder, blocks, COPY_PRIORITY, read_ahead)
     }
+}
+
+/// Returns the payload of each block of `pull`.
+async fn exchange_pull(
+    connection: &mut Connection,
+    pull: Pull,
+    limiter: &RateLimiter,
+) -> Result<Vec<Bytes>, Error> {
+    connection
+        .writer
+        .send(&ToSource::Pull(pull))
+        .await
+        .map_err(Error::other)?;
+    let (headers, mut payload) = loop {
+        if let (FromSource::Blocks { blocks, .. }, payload) = read_frame(connection).await? {
+            break (blocks, payload);
+        }
+    };
+    let delay = limiter.reserve(Instant::now(), payload.len() as u64);
+    if !delay.is_zero() {
+        sleep(delay).await;
+    }
+    let lengths = headers.iter().map(|header| header.payload_bytes as usize);
+    Ok(lengths
+        .map(|length| payload.split_to(length.min(payload.len())))
+        .collect())
 }
 
 /// Returns the next frame, which may answer a probe. A slow holder therefore never times out.

@@ -307,11 +307,11 @@ fn drain_survives_crashes_of_its_target_and_its_source() {
 }
 
 #[test]
-fn cancellation_ends_a_running_drain_with_an_error() {
+fn cancellation_ends_a_running_drain_and_sigterm_ends_its_target() {
     let cluster = start_with_one_copy(1, &generate_bytes(6, FILE_BYTES));
-    let _slow = start_node(&cluster, "slow", "--download-limit 10kB");
+    let slow = start_node(&cluster, "slow", "--download-limit 300kB");
     let mut drain = cluster.cep("drain node-0 --json").spawn();
-    drain.wait_for_json(|line| line["total_bytes"] == FILE_BYTES);
+    drain.wait_for_json(|line| line["in_flight_bytes"] != 0);
 
     cluster.cep("drain node-0 --cancel").expect_success();
 
@@ -319,6 +319,8 @@ fn cancellation_ends_a_running_drain_with_an_error() {
         drain.wait().expect_status(1).parse_last_line()["state"],
         "cancelled"
     );
+    slow.send_signal(Signal::TERM);
+    slow.wait().expect_status(0);
 }
 
 #[test]
