@@ -75,6 +75,9 @@ The spread of the first figure was not analyzed; other programs wrote to the sam
 segments, as for published files. A source with `--upload-limit 40kB` drained 2 MiB in 26 s without a timeout. Nothing above
 4 GiB was run.
 
+With a task per pull (d1f0bbc), at a load average of 45 to 650, the large file drained in 6.4 and 11.1 s with 44 MiB, the small files in
+1.9 and 1.8 s with 109 MiB, and the strided one in 0.6 s with 38 MiB. A time limit ended that series after five runs.
+
 ## Known limits
 
 - Nothing replicates or scrubs by itself, and surplus copies are deleted only with their version.
