@@ -91,7 +91,12 @@ impl World {
             let cache = &mut self.hosts[host].cache;
             if has_source && self.network.now >= cache.full_until {
                 cache.store.held = cache.store.held.union(&requested);
-                cache.lines.extend(lines);
+                for line in lines {
+                    // Like the product, it announces a line again that was evicted since the last report.
+                    if cache.lines.insert(line) {
+                        cache.reported.0.remove(&line);
+                    }
+                }
             }
         }
     }
