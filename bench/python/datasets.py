@@ -74,7 +74,9 @@ def check_sum(values: xr.DataArray, expected_sum: float) -> None:
 
 def compute_sum(values: xr.DataArray) -> float:
     weights = np.arange(1, values[0].size + 1, dtype=float)
-    return sum(i * float(level.ravel() @ weights) for i, level in enumerate(values.values, 1))
+    # Unlike `@`, `einsum` starts no BLAS threads, which would starve concurrent readers.
+    sums = (np.einsum("i,i", level.ravel(), weights) for level in values.values)
+    return sum(index * float(level_sum) for index, level_sum in enumerate(sums, 1))
 
 
 def measure_read(url: str, expected_sum: float) -> str:
