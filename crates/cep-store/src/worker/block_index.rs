@@ -93,6 +93,12 @@ impl BlockIndex {
             .insert((segment, start, entry.location.offset), entry);
     }
 
+    /// Returns false once `entry` has been discarded or retired.
+    pub fn contains_entry(&self, segment: SegmentId, entry: &Entry) -> bool {
+        let key = (segment, entry.bounds.start, entry.location.offset);
+        self.entries.contains_key(&key)
+    }
+
     /// Replaces `old_entry` by `new_entry`, if any, and records the loss of `damaged_spans`.
     pub fn retire(
         &mut self,

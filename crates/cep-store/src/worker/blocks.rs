@@ -193,6 +193,11 @@ impl BlockSource for WorkerStore {
             return BlockOutcome::absent(Absence::NotHeld);
         };
         if view.is_damaged || shape.encode(&mut view, payload).is_err() {
+            // A stream may have discarded an entry since the lookup, which is no damage.
+            let is_current = |entry| self.index.lock().contains_entry(segment.id, entry);
+            if !entries.iter().all(is_current) {
+                return self.read_block(version, block, payload);
+            }
             self.check_entries(segment, &entries);
             return BlockOutcome::absent(Absence::Damaged);
         }

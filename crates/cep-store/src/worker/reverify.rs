@@ -155,7 +155,8 @@ impl WorkerStore {
                 }
                 None => (self.find_orphaned_leaves(segment, entry), None),
             };
-            if !damaged_leaves.is_empty() || new_entry.is_none() {
+            let is_unreadable = !damaged_leaves.is_empty() || new_entry.is_none();
+            if is_unreadable && self.index.lock().contains_entry(segment.id, entry) {
                 let leaf_count = damaged_leaves.count();
                 tracing::warn!(
                     segment = segment.id,
