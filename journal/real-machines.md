@@ -77,3 +77,55 @@ Why they needed 13 s more than the others was not traced.
 
 One run was lost to the set-up: its holders started while the previous run's schedulers were still
 running their audit, and published to those.
+
+## The cost model and the new failure detector
+
+Each run was made once, on one site without added delay. Every output of a run with a ratio was verified, and no range
+was reported unavailable in any. The first two groups ran commit 5868407 without LTO, and the third bc25710, both with
+the tick of fa0c35c. Machines with 1 MB/s workers have six of them per core.
+
+| Machines, workers | Workload | Host affinity | Ratio | p50, p99 wait over the bound | Leader's thread |
+|---|---|---|---|---|---|
+| 100 of 1 core, 600 at 1 MB/s (seed 303) | mixed | on | 1.25 | 1.08, 1.24 | |
+| | mixed without caches | on | 1.28 | 1.08, 1.22 | |
+| | mixed | off | 1.12 | 1.03, 1.08 | 25% |
+| | mixed; the leader is killed and 2 machines lose power | on | 1.23 | 1.06, 1.20 | |
+| | hotspot | on | 5 incomplete at 1.25 | 1.10, 1.16 | 15% |
+| 24 of 8 cores, 6,000 at 100 kB/s (`wide`, seed 301) | mixed | off | 1.17 | 0.98, 1.06 | 80% |
+| | mixed; the leader is killed and 1 machine loses power | off | 1.40 | 1.07, 1.26 | 60% |
+| 497 of 2 cores, 6,000 at 1 MB/s (seed 302) | hotspot | off | 1.19 | 1.11, 1.14 | 35% |
+| | mixed | off | 1.50 | 1.11, 1.38 | 90% |
+| | mixed; at 40 s the leader is killed, and 20 machines with 241 workers lose power for 10 s | off | 1.33 | 1.09, 1.27 | 90%, then 70% |
+
+More than 500 machines were not available, so the cores of the earlier 1,000 were spread over half as many. That halves the
+tunnels per machine, so the gain over 1.81 and 1.93 is not the code's alone. The targets were 1.15 and 1.25, and both are missed.
+The floor of that `mixed`, with proofs, is 1.16.
+
+- **The limit of `mixed` has moved to the leader.** The worker machines were 44% idle (median), against 8% before. Throughput took
+  13 s to reach 4 GB/s, and the workers of the hot region had 9% of their rate in the first 10 s and 55% in the next.
+  The run with faults was *faster*. It was ahead before the kill, and its second leader, on another machine, was less loaded. So the
+  difference between two runs exceeds the cost of the faults, which one pair cannot measure. See [the leader's load](leader-load.md).
+- **The failover no longer collapses.** A new leader was named after 1.8 s. Throughput went from 5.35 GB/s to 3.74 and 3.44 in
+  its two worst seconds, and was back at 5.3 two seconds later.
+- **`hotspot` loses 5 s at its start,** and then runs at 94% of the links. Its last three workers shared one machine.
+- **Plain TCP** (`bench/fleet/control.py`: 30 sources per worker, pulls of 16 KiB) took at most 1.01 times the bound on both clusters, in runs of 20 and 30 s.
+  On 100 machines it used 40% of a core, in Python, where `mixed` used 55 to 58%. On 497 it ran by mistake with 6 workers per machine and not 12,
+  so it shows only that half the load fits there.
+- **Requests with slack can wait 25 to 39 s for a byte** in `mixed` without any fault: 3 to 10 `stalled` events per run among 600 workers, and 19
+  among 6,000. On 497 machines that included workers of the hot region, which have no slack, before their first byte. The caches were
+  suspected, because their fetches pass a holder's queue, but the run without them had the same stalls. Not fixed in these runs.
+- **Host affinity cost 0.13 here.** The launcher limits traffic within a machine too, so affinity restricts the choice of sources and saves no link.
+
+### A livelock within a host
+
+In `hotspot`, five workers of one machine stopped just before their end, when the sixth exited, and got no byte in the remaining 15 s.
+The link model gives every worker its own address, and so had never run host affinity. With six workers per address, 2 of 40 seeds
+at scale `small` took 29 and 32 s in place of 14.
+
+A cell that a neighbor is still waiting for counted as a copy inside the host, and no budget admits a second copy. Once the one
+assignment that entered the host had ended, each waiting assignment could only be replaced by a wait for another. A replacement now ignores
+cells for which a neighbor waits on a neighbor. All 40 seeds then took at most 14.9 s. The fix has not been run on several machines.
+
+### Lost runs
+
+Two more runs were lost because holders published to the previous run's schedulers. Every launcher now waits for the end of the audit.
