@@ -99,6 +99,40 @@ fn the_workers_of_one_host_fetch_a_common_range_about_once() {
 }
 
 #[test]
+fn neighbors_that_wait_for_a_failed_assignment_do_not_block_its_replacement() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0, 1]; 64]);
+    cluster.workers_per_host = 6;
+    let workers = [(); 6].map(|()| add_worker(&mut cluster, 0..64 * SEGMENT_BYTES));
+    cluster.run_planner();
+    let find_assignment = |cluster: &Cluster, worker, cells: &RangeSet| {
+        let mut assignments = cluster.get_assignments(worker).iter();
+        let found = assignments.find(|assignment| !assignment.cells.intersect(cells).is_empty());
+        found.map(|assignment| assignment.source)
+    };
+    let has_child = |cells| {
+        let mut sources = workers
+            .iter()
+            .filter_map(|&worker| find_assignment(&cluster, worker, cells));
+        sources.any(|source| source.peer == workers[0])
+    };
+    let mut assignments = cluster.get_assignments(workers[0]).iter();
+    let failed = assignments
+        .find(|assignment| assignment.source.node.is_some() && has_child(&assignment.cells))
+        .unwrap()
+        .clone();
+    cluster
+        .blocked_pairs
+        .insert((workers[0], failed.source.peer));
+    cluster.run_tick();
+    cluster.deliver_outputs();
+    let source = find_assignment(&cluster, workers[0], &failed.cells);
+    assert_eq!(
+        source.map(|source| source.peer),
+        Some(PeerId(1 - failed.source.peer.0))
+    );
+}
+
+#[test]
 fn a_hot_holder_promptly_sends_the_bytes_that_the_only_relay_lacks() {
     const CELL_BYTES: u64 = 16_384;
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
