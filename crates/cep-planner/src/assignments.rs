@@ -102,7 +102,8 @@ pub struct Account {
     pub assignments: Vec<ActiveAssignment>,
     /// The incomplete bytes of `assignments`.
     pub assigned_bytes: u64,
-    /// The last time at which it had an assignment, or that of its attachment.
+    /// The last time at which it completed an assignment, or that of its attachment. An assignment
+    /// that ends without its cells must not stop the growth of the budget for other cells.
     pub active_at: f64,
     /// The receiver of each load that has this peer as its source.
     pub children: Vec<PeerKey>,
@@ -198,7 +199,9 @@ impl Assignments {
             }
             let account = &mut self.accounts[key];
             account.assigned_bytes -= count_bytes(&assignment.pieces);
-            account.active_at = now;
+            if assignment.pieces.is_empty() {
+                account.active_at = now;
+            }
             for piece in &assignment.pieces {
                 let others = account.assignments.iter();
                 let cells = others.fold(0, |cells, other| cells | other.get_cells(piece.entry));
