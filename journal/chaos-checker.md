@@ -192,3 +192,52 @@ changes to the data path lie between the two commits, so the difference is not t
 `basins` at scale `wide` with `--slowdown 4` (seed 73, lingering workers), and all schedulers paused from 20 to 34 s, ran once on
 fbc975f on 32 idle cores. No worker exited with 3 or 4; 571 reported ranges temporarily, and 2,473 printed `stalled`. The limit of
 400 s was too short: 5,979 of 6,000 had completed, with a median of 288 s and a bound of 87 s. The cores were 71% busy on average.
+
+On da5194a, with the saturating count measured by the benchmark, 142, 284, 568 and 1,136 workers got 124, 154, 168 and
+154 MB/s in one run. The lowest rate is 74% of the peak, and that of the most workers 92%.
+
+## Streams, caches, revocation and pinned copies
+
+- **A stream is an attempt like any other,** so it gets the faults of workers and all checks of reports. For `--skip-bytes`,
+  the client selects a further range before the recorded request and skips it, so no check has to know about skipping.
+- **Cache files are recognized by their content,** not by their names or by `cep status`. A fault is recorded only for a node
+  that has such a file, so the counts show that caches were in use.
+- **A successful drain or replication adds a holder without faults to the record.** Taking the placement from `cep ls --node`
+  would trust the product. The other nodes restart without their caches before the read, since a cache would hide a lost copy.
+  The random faults of holders pause meanwhile, because they erase disks.
+- **A revoked worker that reaches a scheduler exits within 0.2 s,** which says nothing about nodes. In 40% of the episodes it is
+  therefore cut off from the schedulers first.
+
+Five defects were put into one copy of the product, and one run of 130 s with 8 clusters detected each.
+
+| Defect | Detected in |
+|---|---|
+| A stream skips one block in 4,096 | 8 streams |
+| Caches ignore a removal | 4 of 4 removals |
+| Nodes ignore revocations | 1 of 2 episodes |
+| A drain counts copies on other draining nodes | 2 concurrent drains |
+| `replicate` makes one copy too few | 1 of 6 episodes. The damaged replica covers all but one group, which weakens this check |
+
+The checker's own mistake: it required received and unavailable bytes to add up for a stream that exits with 3. Such a stream
+stops at its first reported byte, so the consumer's exact count replaces that sum.
+
+Not covered: the memory of a stream, a cache that exceeds `--cache-size`, revoked nodes, expiry, and a drain without space.
+
+The exemption of complete outputs from "a rerun needs no quorum" (b037ee7) was reviewed by a model that had not written it. It
+narrows the check to requests with stored records, as promised. An exempt rerun still may not answer `retry` after 12 s with a quorum.
+
+### Findings
+
+None concerns the new features. The false reports of `starved-holder` and `congested-link` did not recur.
+
+| Commit | Finding | Cause |
+|---|---|---|
+| ca344ba | 3 reports after up to 30.9 s, in 2,874 faults | The 12 s until a negative reply is final began anew for each replica and range. Fixed in ca4baf8 |
+| a9acdaf | A false report in 1 of 10 `slow-disk` episodes | Hundreds of slow cached reads were timed as one blocked call. Fixed in 10bd912 |
+| a0d1c72 | 14 silences of up to 38.8 s, in 10,152 faults | The stall timer starts at the acknowledgement, and the waits for a slow leader before it probably add up. Open |
+| a0d1c72 | 2 reruns exited with 4 | Starved replicas answered "not the leader", and the stored records were not used. Open |
+| a0d1c72 | Reports after 31.7 and 34.5 s, with starved schedulers and a partition from all holders | Not diagnosed |
+| a0d1c72 | A report after 31.3 s in `relay-only` | Probably the documented start of the 30 s at the first attempt to cross a partition, which the checker cannot see |
+
+Four runs of under four minutes (12,378 faults) had shown none of the last four, apart from a warning at 28.5 s. One long
+starvation of the schedulers gives several violations at once, so the number of such episodes matters more than that of faults.

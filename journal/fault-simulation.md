@@ -74,3 +74,21 @@ Seeds 0 to 199 of each scenario, with the worker and the leader of 76973b8. A ru
 - The queues are first-in, first-out and unbounded. A real link drops packets and shares its rate, so the model delays
   small messages more than a real link does, and never loses one.
 - The random faults still run without limits. With handshakes, 30,000 of their seeds had no violation.
+
+## Caches of a removed version
+
+The checker `CacheRemoval` at first missed its injected bug in all 300 seeds: removals are rare, and probably precede most fills.
+Tripling their weight did not help. Every run that ends with a cached line now removes the version.
+
+It then fired on four seeds, because of the model. A line that was filled again between the removal and the next report was no
+difference of the two sets, so the leader never heard of it. The product keeps a set of changed lines; the model now announces such a line too.
+
+## The new detector
+
+| Commit | Seeds | Result |
+|---|---|---|
+| ca344ba | The five that had failed on 8182179 | 83,886 and 75,805 passed. In 49,295 and 87,450, the pull that would withdraw a report waited in the holder's queue. In 82,682, a failed proof marked an intact leaf of the same block. Addressed in ca4baf8 and fdab403 |
+| a0d1c72 | 100,000 from 1,000,000 | `BoundedSilence`: 1,074,958 and 1,080,786. Not diagnosed; each has a lost holder, a leader fault and a partition |
+| a0d1c72 | The same with `--streams` | `BoundedSilence`: 1,071,070 and 1,094,629, likewise |
+| a0d1c72 | 200 of `holder-link` | `Liveness`: 1,000,072 and 1,000,092. In seed 151 of ca344ba, the link carried only responses to pulls that were up to 190 s old, which added no leaf. The model's unbounded queue contributes |
+| a0d1c72 | 200 of `scheduler-cpu` | `Liveness`: 1,000,066 and 1,000,165. In the latter, sessions keep closing and attaching again, while the leader's notices probably keep the workers from pulling directly |
