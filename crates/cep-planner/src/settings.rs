@@ -29,8 +29,8 @@ pub struct Settings {
     pub first_copy_flow: bool,
     /// Whether a second source shares a late assignment.
     pub sharing: bool,
-    /// Whether requests with slack are served shortest first. It lowers the mean wait by a tenth. Off
-    /// because it lengthens the makespan by 3%; turn it on if the requests belong to independent
+    /// Whether requests with slack are served shortest first. It lowers the mean wait by 15%. Off
+    /// because the p90 makespan grows by 12%; turn it on if the requests belong to independent
     /// jobs. `journal/cost-model.md` has the figures.
     pub minimize_mean_wait: bool,
     /// Whether peers with the same IP address are in one location.

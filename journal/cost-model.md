@@ -1,0 +1,102 @@
+# One cost model for the planner
+
+## Problem
+
+Commit 76973b8 took 1.03 to 1.29 times the bound on the workloads that it was tuned on, and up to 3.19 times the
+floor on [the family](workload-family.md). Scarce holders sent bytes twice, fast workers got half of their rate, and about one
+copy per worker entered each rack. Each situation had its own test and penalty: 170 constants and 30 settings.
+
+## Design
+
+Every link has a rate, a backlog and a price. A route is admitted if its delay plus its prices is below the receiver's
+budget. [Scheduling](../docs/scheduling.md) has the rules. In [the link model](link-model.md), the rewrite changed the makespan over the floor
+on 60 seeds from 1.28 / 1.92 / 3.17 (p50 / p90 / worst) to 1.10 / 1.36 / 2.57. The trials that led to its constants were not recorded.
+A route subtracts partial relays before it asks a holder. The alternative, sending the union of the demand to one peer,
+has not been compared with it.
+
+## Real processes
+
+`bench/testbed/compare.py`, scale `small`, 32 cores, default settings, commit d1f0bbc with the fix at the end of this file.
+One run each, seed 701 unless stated. Two testbeds ran at once for the family, `disjoint`, `staggered` and the racks
+without labels, with peaks of up to 94% of the CPU.
+
+| | Target | Result | |
+|---|---|---|---|
+| Family, seeds 701 to 740, over the floor: p50 / p90 / worst | 1.10 / 1.20 / 1.35 | 1.18 / 1.44 / 1.64 | **Missed** |
+| Against 76973b8, seeds 701 to 710 only | None 5% slower | Faster on 8 (by up to 2.86 to 1.33), slower by 1% and 3% on 2. 15bd44c was not run | Met on those |
+| Holders' bytes over the floor's, 28 seeds where that term is tight | 1.1 | median 1.27, worst 3.54. This includes holders with slack | **Missed** |
+| `hotspot` and `mixed`, 8 racks at 4 to 1, over the bound | 1.20 and 1.30; 1.5 copies | 1.11 and 1.17; 1.48 and 1.10 copies | Met |
+| The same without labels (seed 11, before 54f3e25) | libtorrent: 2.26 on `hotspot` | 3.22 and 2.14 | **Missed** |
+| `hotspot`, `disjoint`, `staggered`, over the bound | 1.15 | 1.10, 1.05, 1.04 | Met |
+| `mixed`, `basins`, over the floor (bound) | 1.10 | 1.076 (1.18), 1.099 (1.27). With seed 11: 1.104 (1.15), 1.066 (1.24) | At the limit |
+| `weak-uplink` | 1.15 | 1.24 with both seeds. 76973b8 had 1.14 with other seeds | **Missed; a regression** |
+| `failover` | 1.30 | 1.33; 1.30 with seed 11 | **Missed** |
+| Small requests of the family | p99 0.3 s | 37 of 640 exceed 0.3 s, 32 of them in racks; worst 0.96 s | **Missed** |
+| Lines and named constants, from 7,359 and 170 | Fewer; a third | 7,469, with caches and streams; 84 | **Missed** |
+
+The model predicts the family: 35 of 40 within 0.1; real runs are 0.04 slower on average, and 0.18 at most.
+It does not predict `weak-uplink` (1.14 with seed 11), and the cause of that regression is unknown.
+
+## What each part gains by itself
+
+The link model, seeds 701 to 740.
+
+| Change | Over the floor | Mean wait |
+|---|---|---|
+| None | 1.12 / 1.30 / 1.64 | 9.19 s |
+| No location labels | 1.13 / 1.95 / 4.69 | 10.28 s |
+| `staging=false` | 1.12 / 1.55 / 3.15 | 9.56 s |
+| `first_copy_flow=false` | 1.15 / 1.37 / 1.66 | 8.56 s |
+| No cut-through | 1.11 / 1.50 / 1.68 | 8.69 s |
+| `sharing=false` (the family has no faults) | 1.12 / 1.33 / 1.61 | 9.14 s |
+| `minimize_mean_wait=true` | 1.13 / 1.46 / 1.76 | 7.83 s |
+| Workers linger | 1.11 / 1.30 / 1.63 | 9.11 s |
+
+## The slowest seeds
+
+On seeds 1 to 100 the model gives 1.11 / 1.49 / 2.85. In 15 of the 17 seeds above 1.35, the sum of all uplinks is tight.
+
+- **The floor can be unreachable.** A worker relays only what it requests. `relay_bound.py` then exceeds 1.35 times the floor on
+  at least 5 of the 100 seeds, and 1.20 on at least 9. It explains only two of seeds 701 to 740 (1.31 and 1.17).
+- **Prices cover only first copies.** In seed 59, three holders send duplicates for 20 s while most others are idle: a cell is not staged
+  again when its stage is saturated.
+- **A rack's link is not measured while its sources are saturated.** In seed 19, 36 MB/s are estimated at 100.
+- **Relays exit before they have forwarded their bytes,** which is the likely reason that a scarce holder sends 14.6 s of first copies in seed 23.
+
+## Rejected
+
+The link model. A mean is geometric, over slow seeds and public workloads. One seed varies by about 0.05.
+
+| Option | Before | After |
+|---|---|---|
+| Highest price of a holder 7 in place of 4 (20 workloads) | 1.339 | 1.346 |
+| Twice the weight of urgency in the budget | 1.339 | 1.341 |
+| Slow down short requests, so that they relay for longer | 1.339 | 1.334; only seed 59 clearly gains |
+| One more staged copy per 6 waiters (8 workloads) | 1.413 | 1.399; only seed 59 gains |
+| The same, also for sparse selections | 1.413 | 1.413 |
+| Racks' uplinks in the flow, the prices and the remaining time (18 workloads with racks) | 1.405 | 1.418 |
+| Long round trips as evidence that a rack's link is saturated | 1.405 | 1.440, but small requests' p99 falls from 0.96 to 0.68 s |
+| A price for long round trips, with labels | 1.405 | 1.456 |
+| The last three together | 1.405 | 1.573; small requests' p99 0.46 s |
+| Entry price 1 in place of 2.2; half the price of a rack's link; a discount for first copies there (12 workloads) | 1.36 | 1.35; 1.36; 1.37 |
+
+### Racks without labels: promising, not merged
+
+A receiver reports each source's mean round trip with an assignment's result. Its excess over twice the receiver's shortest one
+has a price, which is highest at 40 ms. Receivers then prefer the sources in their rack without knowing it.
+
+| Variant | `hotspot` in 8 unlabeled racks | `mixed` without racks |
+|---|---|---|
+| No price | 3.09, 3.27 | 1.07 |
+| Price 2 | 2.13, 2.14 | 1.21 |
+| Price 2, against the last 6 sources only | 2.01 | 1.17 |
+| Price 3, the last 6 sources, and none if either end's uplink is saturated | 2.18, 2.24 | 1.07 |
+
+The last variant would reach libtorrent's 2.26. It ran on five workloads and never with real processes, and two seeds without
+racks lost 0.04 and 0.05. It needs a run on the whole family first.
+
+## A receiver that never got its last intact cell
+
+In seed 11353 of the fault simulator at 237898e, a worker was assigned three damaged cells every 6 s, and never its one intact
+cell. A budget grows while its receiver is idle, so that any price is paid eventually, but every ended assignment reset that time.
+Now only a completed one does. The trace has no prices, so this cause was inferred from the code.
