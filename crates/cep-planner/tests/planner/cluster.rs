@@ -42,6 +42,8 @@ pub struct Receiver {
 
 pub struct Cluster {
     pub planner: Planner,
+    /// The settings of the next term.
+    pub settings: cep_planner::Settings,
     pub now: Duration,
     pub rng: StdRng,
     /// The probability with which a message is lost, and with which it is repeated.
@@ -84,6 +86,7 @@ impl Cluster {
             .map(|holders| holders.iter().copied().map(NodeId));
         let mut cluster = Self {
             planner: Planner::new(0),
+            settings: Default::default(),
             now: Duration::ZERO,
             rng: StdRng::seed_from_u64(seed),
             fault_probability: 0.0,
@@ -110,7 +113,7 @@ impl Cluster {
     /// Replaces the planner with an empty one, to which every peer reports.
     pub fn start_term(&mut self) {
         self.term += 1;
-        self.planner = Planner::new(self.term);
+        self.planner = Planner::with_settings(self.term, self.settings.clone());
         for version in VERSIONS {
             self.planner
                 .set_version(version, self.manifest.clone(), self.placement.clone());

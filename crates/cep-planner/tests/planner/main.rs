@@ -440,3 +440,20 @@ fn remainders_without_a_source_do_not_delay_the_other_cells_of_their_region() {
     assert!(!cluster.run_until_complete(Duration::from_secs(2)));
     assert_eq!(cluster.receivers[&worker].missing, (100..CELL_BYTES).into());
 }
+
+#[test]
+fn retries_of_damaged_cells_do_not_starve_an_intact_cell_with_a_high_price() {
+    const CELL_BYTES: u64 = 16_384;
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    cluster.settings = "min_round_s=0.5,cut_through_blocks=1e9".parse().unwrap();
+    cluster.workers_per_host = 128;
+    cluster.start_term();
+    // A paused worker on the same host is assigned cell 1, so a second copy has the entry price.
+    let paused_worker = add_worker(&mut cluster, CELL_BYTES..2 * CELL_BYTES);
+    cluster.run_planner();
+    cluster.receivers.remove(&paused_worker);
+    cluster.damage_bytes(PeerId(0), 0..CELL_BYTES);
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    assert!(!cluster.run_until_complete(Duration::from_secs(30)));
+    assert_eq!(cluster.receivers[&worker].missing, (0..CELL_BYTES).into());
+}
