@@ -36,8 +36,9 @@ from cep.errors import CepError, InvalidRequestError
 _MAX_UNDIVIDED_BYTES = 32 << 20
 # A larger one has about this many blocks.
 _BLOCK_COUNT = 192
-# Its window has this share of its size, within these limits.
-_WINDOW_SHARE, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 / 6, 1 << 20, 256 << 20
+# Its window has this share of its size, within these limits. With a smaller one, concurrent readers
+# cannot relay to each other. See journal/dataset-reads.md.
+_WINDOW_SHARE, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 1 / 12, 16 << 20, 256 << 20
 
 
 class Tile(NamedTuple):
