@@ -41,16 +41,25 @@ The client's buffer and its copy in Python made 2 times the result, and masking 
 | 20 batches | 1.38-1.46 | 2.86 copies |
 | 40 batches | 1.20-1.28 | Not measured |
 | 48 batches; at least 256 MiB once a holder is busy | 1.08-1.20 | 1.14-1.20 copies, 3.1 s |
+| One ordered stream with a window of a sixth | 68 MB: 1.37-1.43; 104 MB: 1.36-1.45; 256 MB: 1.27-1.33; 512 MB: 1.22-1.25 | 1.10-1.14 copies, 2.2-2.4 s (idle machine) |
+| A twelfth or a sixteenth | 68 MB: 1.29-1.39 | 1.17-2.18 copies, 4.6-6.2 s (load average 150) |
+| **Chosen:** a twelfth, and at least 16 MiB | 68 MB: 1.51-1.59; 200 MB: 1.18-1.22; 512 MB: 1.15-1.18 | 1.10-1.12 copies, 2.4-2.7 s |
 
 I expected a batch to cost 3 times its size, and measured 8. The allocator's arenas are the probable
 cause, which I did not verify. Small batches are direct reads, which nobody relays, hence the rule
-for busy holders. It gives up the bound on memory for hot results below a few GB. Each batch takes
-blocks from the whole selection so that several holders send at once; that gain is not measured.
+for busy holders. It gave up the bound on memory for hot results below a few GB. 
 
-One request whose pages are released while they are decoded would have neither cost. It needs
-exclusive ownership of a buffer that relays still share. An ordered stream could provide that.
+The stream bounds the memory of hot reads too, and needs no such rule. It misses the target of 1.3 for results below
+some size between 104 and 200 MB, because the window and the request cost about 35 MB together. It pulls only from the
+holders of its window, whereas each batch spanned the whole selection; that cost is not measured.
 
-Each open NetCDF-4 file keeps about 0.6 MB, so 500 files of 2 MB still peak at 1.38.
+Each open NetCDF-4 file keeps about 0.6 MB, so 100 or 256 files of 2 MB peak at 1.55 and 1.53.
+
+## Opening many small files
+
+100 NetCDF-4 files with six variables took 47 ms of CPU time each, and take 35 ms since h5netcdf shares our h5py handle (one run each).
+`xarray.open_mfdataset` on local files takes 10 to 13 ms. Concurrent opens were not tried: 90% of the time is CPU time,
+largely in h5netcdf and xarray under the GIL. h5py's `close` takes another 8 ms per file.
 
 ## dask.distributed
 
