@@ -232,12 +232,13 @@ None concerns the new features. The false reports of `starved-holder` and `conge
 
 | Commit | Finding | Cause |
 |---|---|---|
-| ca344ba | 3 reports after up to 30.9 s, in 2,874 faults | The 12 s until a negative reply is final began anew for each replica and range. Fixed in ca4baf8 |
+| ca344ba | 3 reports after up to 30.9 s, in 2,874 faults | The 12 s until a negative reply is final began anew for each replica and range. Changed in ca4baf8 |
 | a9acdaf | A false report in 1 of 10 `slow-disk` episodes | Hundreds of slow cached reads were timed as one blocked call. Fixed in 10bd912 |
 | a0d1c72 | 14 silences of up to 38.8 s, in 10,152 faults | The stall timer starts at the acknowledgement, and the waits for a slow leader before it probably add up. Open |
 | a0d1c72 | 2 reruns exited with 4 | Starved replicas answered "not the leader", and the stored records were not used. Open |
 | a0d1c72 | Reports after 31.7 and 34.5 s, with starved schedulers and a partition from all holders | Not diagnosed |
 | a0d1c72 | A report after 31.3 s in `relay-only` | Probably the documented start of the 30 s at the first attempt to cross a partition, which the checker cannot see |
+| 938f206 | In 13,990 faults: that report and one silence again; a Python exception after 33.5 s with starved schedulers; 31.7 s with all replicas truncated | The last has the same faults as a finding on ca344ba (old node IDs, and no scheduler from 9.7 s on), so ca4baf8 did not remove its cause. Open |
 
-Four runs of under four minutes (12,378 faults) had shown none of the last four, apart from a warning at 28.5 s. One long
+Four runs of under four minutes (12,378 faults) had shown none of those on a0d1c72, apart from a warning at 28.5 s. One long
 starvation of the schedulers gives several violations at once, so the number of such episodes matters more than that of faults.
