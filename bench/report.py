@@ -14,7 +14,7 @@ ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
 RESULTS_PATH = ROOT_DIRECTORY / "bench" / "results.csv"
 DOCUMENTS = ("README.md", "docs/performance.md")
 REFERENCE_COMMIT = "76973b8"
-TABLE_PATTERN = re.compile(r"(<!-- bench/report\.py: (\w+) -->\n\n)(?:\|.*\n)+")
+TABLE_PATTERN = re.compile(r"(<!-- bench/report\.py: (\w+) -->\n)(?:\n(?:\|.*\n)+)?")
 SYSTEMS = {
     "cep": "cep",
     REFERENCE_COMMIT: "reference",
@@ -82,11 +82,15 @@ def format_values(values: list[float], has_range: bool) -> str:
 def format_table(results: Results, name: str) -> str:
     first_heading, columns = TABLES[name]
     rows = [row for metric, row, system in results if (metric, system) in columns.values()]
+    if not rows:
+        return ""
+    measured = {(metric, system) for metric, _, system in results}
+    columns = {heading: column for heading, column in columns.items() if column in measured}
     lines = [[first_heading, *columns], ["---"] * (len(columns) + 1)]
     for row in dict.fromkeys(rows):
         series = (results.get((metric, row, system), []) for metric, system in columns.values())
         lines.append([row, *(format_values(x, has_range=name != "headline") for x in series)])
-    return "".join(f"| {' | '.join(cells)} |\n" for cells in lines)
+    return "\n" + "".join(f"| {' | '.join(cells)} |\n" for cells in lines)
 
 
 def draw_ratios(results: Results) -> Figure:

@@ -73,3 +73,9 @@ its timers only every few seconds. Fixing the first left a stall of 2.4 s, the s
 Page faults of the intermediate buffer and of the result were 42% of a direct read of 16 MiB. Reusing that buffer, together with
 smaller blocks for small reads, took Python's read from 1.3 to 0.7 times that of HTTP. The two clients were not merged: the direct one needs none of a worker's
 state, and was not the cause.
+
+## Profiles with 60 workers at 1 Gbit/s
+
+Two workers of commit 5868407 on `hotspot`: allocating and clearing pages took 14 to 25%, context switches 7 to 8%, hashing 8% and encryption 5%.
+`basins` has no function above 8%. Skipping the hand-over of large responses to other threads, once a receiver has as many sources as threads, took
+7.2, 7.2 and 6.4 CPU seconds per GB against 10.6 (the first run), 8.1 and 6.5, with 24 workers of scale `fast` on a loaded machine. That is within the noise, so it was not kept.

@@ -48,3 +48,10 @@ A file system that tells nothing about its cache, such as NFS before Linux 6.5, 
   only half of the threads. `block_in_place` would also work, but wakes a second thread for every read.
 - *`fstatfs` succeeds on an open file.* A FUSE file system need not implement it, and the first version reported
   such files as corrupt.
+
+## Open: repeated reads from a throttled device
+
+`bench/datapath/cold_disk.py` on commit 6b29497 read the same 1 GiB six times, alternately dense and strided, and dropped the page cache
+before each read. They took 7.0, 30.3, 10.8, 28.4, 19.2 and 17.3 s, and `dd` 6.7 to 6.8 s. Commit 76973b8 did not finish its set-up and one pair in 150 s.
+The cause was not found. Two guesses are untested: the cluster's four idle nodes fill their caches from the same disk, or the
+stored hashes, which this script also drops from the page cache, are read in small pieces outside the sweep.
