@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::stream::StreamSender;
-use super::waiting::{StallAction, Waits};
+use super::waiting::{LeaderWait, StallAction, Waits};
 use super::{
     Attachment, AttachmentEvent, Destination, GetRequest, PriorWait, Stall, StoreCell, Summary,
     TransferEvent, UnavailableRanges, resume_panic, run_blocking, startup,
@@ -77,8 +77,15 @@ pub(super) async fn run_transfer(
     stream_sender: StreamSender,
 ) -> Summary {
     let deadline = Instant::from(prior_wait.started_at) + ACKNOWLEDGEMENT_TIMEOUT;
+    let leader_wait = LeaderWait {
+        limits: request.peer.wait_limits,
+        started_at: prior_wait.started_at.into(),
+        events: &events,
+    };
     let started = tokio::select! {
-        started = async { startup::start(client?, &request, &prior_wait).await } => started,
+        started = async {
+            startup::start(client?, &request, &prior_wait, &leader_wait).await
+        } => started,
         _ = &mut stop => Err(describe_interruption()),
     };
     let mut summary = Summary::default();

@@ -10,6 +10,7 @@ use cep_proof::get_covering_leaves;
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
+use super::waiting::LeaderWait;
 use super::{Attachment, Destination, GetRequest, Holders, PriorWait, ResolvedQuery, run_blocking};
 use crate::pull::Receiver;
 use crate::server::RangeServer;
@@ -50,11 +51,12 @@ pub(super) async fn start(
     client: SchedulerClient,
     request: &GetRequest,
     prior_wait: &PriorWait,
+    wait: &LeaderWait<'_>,
 ) -> Result<Option<Started>, Error> {
     let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(prior_wait.started_at.elapsed());
     let (query, store, has_leader) =
-        match open_store(&startup_client, &endpoint.identity().name, request).await? {
+        match open_store(&startup_client, &endpoint.identity().name, request, wait).await? {
             Opened::Store(query, store) => (query, store, true),
             Opened::ResumedOffline(query, store) => (query, store, false),
             Opened::VerifiedOffline(started) => return Ok(Some(*started)),
@@ -75,10 +77,19 @@ pub(super) async fn start(
         Destination::Stream(options) => worker.start_stream(options.window_bytes),
         _ => declare_resumed_leaves(worker, &store, &layout),
     });
+    let was_acknowledged = matches!(&request.destination, Destination::Path { path, .. } if Holders::load(path, request_id).is_some());
     let (mut server, mut address) = (None, None);
     // The address to advertise is that of the connection to a leader.
+    let mut advertised_ip = None;
     if has_leader && !request.peer.no_relay {
-        let advertised_ip = find_advertised_ip(&startup_client, &request.peer).await?;
+        let lookup = find_advertised_ip(&startup_client, &request.peer);
+        let limit = was_acknowledged.then_some(RERUN_TIMEOUT);
+        advertised_ip = match wait.wait_for_call(limit_call(&client, lookup, limit)).await {
+            Err(error) if was_acknowledged && error.kind() == ErrorKind::Retry => None,
+            result => Some(result?),
+        };
+    }
+    if let Some(advertised_ip) = advertised_ip {
         let _guard = runtime.enter();
         let (listener, advertised_address) = bind_worker_listener(&request.peer, advertised_ip)?;
         let relay_server = RangeServer::start(endpoint, listener, &request.peer);
@@ -103,7 +114,7 @@ pub(super) async fn start(
         layout,
         store,
         attachment: Some(attachment),
-        was_acknowledged: matches!(&request.destination, Destination::Path { path, .. } if Holders::load(path, request_id).is_some()),
+        was_acknowledged,
     }))
 }
 
@@ -112,10 +123,13 @@ async fn open_store(
     client: &SchedulerClient,
     owner: &str,
     request: &GetRequest,
+    wait: &LeaderWait<'_>,
 ) -> Result<Opened, Error> {
+    let resolve_query =
+        |limit| wait.wait_for_call(limit_call(client, request.query.resolve(client), limit));
     if let Destination::Stream(options) = &request.destination {
         options.check_window()?;
-        let query = options.skip_prefix(request.query.resolve(client).await?)?;
+        let query = options.skip_prefix(resolve_query(None).await?)?;
         return Ok(query.map_or(Opened::Empty, |query| {
             let store = WorkerStore::for_stream(query.layout.clone());
             Opened::Store(query, Arc::new(store))
@@ -128,7 +142,7 @@ async fn open_store(
         ..
     } = &request.destination
     else {
-        let query = request.query.resolve(client).await?;
+        let query = resolve_query(None).await?;
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
@@ -153,7 +167,7 @@ async fn open_store(
         .as_ref()
         .map(|_| RERUN_TIMEOUT)
         .or(acknowledged.as_ref().map(|_| PROBE_INTERVAL));
-    let result = resolve_query(client, request, limit).await;
+    let result = resolve_query(limit).await;
     let is_offline = result.is_err();
     let query = match (result, previous) {
         (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
@@ -203,16 +217,15 @@ fn declare_resumed_leaves(worker: &mut Worker, store: &WorkerStore, layout: &Req
     }
 }
 
-async fn resolve_query(
+async fn limit_call<T>(
     client: &SchedulerClient,
-    request: &GetRequest,
+    call: impl Future<Output = Result<T, Error>>,
     limit: Option<Duration>,
-) -> Result<ResolvedQuery, Error> {
-    let resolution = request.query.resolve(client);
+) -> Result<T, Error> {
     let Some(limit) = limit else {
-        return resolution.await;
+        return call.await;
     };
-    let result = tokio::time::timeout(limit, resolution).await;
+    let result = tokio::time::timeout(limit, call).await;
     result.unwrap_or_else(|_| Err(client.describe_timeout(limit)))
 }
 

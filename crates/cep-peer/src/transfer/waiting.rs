@@ -5,7 +5,11 @@ use std::time::Duration;
 
 use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
 use itertools::Itertools;
-use tokio::time::Instant;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+
+use super::{Summary, TransferEvent};
+use crate::Error;
 
 /// The interval at which a stall is announced again.
 const STALL_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
@@ -60,11 +64,14 @@ impl Stall {
 impl fmt::Display for Stall {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (seconds, cause) = (self.duration.as_secs(), self.describe_reason().1);
-        let nodes = format_nodes(&self.nodes);
         write!(
             formatter,
-            "the request has been stalled for {seconds} s: {cause} ({nodes})"
-        )
+            "the request has been stalled for {seconds} s: {cause}"
+        )?;
+        if !self.nodes.is_empty() {
+            write!(formatter, " ({})", format_nodes(&self.nodes))?;
+        }
+        Ok(())
     }
 }
 
@@ -136,9 +143,62 @@ impl Waits {
     }
 }
 
+/// Applies [`WaitLimits`] to the calls that precede a transfer, which a slow leader can prolong.
+pub(super) struct LeaderWait<'a> {
+    pub limits: WaitLimits,
+    pub started_at: Instant,
+    pub events: &'a mpsc::UnboundedSender<TransferEvent>,
+}
+
+impl LeaderWait<'_> {
+    /// Waits for `call`, announces the stall meanwhile, and fails at the stall timeout.
+    pub async fn wait_for_call<T>(
+        &self,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let (mut call, mut waits) = (Box::pin(call), Waits::new(self.limits));
+        loop {
+            if let Ok(result) = timeout(Duration::from_secs(1), &mut call).await {
+                return result;
+            }
+            let stall = Stall {
+                reason: StallReason::NoLeader,
+                nodes: Vec::new(),
+                duration: self.started_at.elapsed(),
+            };
+            match waits.check_stall(Instant::now(), stall.duration) {
+                Some(StallAction::Announce) => {
+                    let _ = self
+                        .events
+                        .send(TransferEvent::Stalled(Summary::default(), stall));
+                }
+                Some(StallAction::Fail) => return Err(Error::retry(stall)),
+                None => {}
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn slow_call_before_the_transfer_is_announced_as_a_stall() {
+        let (events, mut received) = mpsc::unbounded_channel();
+        let wait = LeaderWait {
+            limits: WaitLimits::default(),
+            started_at: Instant::now() - STALL_THRESHOLD,
+            events: &events,
+        };
+        let event = wait
+            .wait_for_call(async { Ok(received.recv().await) })
+            .await
+            .unwrap();
+        assert!(
+            matches!(event, Some(TransferEvent::Stalled(_, stall)) if stall.reason == StallReason::NoLeader)
+        );
+    }
 
     #[test]
     fn wait_for_holders_outlasts_the_stall_timeout_and_then_ends() {
