@@ -87,7 +87,8 @@ impl Worker {
             self.coverage.add_held(block.segment, served);
         }
         let positions = self.coverage.positions.locate_leaves(block.segment, served);
-        self.availability.handle_response(now, pull.node, positions);
+        self.availability
+            .handle_response(now, pull.sent_at, pull.node, positions);
         if block.is_stored && !served.is_empty() {
             self.progress_at = now;
         }

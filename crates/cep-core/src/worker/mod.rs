@@ -177,7 +177,8 @@ impl Worker {
             }
         }
         for (node, positions) in holdings {
-            self.availability.add_holdings(node, &positions);
+            self.availability
+                .add_holdings(self.checked_at, node, &positions);
         }
         for (node, address) in addresses {
             self.availability.set_address(node, address);

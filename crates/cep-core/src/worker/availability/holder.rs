@@ -57,6 +57,8 @@ pub(super) struct Holder {
     pub next_test_at: Duration,
     path: PathState,
     evidence_at: Duration,
+    /// From the pull of its last response, or one probe interval before, to the arrival.
+    response_period: Range<Duration>,
     /// When a heartbeat last arrived at any replica, plus twice its delay: a retransmission
     /// timeout doubles, so a late heartbeat predicts a later one.
     silent_from: Duration,
@@ -91,8 +93,18 @@ impl Holder {
         }
     }
 
+    /// Counts the failed probes of the other holders for this one, which is new, so that a report
+    /// stays until it has evidence. Only its own silence or errors confirm that report.
+    pub fn inherit_failures(&mut self, now: Duration) {
+        (self.probe_count, self.silent_from) = (FAILURE_COUNT, now);
+    }
+
     pub fn set_address(&mut self, address: SocketAddr) {
-        if self.address.replace(address) != Some(address) {
+        if self
+            .address
+            .replace(address)
+            .is_some_and(|old| old != address)
+        {
             (self.path, self.probed_at) = (self.path.min(PathState::Suspect), None);
             (self.probe_count, self.error_count) = (0, 0);
         }
@@ -130,7 +142,13 @@ impl Holder {
         self.add_evidence(now, now);
     }
 
-    pub fn handle_response(&mut self, now: Duration, served: impl Iterator<Item = Range<u64>>) {
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        pulled_at: Duration,
+        served: impl Iterator<Item = Range<u64>>,
+    ) {
+        self.response_period = pulled_at.max(now.saturating_sub(PROBE_INTERVAL))..now;
         (self.path, self.has_failed_proof) = (PathState::Open, false);
         self.add_evidence(now, now);
         for run in served {
@@ -163,7 +181,12 @@ impl Holder {
         self.negative_replies.add(now, &lacking, reason, final_at);
     }
 
+    /// A kernel delivers responses after their process has died, so one that directly precedes an
+    /// error shows only that the holder ran when it was pulled.
     pub fn handle_error(&mut self, now: Duration) {
+        if self.evidence_at == self.response_period.end {
+            self.evidence_at = self.response_period.start;
+        }
         (self.error_count, self.error_at) = (self.error_count + 1, now);
     }
 
@@ -175,18 +198,18 @@ impl Holder {
         }
         let since = match self.path {
             PathState::Failed(since) => since,
-            _ => failed_at.min(self.evidence_at),
+            _ => failed_at,
         };
-        self.path = PathState::Failed(since);
         self.suspect_path(now, since);
-        self.mark_unserved(since);
+        self.path = PathState::Failed(self.evidence_at);
+        self.mark_unserved(self.evidence_at);
     }
 
     /// Discards the evidence since `time`, at which a connection that may share this path failed.
     pub fn suspect_path(&mut self, now: Duration, time: Duration) {
         self.path = self.path.max(PathState::Suspect);
-        self.evidence_at = self.evidence_at.min(time);
         self.handle_error(now);
+        self.evidence_at = self.evidence_at.min(time);
     }
 
     pub fn mark_unserved(&mut self, time: Duration) {

@@ -87,10 +87,14 @@ impl Availability {
 
     /// Adds that `node` holds `positions`. Its time without evidence starts with the request, so
     /// learning of a replica that is already dead does not postpone a report.
-    pub fn add_holdings(&mut self, node: NodeId, positions: &RangeSet) {
+    pub fn add_holdings(&mut self, now: Duration, node: NodeId, positions: &RangeSet) {
         let holder = self.holders.entry(node).or_insert_with(|| {
             self.watched_nodes.push(node);
-            Holder::new(self.started_at, self.seed ^ node.0, self.has_timed_out)
+            let mut holder = Holder::new(self.started_at, self.seed ^ node.0, self.has_timed_out);
+            if !self.unsupported.is_empty() {
+                holder.inherit_failures(now);
+            }
+            holder
         });
         holder.positions = holder.positions.union(positions);
     }
@@ -222,6 +226,7 @@ impl Availability {
     pub fn handle_response(
         &mut self,
         now: Duration,
+        pulled_at: Duration,
         node: Option<NodeId>,
         served: impl Iterator<Item = Range<u64>> + Clone,
     ) {
@@ -230,7 +235,7 @@ impl Availability {
             self.relayed_at = now;
         }
         if let Some(holder) = node.and_then(|node| self.holders.get_mut(&node)) {
-            holder.handle_response(now, served);
+            holder.handle_response(now, pulled_at, served);
         }
     }
 
