@@ -83,6 +83,19 @@ The independent check found three late reports, of up to 30.9 s, in 2,874 faults
 | A report stayed 10 s after a disk had recovered | The worker stopped asking for holdings once the leader listed no lost cell, and its test pull was queued | It asks as long as it has negative replies |
 | A restarted holder's first response failed its proof | That counted as a failed probe, and the next came after 8 s | One failed proof repeats the probe. Resetting it in the handler of negative replies changed nothing: a failed proof never gets there |
 
-Seed 93,478 remains. A holder crashes while its worker is cut off, and its kernel delivers two old responses 8 s later. They count
-as evidence, so the report comes 23 s after those bytes and 31 s after the crash. Dating a response by its request would fix that,
-and would make every congested link look dead.
+## The rarest late reports
+
+Long runs found 24 violations in 24,000 chaos faults and 9 in 300,000 simulator seeds. With starvation of the schedulers made 30 times
+as likely, 77 such faults after the first change gave no silence and no exit with 4.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Silence of up to 38.8 s before the acknowledgement; reruns that exited with 4 | The calls before a transfer wait while a leader answers, and had no stall timer. A rerun needed a leader for the address to advertise | Those calls announce stalls. A rerun goes on without relaying |
+| Seeds 93,478, 1,074,958, 1,080,786 and 1,071,070 | A dead holder's kernel delivered old responses 10 s later, and they counted as evidence | Dating every response by its pull would make every congested link look dead. It is done only when an error follows, and by at most 8 s |
+| Seed 1,094,629 with streams | The worker learned of a second dead holder, which withdrew the report for two probes | A holder that is learned for unsupported bytes inherits their failed probes |
+| Reports at 28 to 34.5 s after a partition, without a working leader | The first pull crossed the partition 8 s late, and the 20 s started then | A kernel timeout counts from the holder's last response, at most 12 s earlier. That gains 4 s |
+| `scheduler-cpu` seeds 1,000,066 and 1,000,165 made no progress | Indexing had strict priority over dispatch, and idle workers repeat their snapshots faster than a starved leader indexes them | Each tick also dispatches |
+
+Left: in 3 of 200 `holder-link` seeds, no worker progresses for 120 s. About 100 workers queue two pulls each on a link of 12 kB/s, which the
+model never drops, so a response takes over two minutes, and relays have delivered its leaves by then. The link stays full of
+such duplicates. Cancelling a late pull cannot help, because its response has already left the holder's process.

@@ -68,7 +68,8 @@ impl Planner {
     /// Does a bounded amount of work, and returns whether more is pending.
     pub fn run_step(&mut self, now: Duration) -> bool {
         self.state.now = now.as_secs_f64();
-        if self.next_tick_at.is_some_and(|time| time <= now) && !self.has_orphans() {
+        let is_tick = self.next_tick_at.is_some_and(|time| time <= now);
+        if is_tick && !self.has_orphans() {
             // Stages are sized for the demand, so they wait until it has stopped growing quickly.
             let is_stable = 20 * self.joined_bulk_count <= self.state.pace.active_count;
             if !self.state.update_estimates() {
@@ -78,15 +79,18 @@ impl Planner {
         }
         if self.has_orphans() {
             self.dispatcher.replace_orphans(&mut self.state);
-        } else if let Some(key) = self.index_queue.pop_front() {
-            if self.state.peers.contains(key) {
+        } else {
+            let indexed = self.index_queue.pop_front();
+            if let Some(key) = indexed.filter(|&key| self.state.peers.contains(key)) {
                 self.state.index.run_step(key);
                 self.queue_receiver(key);
             }
-        } else {
-            self.run_flow_step();
-            self.index_queue
-                .extend(self.dispatcher.run_step(&mut self.state));
+            // Idle workers repeat their snapshots, so an overloaded leader never ends its indexing.
+            if indexed.is_none() || is_tick {
+                self.run_flow_step();
+                self.index_queue
+                    .extend(self.dispatcher.run_step(&mut self.state));
+            }
         }
         self.dispatcher.has_work() || self.is_indexing() || !self.flow_queue.is_empty()
     }

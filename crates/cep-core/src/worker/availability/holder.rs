@@ -226,6 +226,10 @@ impl Holder {
         (self.probe_count, self.error_count) = (0, 0);
     }
 
+    pub fn get_response_time(&self) -> Duration {
+        self.response_period.end
+    }
+
     pub fn is_suspect(&self, now: Duration) -> bool {
         now >= self.evidence_at + PROBE_INTERVAL
     }
@@ -288,5 +292,18 @@ impl Holder {
         self.error_count >= FAILURE_COUNT
             && now < self.error_at + CONFIRMATION_DELAY
             && congested_until.is_none_or(|time| now.saturating_sub(time) >= UNAVAILABLE_THRESHOLD)
+    }
+}
+
+#[test]
+fn late_response_before_an_error_is_dated_by_its_pull() {
+    let seconds = Duration::from_secs;
+    for (pulled_s, expected_s) in [(1, 3), (9, 9)] {
+        let mut holder = Holder::new(Duration::ZERO, 0, false);
+        holder.handle_response(seconds(11), seconds(pulled_s), std::iter::empty());
+        assert_eq!(holder.evidence_at, seconds(11));
+        holder.handle_error(seconds(12));
+        holder.handle_error(seconds(13));
+        assert_eq!(holder.evidence_at, seconds(expected_s));
     }
 }

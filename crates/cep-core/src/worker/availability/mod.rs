@@ -210,9 +210,14 @@ impl Availability {
         error: PathError,
     ) {
         // An earlier silence has caused no error, so the source was only slow then.
-        let failed_at = heard_at.max(now.saturating_sub(CONFIRMATION_DELAY));
+        let earliest = now.saturating_sub(CONFIRMATION_DELAY);
         self.has_timed_out |= error == PathError::Timeout;
         for holder in self.holders.values_mut() {
+            // A partition may have begun before the connection that has met it.
+            let failed_at = earliest.max(match error {
+                PathError::Timeout => heard_at.min(holder.get_response_time()),
+                _ => heard_at,
+            });
             if holder.address == Some(address) {
                 holder.handle_pull_error(now, failed_at, error);
             } else if error == PathError::Timeout {

@@ -369,3 +369,27 @@ fn fallback_that_never_had_a_segment_does_not_make_it_missing() {
     scenario.wait_for_report(&lack_second_segment);
     assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
 }
+
+#[test]
+fn report_stays_when_a_replica_that_does_not_answer_becomes_known() {
+    for mut scenario in list_scenarios() {
+        scenario.set_fault(1, Fault::Dead);
+        scenario.set_fault(2, Fault::Paused);
+        scenario.wait_for_report(&serve_all);
+        scenario.add_replicas(1..3);
+        for _ in 0..10 {
+            scenario.run(Duration::from_secs(1), &serve_all);
+            assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+            assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
+        }
+    }
+}
+
+#[test]
+fn partition_that_precedes_the_first_pull_is_reported_with_slack() {
+    for mut scenario in list_scenarios().filter(|scenario| scenario.lost_cells.is_none()) {
+        scenario.set_fault(1, Fault::Partitioned);
+        scenario.wait_for_report(&serve_all);
+        assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+    }
+}
