@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 use crate::cells::{CellMask, RegionId};
 use crate::index::{DemandIndex, EntryIndex};
 use crate::network::{Network, Path};
-use crate::pace::Pace;
 use crate::peers::PeerKey;
+use crate::time_scale::TimeScale;
 
 /// The delay from which an assignment is evidence about its links.
 pub const LATE_ROUNDS: f64 = 0.5;
@@ -83,14 +83,14 @@ impl ActiveAssignment {
     }
 
     /// Returns whether it is late although no source is saturated or waiting for the cells.
-    pub fn is_late_downstream(&self, now: f64, pace: &Pace, network: &Network) -> bool {
+    pub fn is_late_downstream(&self, now: f64, time_scale: &TimeScale, network: &Network) -> bool {
         let has_capacity = |load: &Load| {
             load.path.uplink == PeerKey::default()
                 || network
                     .find_upload_meter(load.path.uplink)
                     .is_some_and(|meter| !meter.is_saturated())
         };
-        now > self.due_at + LATE_ROUNDS * pace.round_s
+        now > self.due_at + LATE_ROUNDS * time_scale.round_s
             && !self.is_cut_through
             && self.loads.iter().all(has_capacity)
     }
@@ -264,10 +264,10 @@ impl Assignments {
         &mut self,
         network: &mut Network,
         now: f64,
-        pace: &Pace,
+        time_scale: &TimeScale,
         silent_since: f64,
     ) {
-        let stalled_since = now - STALLED_ROUNDS * pace.round_s;
+        let stalled_since = now - STALLED_ROUNDS * time_scale.round_s;
         for (key, account) in &mut self.accounts {
             let assignments = account.assignments.iter_mut();
             for assignment in assignments.filter(|assignment| assignment.due_at < now) {
@@ -275,7 +275,7 @@ impl Assignments {
                 let is_silent = reported_at.max(assignment.due_at) < silent_since;
                 let is_late_in_network = network.is_measured
                     && !is_silent
-                    && assignment.is_late_downstream(now, pace, network);
+                    && assignment.is_late_downstream(now, time_scale, network);
                 for load in &mut assignment.loads {
                     if is_late_in_network {
                         network.record_late_bytes(&load.path, load.byte_count);

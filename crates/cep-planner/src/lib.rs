@@ -7,7 +7,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `cells`, `peers`, `caches`, `sampler`, `settings`, `pace` | Masks, identities and the time scale |
+//! | `cells`, `peers`, `caches`, `sampler`, `settings`, `time_scale` | Masks, identities and the time scale |
 //! | `layout`, `storage`, `sample` | The bytes and the holders of a cell |
 //! | `index`, `network`, `history` | Demand and relays; links; a receiver's past sources |
 //! | `flow`, `assignments` | The holders' first copies; the assignments in progress |
@@ -27,7 +27,6 @@ mod history;
 mod index;
 mod layout;
 mod network;
-mod pace;
 mod peers;
 mod planner;
 mod routing;
@@ -37,6 +36,7 @@ mod settings;
 mod stages;
 mod state;
 mod storage;
+mod time_scale;
 mod version;
 
 pub use planner::{Planner, RegionDemand};

@@ -1,4 +1,4 @@
-//! The parameters of the dispatch policy. Durations are in *rounds*; see [`crate::pace`].
+//! The parameters of the dispatch policy. Durations are in *rounds*; see [`crate::time_scale`].
 
 use std::str::FromStr;
 

@@ -72,7 +72,7 @@ fn needs_upload(state: &State, region: &Region) -> bool {
         demand_bytes += request.get_missing_bytes() * f64::from(request.shape.density);
         if request.role != Role::Leaf {
             supply_bytes +=
-                state.network.get_uplink(waiter.key).bytes_per_s * state.pace.time_left_s;
+                state.network.get_uplink(waiter.key).bytes_per_s * state.time_scale.time_left_s;
         }
     }
     demand_bytes > MIN_DEMAND_SHARE * supply_bytes
@@ -82,10 +82,10 @@ fn needs_upload(state: &State, region: &Region) -> bool {
 /// should get another stage.
 fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
     let uplink = state.network.get_uplink(holder);
-    let capacity = uplink.bytes_per_s * state.pace.time_left_s;
+    let capacity = uplink.bytes_per_s * state.time_scale.time_left_s;
     let spare_bytes = capacity - state.get_first_copy_bytes(holder) as f64;
-    let is_idle =
-        uplink.get_backlog_s() < state.pace.round_s && !state.network.is_suspect(state.now, holder);
+    let is_idle = uplink.get_backlog_s() < state.time_scale.round_s
+        && !state.network.is_suspect(state.now, holder);
     (is_idle && spare_bytes >= capacity / 3.0).then_some(spare_bytes)
 }
 
@@ -102,7 +102,7 @@ impl Stages {
 
     /// Splits the hot cells of a version that have too few staged copies among the idle holders.
     pub fn stage_hot_cells(&mut self, state: &mut State, id: VersionId) {
-        if state.pace.time_left_s < 8.0 * state.pace.round_s {
+        if state.time_scale.time_left_s < 8.0 * state.time_scale.round_s {
             return;
         }
         let holders = state.peers.list_holders().into_iter();

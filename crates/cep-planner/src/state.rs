@@ -12,10 +12,10 @@ use crate::caches::Caches;
 use crate::history::History;
 use crate::index::{DemandIndex, Request, Role};
 use crate::network::{MAX_PRICE, Network};
-use crate::pace::{DownloadTime, Pace};
 use crate::peers::{Peer, PeerKey, Peers};
 use crate::sampler::Sampler;
 use crate::settings::Settings;
+use crate::time_scale::{DownloadTime, TimeScale};
 use crate::version::Version;
 
 /// The price of a holder without first copies to send. Requests that arrive later may need it.
@@ -39,7 +39,7 @@ enum Phase {
     Priors,
     Delays,
     Links,
-    Pace { upload_rate: f64 },
+    TimeScale { upload_rate: f64 },
 }
 
 #[derive(Debug)]
@@ -47,7 +47,7 @@ pub struct State {
     pub term: u64,
     pub settings: Settings,
     pub now: f64,
-    pub pace: Pace,
+    pub time_scale: TimeScale,
     pub sampler: Sampler,
     pub peers: Peers,
     pub caches: Caches,
@@ -73,7 +73,7 @@ impl State {
             term,
             settings,
             now: 0.0,
-            pace: Pace::default(),
+            time_scale: TimeScale::default(),
             sampler: Sampler::new(term),
             peers: Peers::default(),
             caches: Caches::default(),
@@ -178,7 +178,7 @@ impl State {
     /// Updates the rates, the job's remaining time, the round and the prices. Returns false if the
     /// peers are so many that the update needs a further call.
     pub fn update_estimates(&mut self) -> bool {
-        let silence_s = SILENCE_S.max(SILENCE_ROUNDS * self.pace.round_s);
+        let silence_s = SILENCE_S.max(SILENCE_ROUNDS * self.time_scale.round_s);
         for _ in 0..STEP_VISIT_COUNT.div_ceil(self.histories.len().max(1)) {
             self.phase = match self.phase {
                 Phase::Priors => {
@@ -187,15 +187,21 @@ impl State {
                 }
                 Phase::Delays => {
                     let (network, silent_since) = (&mut self.network, self.now - silence_s);
-                    self.assignments
-                        .attribute_delays(network, self.now, &self.pace, silent_since);
+                    self.assignments.attribute_delays(
+                        network,
+                        self.now,
+                        &self.time_scale,
+                        silent_since,
+                    );
                     Phase::Links
                 }
-                Phase::Links => Phase::Pace {
-                    upload_rate: self.network.update_links(self.now, &self.pace, silence_s),
+                Phase::Links => Phase::TimeScale {
+                    upload_rate: self
+                        .network
+                        .update_links(self.now, &self.time_scale, silence_s),
                 },
-                Phase::Pace { upload_rate } => {
-                    self.update_pace(upload_rate);
+                Phase::TimeScale { upload_rate } => {
+                    self.update_time_scale(upload_rate);
                     self.phase = Phase::Priors;
                     return true;
                 }
@@ -233,8 +239,8 @@ impl State {
     }
 
     /// Updates the round and the prices. All uplinks together have `upload_rate`.
-    fn update_pace(&mut self, upload_rate: f64) {
-        let (workers, old_round_s) = (self.list_workers(), self.pace.round_s);
+    fn update_time_scale(&mut self, upload_rate: f64) {
+        let (workers, old_round_s) = (self.list_workers(), self.time_scale.round_s);
         let get_first_copy_s = |holder| {
             (
                 holder,
@@ -264,10 +270,10 @@ impl State {
             .iter()
             .map(|holder| holder.1)
             .fold(upload_s, f64::max);
-        self.pace
+        self.time_scale
             .update(&self.settings, &times.collect::<Vec<_>>(), source_s);
         for (holder, first_copy_s) in holders {
-            let utilization = (first_copy_s / self.pace.time_left_s).min(1.0);
+            let utilization = (first_copy_s / self.time_scale.time_left_s).min(1.0);
             self.network.set_price(
                 holder,
                 MIN_HOLDER_PRICE + (MAX_PRICE - MIN_HOLDER_PRICE) * utilization.powi(2),
@@ -277,8 +283,11 @@ impl State {
         for (key, _, missing_bytes) in workers {
             let rate = self.network.get_download_rate(key);
             let is_weak = self.network.get_uplink(key).bytes_per_s < rate / 4.0;
-            let is_lagging =
-                missing_bytes / rate > self.pace.mean_remaining_s.midpoint(self.pace.time_left_s);
+            let is_lagging = missing_bytes / rate
+                > self
+                    .time_scale
+                    .mean_remaining_s
+                    .midpoint(self.time_scale.time_left_s);
             self.network.set_price(
                 key,
                 match (is_weak, is_lagging) {
@@ -290,7 +299,7 @@ impl State {
         }
         if !self.was_measured {
             self.assignments
-                .scale_due_times(self.now, self.pace.round_s / old_round_s);
+                .scale_due_times(self.now, self.time_scale.round_s / old_round_s);
         }
     }
 }

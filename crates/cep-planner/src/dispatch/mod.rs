@@ -114,7 +114,7 @@ impl Dispatcher {
         for key in state.peers.list_holders() {
             self.queue_holder(state.now, key);
         }
-        let reported_before = state.now - state.pace.round_s.min(get_max_retry_s(state));
+        let reported_before = state.now - state.time_scale.round_s.min(get_max_retry_s(state));
         for (key, request) in state.index.iter() {
             if request.missing_cell_count > 0
                 && state.now >= self.schedules[key].retry_at
@@ -144,7 +144,7 @@ impl Dispatcher {
                 && let Some(schedule) = self.schedules.get_mut(key)
                 && let Some(queued_at) = schedule.queued_at.take()
             {
-                state.pace.record_queue_delay(state.now - queued_at);
+                state.time_scale.record_queue_delay(state.now - queued_at);
                 self.serve_receiver(state, key);
                 blocked.extend(is_blocked(state, key).then_some(key));
             }
@@ -171,7 +171,7 @@ impl Dispatcher {
         let Some((key, draft)) = found else {
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
             schedule.retry_at =
-                state.now + f64::from(schedule.miss_count) / 10.0 * state.pace.round_s;
+                state.now + f64::from(schedule.miss_count) / 10.0 * state.time_scale.round_s;
             return None;
         };
         schedule.miss_count = 0;
@@ -204,10 +204,10 @@ impl Dispatcher {
             }
             let schedule = &mut self.schedules[key];
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
-            let pause_s =
-                (f64::from(schedule.miss_count) * state.pace.round_s).min(get_max_retry_s(state));
+            let pause_s = (f64::from(schedule.miss_count) * state.time_scale.round_s)
+                .min(get_max_retry_s(state));
             schedule.retry_at =
-                state.now + pause_s.max(state.pace.active_count as f64 / MAX_RETRIES_PER_S);
+                state.now + pause_s.max(state.time_scale.active_count as f64 / MAX_RETRIES_PER_S);
         }
         self.finish_dispatch(state, key);
     }
@@ -219,7 +219,7 @@ impl Dispatcher {
         let count = state.assignments[key].assignments.len();
         for position in 0..count.min(MAX_ASSIGNMENT_COUNT.saturating_sub(count)) {
             if let Some(draft) = search::search_second_source(state, key, position) {
-                let time = state.now + state.pace.round_s;
+                let time = state.now + state.time_scale.round_s;
                 state.assignments.postpone_sharing(key, position, time);
                 draft.inspect(|draft| self.issue(state, key, draft));
             }
@@ -338,7 +338,7 @@ pub fn is_orphan(state: &State, assignment: &ActiveAssignment) -> bool {
 }
 
 fn get_max_retry_s(state: &State) -> f64 {
-    MAX_RETRY_S.max(state.pace.round_s / 2.0)
+    MAX_RETRY_S.max(state.time_scale.round_s / 2.0)
 }
 
 /// Returns whether `key` is idle, has unindexed cells, and may ask no holder for an indexed one.

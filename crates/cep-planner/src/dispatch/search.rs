@@ -20,7 +20,7 @@ const WAITER_COUNT: usize = 12;
 
 /// Returns the work after which the search of a receiver ends.
 pub fn get_max_work_count(state: &State) -> usize {
-    state.pace.scale_search(2 * VISIT_COUNT)
+    state.time_scale.scale_search(2 * VISIT_COUNT)
 }
 
 /// Returns the best admitted route of some needed cells of `key`.
@@ -29,7 +29,7 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
     if !router.budget.has_window {
         return None;
     }
-    let visit_count = state.pace.scale_search(VISIT_COUNT);
+    let visit_count = state.time_scale.scale_search(VISIT_COUNT);
     let max_work_count = get_max_work_count(state);
     let routes = state
         .sampler
@@ -37,7 +37,7 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
         .take_while(|_| router.work_count.get() < max_work_count)
         .map(|&index| (index, request.get_entry(index).get_needed()))
         .filter_map(|(index, cells)| find_route(&router, index, cells, First::Any))
-        .take(state.pace.scale_search(RESULT_COUNT));
+        .take(state.time_scale.scale_search(RESULT_COUNT));
     let best = routes.min_by(|left, right| left.score.total_cmp(&right.score))?;
     Some(create_draft(&router, &best))
 }
@@ -65,10 +65,13 @@ pub fn search_children(
         .find_entry(region)
         .filter(|_| request.role != Role::Leaf)?;
     let offered = entry.held | (entry.assigned * u64::from(routing::allows_cut_through(state)));
-    let backlog_rounds = state.network.get_uplink(relay).get_backlog_s() / state.pace.round_s;
+    let backlog_rounds = state.network.get_uplink(relay).get_backlog_s() / state.time_scale.round_s;
     let has_locations = state.network.iter_locations(relay).next().is_some();
     let region = state.index.find_region(request.version, region)?;
-    let count = state.pace.scale_search(2 * WAITER_COUNT).min(WAITER_COUNT);
+    let count = state
+        .time_scale
+        .scale_search(2 * WAITER_COUNT)
+        .min(WAITER_COUNT);
     let count = if has_locations { 8 * count } else { count };
     let is_admitted = |key, rounds: f64| {
         request.role == Role::Stage
@@ -136,11 +139,11 @@ pub fn search_receivers(
     ranked.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
     let mut proposals: SmallVec<[_; RESULT_COUNT]> = ranked
         .iter()
-        .take(state.pace.scale_search(WAITER_COUNT))
+        .take(state.time_scale.scale_search(WAITER_COUNT))
         .filter_map(|&(value, _, region, cells)| {
             propose_receiver(state, holder, region, (cells, value), is_waiting)
         })
-        .take(state.pace.scale_search(2 * RESULT_COUNT))
+        .take(state.time_scale.scale_search(2 * RESULT_COUNT))
         .collect();
     proposals.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
     proposals.iter().find_map(|(waiter, _)| {
@@ -172,7 +175,7 @@ fn propose_receiver(
         let budget = Some(Budget::compute(state, waiter.key)).filter(|budget| budget.has_window)?;
         let cells = Some(waiter.cells & cells & !copied).filter(|&cells| cells != 0)?;
         let surplus = budget.rounds + value
-            - state.network.get_backlog_s(holder, waiter.key) / state.pace.round_s;
+            - state.network.get_backlog_s(holder, waiter.key) / state.time_scale.round_s;
         let relay_value = match request.role {
             Role::Stage => routing::RECOVERY_BUDGET_ROUNDS,
             Role::Relay if is_shared => 2.0 * f64::from(request.shape.density),
@@ -191,12 +194,16 @@ fn propose_receiver(
 /// Returns a second route for the assignment at `position` of `key`, if its sources delay it. The
 /// receiver pulls each block from whichever source is free, so no byte is sent twice.
 pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Option<Option<Draft>> {
-    let (account, round_s) = (&state.assignments[key], state.pace.round_s);
+    let (account, round_s) = (&state.assignments[key], state.time_scale.round_s);
     let assignment = &account.assignments[position];
     let source = Some(assignment.get_source())
         .filter(|&source| state.now >= assignment.share_at && state.peers.contains(source))?;
     let is_late = state.now > assignment.due_at + round_s;
-    let budget_rounds = if is_late && !state.network.is_downlink_busy(state.now, &state.pace, key) {
+    let budget_rounds = if is_late
+        && !state
+            .network
+            .is_downlink_busy(state.now, &state.time_scale, key)
+    {
         routing::REPLACEMENT_BUDGET_ROUNDS
     } else {
         // The last assignments of a receiver move to a source that is a round earlier.

@@ -13,8 +13,8 @@ pub use topology::HOST_PREFIX;
 use topology::{Ancestors, Crossing, Direction, Topology};
 
 use crate::history::Backoff;
-use crate::pace::{self, Pace};
 use crate::peers::PeerKey;
+use crate::time_scale::{self, TimeScale};
 
 /// Until a rate has been observed, a request of mean size is assumed to take this long, within
 /// these rates. The first assignments are a fixed share of a request whatever these values are.
@@ -140,8 +140,10 @@ impl Network {
         self.meters[key].download.get_rate(self.worker_bytes_per_s)
     }
 
-    pub fn is_downlink_busy(&self, now: f64, pace: &Pace, key: PeerKey) -> bool {
-        self.meters[key].download.get_throughput(now, pace.round_s)
+    pub fn is_downlink_busy(&self, now: f64, time_scale: &TimeScale, key: PeerKey) -> bool {
+        self.meters[key]
+            .download
+            .get_throughput(now, time_scale.round_s)
             >= 0.8 * self.get_download_rate(key)
     }
 
@@ -261,8 +263,14 @@ impl Network {
         self.endpoints[key].uplink.price = price;
     }
 
-    pub fn record_upload(&mut self, now: f64, pace: &Pace, key: PeerKey, load: UploadLoad) {
-        let (meters, window_s) = (&mut self.meters[key], (3.0 * pace.round_s).max(0.5));
+    pub fn record_upload(
+        &mut self,
+        now: f64,
+        time_scale: &TimeScale,
+        key: PeerKey,
+        load: UploadLoad,
+    ) {
+        let (meters, window_s) = (&mut self.meters[key], (3.0 * time_scale.round_s).max(0.5));
         meters.upload.record_load(now, load, window_s);
         if meters.failures.count < SUSPECT_FAILURE_COUNT {
             self.endpoints[key].suspect_until = 0.0;
@@ -270,9 +278,15 @@ impl Network {
         self.update_upload_rate(key);
     }
 
-    pub fn record_download(&mut self, now: f64, pace: &Pace, key: PeerKey, sample: Observation) {
+    pub fn record_download(
+        &mut self,
+        now: f64,
+        time_scale: &TimeScale,
+        key: PeerKey,
+        sample: Observation,
+    ) {
         let meter = &mut self.meters[key].download;
-        meter.update(now, pace.round_s, self.worker_bytes_per_s, sample);
+        meter.update(now, time_scale.round_s, self.worker_bytes_per_s, sample);
     }
 
     pub fn record_failure(&mut self, now: f64, source: PeerKey) {
@@ -302,7 +316,7 @@ impl Network {
     /// Updates the priors from the incomplete `workers`, whose requests have `mean_bytes`.
     pub fn update_priors(&mut self, workers: impl Iterator<Item = PeerKey>, mean_bytes: f64) {
         let peaks = workers.map(|key| self.meters[key].download.peak_bytes_per_s);
-        match pace::get_quantile(peaks.filter(|&rate| rate > 0.0), PRIOR_QUANTILE) {
+        match time_scale::get_quantile(peaks.filter(|&rate| rate > 0.0), PRIOR_QUANTILE) {
             Some(rate) => {
                 // The first samples are too low, so the prior declines gradually.
                 let min_rate = 0.9 * self.worker_bytes_per_s;
@@ -317,13 +331,13 @@ impl Network {
         }
         let holders = self.endpoints.iter().filter(|(_, peer)| peer.is_holder);
         let rates = holders.filter_map(|(key, _)| self.meters[key].upload.get_measured_rate());
-        let holder_rate = pace::get_quantile(rates, PRIOR_QUANTILE).unwrap_or(0.0);
+        let holder_rate = time_scale::get_quantile(rates, PRIOR_QUANTILE).unwrap_or(0.0);
         self.holder_bytes_per_s = holder_rate.max(2.0 * self.worker_bytes_per_s);
     }
 
     /// Updates every link, and makes the sources suspect that have work and have not reported for
     /// `silence_s`. Returns the rate of all uplinks together.
-    pub fn update_links(&mut self, now: f64, pace: &Pace, silence_s: f64) -> f64 {
+    pub fn update_links(&mut self, now: f64, time_scale: &TimeScale, silence_s: f64) -> f64 {
         let owners = self.endpoints.iter().filter(|(key, end)| end.owner == *key);
         let mut total_bytes_per_s = 0.0;
         for key in owners.map(|(key, _)| key).collect::<Vec<_>>() {
@@ -339,7 +353,7 @@ impl Network {
             let rates = [endpoint.uplink.bytes_per_s, download_bytes_per_s];
             self.topology.add_rates(&endpoint.ancestors, rates);
         }
-        self.topology.update_links(now, pace.round_s);
+        self.topology.update_links(now, time_scale.round_s);
         total_bytes_per_s
     }
 }

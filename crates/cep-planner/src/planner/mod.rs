@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use cep_layout::{PeerId, VersionId};
 use slotmap::SecondaryMap;
-pub use status::RegionDemand;
 
 use crate::dispatch::Dispatcher;
 use crate::flow;
@@ -22,6 +21,15 @@ use crate::state::{Output, State};
 
 /// The interval of the periodic work, unless that is more than half a round or less than 1/16.
 const TICK_S: f64 = 0.1;
+
+/// The demand for a run of cells.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RegionDemand {
+    /// The largest number of requests that wait for a source of one cell.
+    pub waiting_request_count: u32,
+    /// The largest number of relays that offer one cell.
+    pub relay_count: u32,
+}
 
 /// Plans the transfers of one leader's term.
 ///
@@ -71,7 +79,7 @@ impl Planner {
         let is_tick = self.next_tick_at.is_some_and(|time| time <= now);
         if is_tick && !self.has_orphans() {
             // Stages are sized for the demand, so they wait until it has stopped growing quickly.
-            let is_stable = 20 * self.joined_bulk_count <= self.state.pace.active_count;
+            let is_stable = 20 * self.joined_bulk_count <= self.state.time_scale.active_count;
             if !self.state.update_estimates() {
                 return true;
             }
@@ -148,7 +156,7 @@ impl Planner {
         }
         self.joined_count += 1;
         self.joined_bulk_count += usize::from(!Budget::compute(&self.state, key).is_small);
-        if self.joined_count > self.state.pace.active_count || self.next_tick_at.is_none() {
+        if self.joined_count > self.state.time_scale.active_count || self.next_tick_at.is_none() {
             self.next_tick_at = Some(now);
         }
     }
@@ -179,7 +187,10 @@ impl Planner {
             self.dispatcher.queue_periodic_searches(state);
         }
         let interval_s = TICK_S
-            .clamp(state.pace.round_s / 16.0, state.pace.round_s / 2.0)
+            .clamp(
+                state.time_scale.round_s / 16.0,
+                state.time_scale.round_s / 2.0,
+            )
             .max(TICK_S / 100.0);
         self.next_tick_at = (is_active || !self.stages.is_empty())
             .then(|| now + Duration::from_secs_f64(interval_s));
@@ -199,7 +210,7 @@ impl Planner {
             };
             if version
                 .first_copies
-                .run_step(state.now, state.pace.round_s, &inputs)
+                .run_step(state.now, state.time_scale.round_s, &inputs)
             {
                 self.flow_queue.push_back(id);
             }

@@ -55,7 +55,7 @@ impl Planner {
         if let Some((key, _)) = state.peers.find_holder(peer) {
             state
                 .network
-                .record_upload(state.now, &state.pace, key, load);
+                .record_upload(state.now, &state.time_scale, key, load);
         }
     }
 
@@ -180,13 +180,13 @@ fn record_rates(state: &mut State, key: PeerKey, progress: &Progress, new_bytes:
         byte_count: new_bytes as f64 * state.index[key].shape.overhead_factor,
         peak_bytes_per_s: Some(progress.download_bytes_per_s as f64),
         is_late: assignments.any(|assignment| {
-            assignment.is_late_downstream(state.now, &state.pace, &state.network)
+            assignment.is_late_downstream(state.now, &state.time_scale, &state.network)
         }),
     };
     let network = &mut state.network;
-    network.record_download(state.now, &state.pace, key, observation);
+    network.record_download(state.now, &state.time_scale, key, observation);
     if state.index[key].role != Role::Stage {
-        network.record_upload(state.now, &state.pace, key, progress.upload);
+        network.record_upload(state.now, &state.time_scale, key, progress.upload);
     }
 }
 
@@ -212,7 +212,7 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
                 }
                 continue;
             }
-            ShortfallCause::Unready => state.pace.round_s.min(HOLDER_EXCLUSION_S),
+            ShortfallCause::Unready => state.time_scale.round_s.min(HOLDER_EXCLUSION_S),
             ShortfallCause::Exhausted if state.index.get(source).is_none() => HOLDER_EXCLUSION_S,
             ShortfallCause::Exhausted => f64::INFINITY,
         };

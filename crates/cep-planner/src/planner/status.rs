@@ -5,18 +5,9 @@ use std::mem::discriminant;
 use cep_layout::{PeerId, RangeSet, VersionId};
 use cep_messages::admin::{Bottleneck, NodeLoad, RequestProgress};
 
-use super::Planner;
+use super::{Planner, RegionDemand};
 use crate::cells;
 use crate::peers::PeerKey;
-
-/// The demand for a run of cells.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RegionDemand {
-    /// The largest number of requests that wait for a source of one cell.
-    pub waiting_request_count: u32,
-    /// The largest number of relays that offer one cell.
-    pub relay_count: u32,
-}
 
 fn count_distinct(keys: impl Iterator<Item = PeerKey>) -> u32 {
     let mut keys: Vec<_> = keys.collect();
@@ -48,7 +39,7 @@ impl Planner {
     pub fn get_download(&self, peer: PeerId) -> Option<(u64, u64)> {
         let (state, key) = (&self.state, self.find_receiver(peer)?);
         let meter = state.network.get_download_meter(key);
-        let bytes_per_s = meter.get_throughput(state.now, state.pace.round_s) as u64;
+        let bytes_per_s = meter.get_throughput(state.now, state.time_scale.round_s) as u64;
         Some((self.held_bytes.get(key).copied().unwrap_or(0), bytes_per_s))
     }
 
@@ -143,7 +134,10 @@ impl Planner {
         } else if let Some(link @ Bottleneck::Node { .. }) = link {
             // Behind a slow node, the worker's highest rate underestimates its own link.
             link
-        } else if state.network.is_downlink_busy(state.now, &state.pace, key) {
+        } else if state
+            .network
+            .is_downlink_busy(state.now, &state.time_scale, key)
+        {
             Bottleneck::DownloadLink
         } else if request.open_entries.iter().any(has_no_source) {
             Bottleneck::NoSource

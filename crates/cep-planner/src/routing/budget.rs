@@ -39,26 +39,31 @@ pub struct Budget {
 
 impl Budget {
     pub fn compute(state: &State, key: PeerKey) -> Self {
-        let (request, account, pace) = (&state.index[key], &state.assignments[key], &state.pace);
+        let (request, account, time_scale) = (
+            &state.index[key],
+            &state.assignments[key],
+            &state.time_scale,
+        );
         let rate = state.network.get_download_rate(key);
         let is_stage = request.role == Role::Stage;
         let is_small = !is_stage && request.shape.total_bytes <= SMALL_REQUEST_BYTES;
         // The needed share of its link. At 1 the receiver has no slack.
         let urgency = match is_stage {
             true => MAX_URGENCY,
-            false => (request.get_missing_bytes() / rate / pace.time_left_s)
+            false => (request.get_missing_bytes() / rate / time_scale.time_left_s)
                 .clamp(f64::MIN_POSITIVE, MAX_URGENCY),
         };
         let share = match state.settings.minimize_mean_wait && urgency < MAX_URGENCY / 2.0 {
-            true => (urgency * (pace.mean_remaining_s / (urgency * pace.time_left_s)).powi(6))
-                .clamp(f64::MIN_POSITIVE, MAX_URGENCY / 2.0),
+            true => (urgency
+                * (time_scale.mean_remaining_s / (urgency * time_scale.time_left_s)).powi(6))
+            .clamp(f64::MIN_POSITIVE, MAX_URGENCY / 2.0),
             false => urgency,
         };
-        let assigned_rounds = account.assigned_bytes as f64 / rate / pace.round_s;
+        let assigned_rounds = account.assigned_bytes as f64 / rate / time_scale.round_s;
         let free_share = (1.0 - assigned_rounds / share / MAX_LEAD_ROUNDS).max(0.0);
         // A budget that grows without a bound serves every receiver eventually.
         let idle_rounds = if account.assignments.is_empty() {
-            (state.now - account.active_at) / pace.round_s
+            (state.now - account.active_at) / time_scale.round_s
         } else {
             0.0
         };
@@ -66,7 +71,7 @@ impl Budget {
             + (MAX_BUDGET_ROUNDS - MIN_BUDGET_ROUNDS) * (4.0 * free_share + urgency) / 5.0
             + (idle_rounds / MAX_LEAD_ROUNDS - 1.0).max(0.0);
         // The end of the window admits few routes, so a loaded leader does not search there.
-        let min_free_share = (pace.get_load_factor() - 1.0) / 8.0;
+        let min_free_share = (time_scale.get_load_factor() - 1.0) / 8.0;
         Self {
             rounds: if is_small {
                 RECOVERY_BUDGET_ROUNDS * rounds

@@ -51,7 +51,7 @@ pub fn collect_candidates(
         (copies.depth, copies.price) = location;
         result.copies.push(copies);
     }
-    let quota = state.pace.scale_search(CANDIDATE_COUNT);
+    let quota = state.time_scale.scale_search(CANDIDATE_COUNT);
     let mut collector = Collector {
         router,
         state,
@@ -99,7 +99,8 @@ impl Collector<'_> {
             points: Points::MAX,
             is_dense: true,
             is_suspect: router.network.is_suspect(now, key) || router.history.is_suspect(now, key),
-            backlog_rounds: router.network.get_backlog_s(key, router.key) / self.state.pace.round_s,
+            backlog_rounds: router.network.get_backlog_s(key, router.key)
+                / self.state.time_scale.round_s,
         }
     }
 
@@ -140,20 +141,22 @@ impl Collector<'_> {
 
     /// Adds the latest connections, the peers of a small location, and then other relays.
     fn add_relays(&mut self, source: Option<PeerKey>) {
-        let (state, pace, relays) = (self.state, &self.state.pace, &self.region.relays);
+        let (state, time_scale, relays) = (self.state, &self.state.time_scale, &self.region.relays);
         let is_large = relays.len() > CANDIDATE_COUNT;
         if is_large && self.subtracted.is_empty() && self.lost == 0 {
             self.result.copies[0].whole |= relays.dense_counts.select_positive();
         }
         let mut known = SmallVec::<[PeerKey; CANDIDATE_COUNT]>::from_iter(source);
         if is_large && source.is_none() {
-            let count = pace.scale_search(2 * CANDIDATE_COUNT).min(CANDIDATE_COUNT);
+            let count = time_scale
+                .scale_search(2 * CANDIDATE_COUNT)
+                .min(CANDIDATE_COUNT);
             let connections = self.router.history.get_connections();
             known.extend(connections.iter().rev().take(count).copied());
         }
         known.iter().for_each(|&relay| self.add_peer(relay, true));
         let mut scan_count = match self.lost {
-            0 => pace.scale_search(SCAN_COUNT),
+            0 => time_scale.scale_search(SCAN_COUNT),
             _ => usize::MAX,
         };
         let mut max_depth = usize::MAX;
@@ -172,7 +175,7 @@ impl Collector<'_> {
         for (relays, is_stage) in [(&relays.stages, true), (&relays.workers, false)] {
             let may_connect = is_stage || self.connection_rounds < self.router.budget.rounds;
             self.quotas[0] = match may_connect && needs_relays || !is_large {
-                true => self.quotas[0].max(pace.scale_search(CANDIDATE_COUNT)),
+                true => self.quotas[0].max(time_scale.scale_search(CANDIDATE_COUNT)),
                 false => 0,
             };
             for relay in state.sampler.scan(relays).take(scan_count) {
@@ -223,7 +226,7 @@ impl Collector<'_> {
             self.quotas[level] -= usize::from(!is_known && self.lost == 0);
             let backlog_s = router.network.get_uplink(relay.key).get_backlog_s();
             let connection_rounds = self.connection_rounds * f64::from(!is_connection_free);
-            backlog_s / self.state.pace.round_s + connection_rounds < router.budget.rounds
+            backlog_s / self.state.time_scale.round_s + connection_rounds < router.budget.rounds
         };
         let has_new_cells = self.cells & relay.cells & !self.result.copies[level].whole != 0;
         if !is_available && !has_new_cells || relay.key == router.key {
@@ -270,7 +273,7 @@ impl Collector<'_> {
         let scope = scope.unwrap_or(sample.select_within(cells));
         let probes = match has_quota {
             false => Sample::select_probes(scope & !copied, 3),
-            true if state.pace.get_load_factor() < 2.0 => scope,
+            true if state.time_scale.get_load_factor() < 2.0 => scope,
             true => Sample::select_probes(scope, 4),
         };
         let mut points = sample.select_covered(selection, probes);
@@ -317,7 +320,7 @@ impl Collector<'_> {
         if request.shape.is_dense() || !holders.any(|holder| is_scarce(holder.key)) {
             return;
         }
-        let count = state.pace.scale_search(CANDIDATE_COUNT);
+        let count = state.time_scale.scale_search(CANDIDATE_COUNT);
         for waiter in state.sampler.sample(&waiters.workers, count) {
             let other = &state.index[waiter.key];
             if waiter.cells & self.cells & !self.result.copies[0].whole != 0

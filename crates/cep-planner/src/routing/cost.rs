@@ -70,7 +70,10 @@ impl Step<'_> {
 
     fn evaluate_leg(&self, source: &Candidate) -> Option<Choice> {
         let (router, state, region) = (self.router, self.router.state, self.region.1);
-        let (uplink, round_s) = (state.network.get_uplink(source.key), state.pace.round_s);
+        let (uplink, round_s) = (
+            state.network.get_uplink(source.key),
+            state.time_scale.round_s,
+        );
         let target_count = router.count_cells(router.get_target_bytes(source.key));
         let full_count = target_count.min(self.cells.count_ones());
         let (cells, due_at) = self.select_available_cells(source, full_count);
@@ -212,7 +215,7 @@ impl Step<'_> {
             return (held, None);
         }
         let deadline =
-            state.now + MAX_WAIT_S.min((router.budget.rounds + 1.0) * state.pace.round_s);
+            state.now + MAX_WAIT_S.min((router.budget.rounds + 1.0) * state.time_scale.round_s);
         let (mut arriving, mut received_at) = (0, 0.0);
         let arrivals = router.iter_arrivals((source.key, index), pending, deadline);
         for (cells, due_at) in arrivals.take(if self.is_first { 1 } else { usize::MAX }) {

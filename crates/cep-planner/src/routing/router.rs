@@ -25,8 +25,9 @@ pub const MAX_WAIT_S: f64 = 5.0;
 /// Returns whether an assignment has enough blocks to be pipelined, and is short enough for a child
 /// to wait for it. An overloaded leader never turns it on, since its searches cost more.
 pub fn allows_cut_through(state: &State) -> bool {
-    let assignment_s = state.pace.get_assignment_s();
-    let byte_count = assignment_s * state.network.worker_bytes_per_s / state.pace.overload_factor;
+    let assignment_s = state.time_scale.get_assignment_s();
+    let byte_count =
+        assignment_s * state.network.worker_bytes_per_s / state.time_scale.overload_factor;
     byte_count >= state.settings.cut_through_blocks * GROUP_BYTES as f64
         && assignment_s < MAX_WAIT_S
 }
@@ -100,7 +101,7 @@ impl<'a> Router<'a> {
         }
         let upload_rate = self.network.get_uplink(source).bytes_per_s;
         let rate = self.network.get_download_rate(self.key).min(upload_rate);
-        rate * self.state.pace.get_assignment_s()
+        rate * self.state.time_scale.get_assignment_s()
     }
 
     pub fn count_cells(&self, byte_count: f64) -> u32 {
@@ -115,7 +116,7 @@ impl<'a> Router<'a> {
         cells: CellMask,
         deadline: f64,
     ) -> impl Iterator<Item = (CellMask, f64)> {
-        let earliest_due_at = self.state.now - LATE_ROUNDS * self.state.pace.round_s;
+        let earliest_due_at = self.state.now - LATE_ROUNDS * self.state.time_scale.round_s;
         let parents = self.state.assignments[relay].assignments.iter();
         parents
             .filter(move |parent| (earliest_due_at..=deadline).contains(&parent.due_at))

@@ -37,7 +37,7 @@ pub struct DownloadTime {
 }
 
 #[derive(Debug)]
-pub struct Pace {
+pub struct TimeScale {
     pub round_s: f64,
     /// The estimated time until the current requests are complete.
     pub time_left_s: f64,
@@ -51,7 +51,7 @@ pub struct Pace {
     min_queue_delay_s: Option<f64>,
 }
 
-impl Default for Pace {
+impl Default for TimeScale {
     fn default() -> Self {
         Self {
             round_s: 1.0,
@@ -64,7 +64,7 @@ impl Default for Pace {
     }
 }
 
-impl Pace {
+impl TimeScale {
     /// Returns a factor from 1 to 4 that grows with the number of requests.
     pub fn get_load_factor(&self) -> f64 {
         (self.active_count as f64 / FULL_SEARCH_REQUEST_COUNT).clamp(1.0, 4.0)
