@@ -111,7 +111,8 @@ impl State {
         self.network
             .add_peer(self.now, key, holder.unwrap_or(key), peer.node.is_some());
         self.assignments.add_peer(self.now, key);
-        if let Some(request) = request {
+        if let Some(mut request) = request {
+            request.prefers_caches = self.caches.has_version(request.version);
             self.index.add_request(key, request);
             self.histories.insert(key, History::default());
         }

@@ -72,6 +72,8 @@ pub struct Request {
     pub selection: Arc<Selection>,
     pub role: Role,
     pub has_snapshot: bool,
+    /// Whether it started after its version had a cache, which then replaces the holders.
+    pub prefers_caches: bool,
     pub shape: Shape,
     /// Set for an ordered stream.
     pub window: Option<Box<StreamWindow>>,
@@ -95,6 +97,7 @@ impl Request {
             selection,
             role,
             has_snapshot: false,
+            prefers_caches: false,
             shape: Shape::default(),
             window: None,
             missing_cell_count: 0,

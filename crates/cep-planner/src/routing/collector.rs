@@ -73,7 +73,9 @@ pub fn collect_candidates(
     if subtracted.is_empty() {
         collector.add_earlier_waiters();
     }
-    collector.withdraw_cached_cells();
+    if router.request.prefers_caches {
+        collector.withdraw_cached_cells();
+    }
     collector.add_last_resorts();
     collector.limit_relays(source, quota);
     router.add_work(1 + 2 * collector.result.list.len());

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use cep_layout::Extent;
+use cep_layout::{Extent, PeerId, RangeSet};
 
-use crate::cluster::{Cluster, SEGMENT_BYTES};
+use crate::cluster::{Cluster, SEGMENT_BYTES, VERSIONS};
 use crate::{TIMEOUT, add_worker, create_rows, get_sent_bytes};
 
 const ROW_COUNT: u64 = 190;
@@ -61,4 +61,30 @@ fn a_common_range_enters_each_rack_about_once() {
     assert!(cluster.run_until_complete(TIMEOUT));
     let copies_per_rack = cluster.rack_bytes as f64 / (4 * 8 * SEGMENT_BYTES) as f64;
     assert!(copies_per_rack < 1.5, "{copies_per_rack}");
+}
+
+/// Returns whether a holder is asked for bytes that a cache on another node has too.
+fn uses_holder_beside_cache(is_cache_older: bool) -> bool {
+    let (mut cluster, bytes) = (Cluster::new(1, 2, &vec![vec![0]; 8]), 0..8 * SEGMENT_BYTES);
+    let cells = cluster.get_cells(&RangeSet::from(bytes.clone()));
+    let add_cache = |cluster: &mut Cluster| {
+        let (now, peers) = (cluster.now, (PeerId(1), PeerId(99)));
+        (cluster.planner).set_cached_cells(now, peers, VERSIONS[0], cells.clone());
+    };
+    if is_cache_older {
+        add_cache(&mut cluster);
+    }
+    let workers = [(); 16].map(|()| cluster.add_worker(VERSIONS[0], bytes.clone().into(), false));
+    add_cache(&mut cluster);
+    cluster.run_planner();
+    cluster.deliver_outputs();
+    let mut assignments = workers
+        .iter()
+        .flat_map(|&peer| cluster.get_assignments(peer));
+    assignments.any(|assignment| assignment.source.peer == PeerId(0))
+}
+
+#[test]
+fn a_cache_replaces_the_holder_only_for_later_requests() {
+    assert_eq!([true, false].map(uses_holder_beside_cache), [false, true]);
 }
