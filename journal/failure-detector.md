@@ -91,9 +91,11 @@ as likely, 77 such faults after the first change gave no silence and no exit wit
 | Finding | Cause | Change |
 |---|---|---|
 | Silence of up to 38.8 s before the acknowledgement; reruns that exited with 4 | The calls before a transfer wait while a leader answers, and had no stall timer. A rerun needed a leader for the address to advertise | Those calls announce stalls. A rerun goes on without relaying |
-| Seeds 93,478, 1,074,958, 1,080,786 and 1,071,070 | A dead holder's kernel delivered old responses 10 s later, and they counted as evidence | Dating every response by its pull would make every congested link look dead. It is done only when an error follows, and by at most 8 s |
+| Seeds 93,478, 1,074,958, 1,080,786 and 1,071,070 | A dead holder's kernel delivered old responses 10 s later, and they counted as evidence | Dating every response by its pull would make every congested link look dead. It is done only when an error follows, or a failed probe (seed 1,050,267 with streams, a paused holder), and by at most 8 s |
 | Seed 1,094,629 with streams | The worker learned of a second dead holder, which withdrew the report for two probes | A holder that is learned for unsupported bytes inherits their failed probes |
 | Reports at 28 to 34.5 s after a partition, without a working leader | The first pull crossed the partition 8 s late, and the 20 s started then | A kernel timeout counts from the holder's last response, at most 12 s earlier. That gains 4 s |
+| In 4 of 400,000 seeds, a report stayed for over 10 s after a holder's recovery | Its responses failed two proofs in a row, and the next probe came 8 s later | Probes are 3 s apart after a failed proof |
+| 31.7 s with all replicas truncated | An earlier node ID at a live address had evidence from that address, but nobody asked it for bytes until 8 s after the last leader | A response counts for every holder with that address |
 | `scheduler-cpu` seeds 1,000,066 and 1,000,165 made no progress | Indexing had strict priority over dispatch, and idle workers repeat their snapshots faster than a starved leader indexes them | Each tick also dispatches |
 
 Left: in 3 of 200 `holder-link` seeds, no worker progresses for 120 s. About 100 workers queue two pulls each on a link of 12 kB/s, which the

@@ -181,12 +181,16 @@ impl Holder {
         self.negative_replies.add(now, &lacking, reason, final_at);
     }
 
-    /// A kernel delivers responses after their process has died, so one that directly precedes an
-    /// error shows only that the holder ran when it was pulled.
-    pub fn handle_error(&mut self, now: Duration) {
+    /// A kernel delivers responses after their process has stopped, so one that directly precedes a
+    /// failure shows only that the holder ran when it was pulled.
+    fn backdate_last_response(&mut self) {
         if self.evidence_at == self.response_period.end {
             self.evidence_at = self.response_period.start;
         }
+    }
+
+    pub fn handle_error(&mut self, now: Duration) {
+        self.backdate_last_response();
         (self.error_count, self.error_at) = (self.error_count + 1, now);
     }
 
@@ -250,12 +254,16 @@ impl Holder {
     /// Returns whether a probe is due, and if so counts it as sent.
     ///
     /// The first two have fixed times after the last evidence, so a late start does not delay the
-    /// report. No result changes the schedule.
+    /// report. Only a failed proof shortens the interval: the holder excludes that damage at once.
     pub fn take_probe(&mut self, now: Duration) -> bool {
+        if self.count_failed_probes(now) > 0 {
+            self.backdate_last_response();
+        }
         let slot = PROBE_INTERVAL * (self.probe_count + 1).min(FAILURE_COUNT) + self.probe_phase;
-        let spacing = match self.probe_count {
-            1 => PROBE_TIMEOUT,
-            _ => PROBE_INTERVAL,
+        let spacing = if self.probe_count == 1 || self.has_failed_proof {
+            PROBE_TIMEOUT
+        } else {
+            PROBE_INTERVAL
         };
         let is_due = now >= self.evidence_at + slot
             && self.probed_at.is_none_or(|time| now >= time + spacing);

@@ -239,8 +239,9 @@ impl Availability {
         {
             self.relayed_at = now;
         }
-        if let Some(holder) = node.and_then(|node| self.holders.get_mut(&node)) {
-            holder.handle_response(now, pulled_at, served);
+        if let Some(node) = node {
+            self.find_aliases(node)
+                .for_each(|holder| holder.handle_response(now, pulled_at, served.clone()));
         }
     }
 
@@ -251,9 +252,8 @@ impl Availability {
         positions: &RangeSet,
         reason: UnavailableReason,
     ) {
-        if let Some(holder) = self.holders.get_mut(&node) {
-            holder.handle_negative_reply(now, positions, reason);
-        }
+        self.find_aliases(node)
+            .for_each(|holder| holder.handle_negative_reply(now, positions, reason));
     }
 
     /// Records the positions that the holder at `address` lists as intact.
@@ -274,6 +274,16 @@ impl Availability {
         for holder in self.holders.values_mut() {
             holder.skip_pause(now, pause);
         }
+    }
+
+    /// Iterates over `node` and the other holders with its address, such as its earlier IDs. A pull
+    /// names no node, so its response counts for them all.
+    fn find_aliases(&mut self, node: NodeId) -> impl Iterator<Item = &mut Holder> {
+        let address = self.holders.get(&node).and_then(|holder| holder.address);
+        let holders = self.holders.iter_mut();
+        holders.filter_map(move |(&id, holder)| {
+            (id == node || (address.is_some() && holder.address == address)).then_some(holder)
+        })
     }
 
     fn find_holders(&mut self, address: SocketAddr) -> impl Iterator<Item = &mut Holder> {

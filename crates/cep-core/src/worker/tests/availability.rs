@@ -393,3 +393,15 @@ fn partition_that_precedes_the_first_pull_is_reported_with_slack() {
         assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
     }
 }
+
+#[test]
+fn negative_reply_counts_for_an_earlier_node_at_the_same_address() {
+    let mut scenario = Scenario::new();
+    let mut segments = scenario.layout.segments().to_vec();
+    segments[1].holders.push(NodeId(9));
+    let earlier_node = (NodeId(9), get_source(1).address);
+    scenario.worker.set_holders(&segments, [earlier_node]);
+    scenario.assign(1, SECOND_CELLS, &[1]);
+    scenario.wait_for_report(&lack_second_segment);
+    assert_second_segment_reported(&scenario, UnavailableReason::Missing);
+}
