@@ -102,6 +102,16 @@ pub struct Pull {
     pub read_ahead: Range<u64>,
 }
 
+impl Pull {
+    /// Returns the read-ahead of `block`, which is empty outside the segment of the last block.
+    pub fn get_read_ahead(&self, block: &BlockRequest) -> Range<u64> {
+        match self.blocks.last() {
+            Some(last) if last.segment == block.segment => self.read_ahead.clone(),
+            _ => 0..0,
+        }
+    }
+}
+
 /// From a receiver to a source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToSource {

@@ -8,6 +8,7 @@ mod demand;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -194,13 +195,17 @@ impl Cache {
     /// Returns the outcome and the payload of each block of `pull`.
     pub async fn read_blocks(self: &Arc<Self>, pull: &Pull) -> Vec<(BlockOutcome, Vec<u8>)> {
         let blocks = pull.blocks.iter();
-        join_all(blocks.map(|block| self.read_block(pull.version, block))).await
+        join_all(
+            blocks.map(|block| self.read_block(pull.version, block, pull.get_read_ahead(block))),
+        )
+        .await
     }
 
     async fn read_block(
         self: &Arc<Self>,
         version: VersionId,
         request: &BlockRequest,
+        read_ahead: Range<u64>,
     ) -> (BlockOutcome, Vec<u8>) {
         let Some(segment) = self.find_segment(version, request.segment).await else {
             return (BlockOutcome::absent(Absence::NotHeld), Vec::new());
@@ -213,7 +218,12 @@ impl Cache {
                 line_shift: segment.line_shift,
                 index,
             };
-            self.read_chunk(&segment, chunk, leaves.clip(chunk.get_leaves()))
+            self.read_chunk(
+                &segment,
+                chunk,
+                leaves.clip(chunk.get_leaves()),
+                read_ahead.clone(),
+            )
         });
         let reads = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_CHUNK_COUNT);
         encode_block(&segment.record, request, &reads.concat().await)
@@ -252,6 +262,7 @@ impl Cache {
         segment: &Arc<Segment>,
         chunk: Chunk,
         leaves: RangeSet,
+        read_ahead: Range<u64>,
     ) -> Vec<Arc<CachedBlock>> {
         let loaded = self.load_chunk(segment, chunk).await;
         let mut has_fetched = false;
@@ -265,7 +276,16 @@ impl Cache {
                     state.fetching_leaves = state.fetching_leaves.union(&unrequested);
                     // Other pulls may wait for the leaves, so the fetch outlives this one.
                     let (segment, loaded) = (segment.clone(), loaded.clone());
-                    tokio::spawn(self.clone().fill_chunk(segment, chunk, loaded, unrequested));
+                    let kind = PullKind::Fill {
+                        read_ahead: read_ahead.clone(),
+                    };
+                    tokio::spawn(self.clone().fill_chunk(
+                        segment,
+                        chunk,
+                        loaded,
+                        unrequested,
+                        kind,
+                    ));
                 } else if unrequested == missing {
                     let blocks = state.blocks.iter();
                     let is_needed = |block: &&Arc<CachedBlock>| {
@@ -324,8 +344,9 @@ impl Cache {
         chunk: Chunk,
         loaded: Arc<LoadedChunk>,
         leaves: RangeSet,
+        kind: PullKind,
     ) {
-        let fetched = self.fetch_block(&segment, chunk, &leaves).await;
+        let fetched = self.fetch_block(&segment, chunk, &leaves, kind).await;
         let blocks = fetched.iter().map(|(block, _)| block.clone());
         self.insert_blocks(&chunk, &loaded, blocks.collect());
         {
@@ -352,6 +373,7 @@ impl Cache {
         segment: &Segment,
         chunk: Chunk,
         leaves: &RangeSet,
+        kind: PullKind,
     ) -> Option<(Arc<CachedBlock>, bytes::Bytes)> {
         let request = BlockRequest {
             segment: chunk.segment,
@@ -365,7 +387,7 @@ impl Cache {
         }
         let (holders, version) = (&self.holders, segment.version);
         for address in holders.order_replicas(&segment.addresses, &request) {
-            let pull = holders.pull_block(address, version, request.clone(), PullKind::Fill);
+            let pull = holders.pull_block(address, version, request.clone(), kind.clone());
             let Ok(payload) = pull.await else {
                 continue;
             };

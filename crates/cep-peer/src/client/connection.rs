@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -42,14 +43,15 @@ pub(crate) enum Refusal {
 }
 
 /// What a pull asks of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum PullKind {
     /// Its published bytes, or the address of their cache.
     Referable,
     /// Its published bytes.
     Published,
-    /// Its published bytes for a cache, however busy it is.
-    Fill,
+    /// Its published bytes for a cache, however busy it is. The cache's reader needs the leaves
+    /// `read_ahead` too.
+    Fill { read_ahead: Range<u64> },
     /// The bytes in its cache.
     Cached,
 }
@@ -212,9 +214,10 @@ impl Pipeline {
         let previous_count = self.pull_count;
         while self.outstanding_bytes < WINDOW_BYTES
             && self.sent_pulls.len() < MAX_OUTSTANDING_PULL_COUNT
-            && let Some(&QueuedBlock { version, kind, .. }) = self.queue.front()
+            && let Some(first) = self.queue.front()
         {
-            let sent = self.take_blocks(version, kind);
+            let (version, kind) = (first.version, first.kind.clone());
+            let sent = self.take_blocks(version, &kind);
             if sent.requests.is_empty() {
                 continue;
             }
@@ -225,10 +228,13 @@ impl Pipeline {
                 source: (kind == PullKind::Cached).then_some(CACHE_PEER),
                 rank: None,
                 priority: 0,
-                is_optional: kind != PullKind::Fill,
+                is_optional: !matches!(kind, PullKind::Fill { .. }),
                 is_referable: kind == PullKind::Referable,
                 blocks: sent.requests.clone(),
-                read_ahead: 0..0,
+                read_ahead: match kind {
+                    PullKind::Fill { read_ahead } => read_ahead,
+                    _ => 0..0,
+                },
             }))?;
             self.statistics.lock().direct_pull_count += 1;
             self.outstanding_bytes += sent.byte_count;
@@ -238,13 +244,13 @@ impl Pipeline {
     }
 
     /// Removes the blocks of one pull of `version` from the queue, and skips cancelled ones.
-    fn take_blocks(&mut self, version: VersionId, kind: PullKind) -> SentPull {
+    fn take_blocks(&mut self, version: VersionId, kind: &PullKind) -> SentPull {
         let mut pull = SentPull::default();
         while pull.byte_count < PULL_BYTES
             && pull.requests.len() < MAX_PULL_BLOCK_COUNT
             && let Some(block) = self
                 .queue
-                .pop_front_if(|block| (block.version, block.kind) == (version, kind))
+                .pop_front_if(|block| (block.version, &block.kind) == (version, kind))
         {
             if !block.reply.is_closed() {
                 pull.byte_count += block.request.leaves.count() * LEAF_BYTES;

@@ -189,7 +189,7 @@ async fn fetch_block(
     let addresses = holders.order_replicas(&block.segment.addresses, request);
     let (mut refusal, mut kind) = (Refusal::Failed, PullKind::Referable);
     for address in addresses.into_iter().take(MAX_ATTEMPT_COUNT) {
-        let answer = holders.request_block(address, version, request.clone(), kind);
+        let answer = holders.request_block(address, version, request.clone(), kind.clone());
         let result = match answer.await {
             Ok(Answer::Payload(payload)) => Ok(payload),
             Ok(Answer::Referral(cache)) => {
@@ -200,7 +200,7 @@ async fn fetch_block(
                 }
                 kind = PullKind::Published;
                 holders
-                    .pull_block(address, version, request.clone(), kind)
+                    .pull_block(address, version, request.clone(), kind.clone())
                     .await
             }
             Err(refusal) => Err(refusal),

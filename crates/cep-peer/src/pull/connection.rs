@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_core::worker::{Completion, PathError, PlannedPull};
+use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
 use cep_transport::{Connection, FrameReader, FrameWriter};
 use rustc_hash::FxHashMap;
@@ -204,7 +205,9 @@ fn read_frame_or_part(
 }
 
 fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
-    let last_block = planned.blocks.last().filter(|_| planned.is_from_holder);
+    // A cache passes the read-ahead on to the holder of the leaves that it lacks.
+    let may_need_disk = planned.is_from_holder || planned.source.is_some_and(is_cache_peer);
+    let last_block = planned.blocks.last().filter(|_| may_need_disk);
     let read_ahead = last_block.map_or(0..0, |block| {
         let selected = receiver.store.layout().get_selected_extent(block.segment);
         select_read_ahead(selected, &block.leaves)

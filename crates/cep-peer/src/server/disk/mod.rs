@@ -11,7 +11,9 @@ mod elevator;
 mod inline;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use cep_layout::VersionId;
 use cep_messages::dispatch::Holdings;
@@ -36,6 +38,9 @@ const MAX_INLINE_RUN_COUNT: usize = 512;
 const MIN_BATCH_BLOCK_COUNT: usize = 4;
 /// A block within this many bytes and without read-ahead does not wait for its device's sweep.
 const MAX_UNQUEUED_BYTES: u64 = 128 << 10;
+/// A read makes the holder busy once it misses the page cache or has lasted this long, as on a file
+/// server. If every read counted, idle nodes would cache each small file that has to be opened.
+const MAX_CACHED_READ_DURATION: Duration = Duration::from_millis(20);
 
 /// The outcome and the payload of one block.
 type BlockResult = (BlockOutcome, Vec<u8>);
@@ -61,8 +66,8 @@ impl DiskSource {
         }
     }
 
-    /// Reads the blocks of `pull` concurrently, however long that takes. The time that they need on
-    /// other threads is busy time of `queue`.
+    /// Reads the blocks of `pull` concurrently, however long that takes. The time that they wait for
+    /// a disk is busy time of `queue`.
     pub async fn read(&self, pull: Arc<Pull>, queue: &SendQueue) -> Response {
         let mut cached = self.read_cached_blocks(&pull).await.into_iter();
         let reads = (0..pull.blocks.len()).map(|index| {
@@ -155,21 +160,31 @@ impl DiskSource {
                 return Ok(result);
             }
         }
-        let (lane, _busy) = (self.get_lane(pull.version), queue.count_as_busy());
-        let mut mode = ReadMode::Cached;
-        loop {
-            let (store, request) = (self.store.clone(), pull.clone());
-            let read = move || read_or_locate(&store, &request, index, mode);
-            match self.calls.run_call(&lane, &path, read).await? {
-                Ok(result) => return Ok(result),
-                Err(block) => {
-                    let read_ahead = block.get_positions(get_read_ahead(pull, index));
-                    let device = self.get_device(block.file.device());
-                    device.fetch_block(block, read_ahead).await?;
-                    mode = ReadMode::Blocking;
-                }
+        let (lane, block) = (self.get_lane(pull.version), &pull.blocks[index]);
+        let (store, request) = (self.store.clone(), pull.clone());
+        let read = move || read_or_locate(&store, &request, index);
+        let mut cached_read = pin!(self.calls.run_call(&lane, &path, read));
+        let mut busy = None;
+        let result = match timeout(MAX_CACHED_READ_DURATION, &mut cached_read).await {
+            Ok(result) => result,
+            Err(_) => {
+                busy = Some(queue.count_as_busy());
+                cached_read.await
             }
+        };
+        let uncached = match result? {
+            Ok(result) => return Ok(result),
+            Err(uncached) => uncached,
+        };
+        let _busy = busy.unwrap_or_else(|| queue.count_as_busy());
+        let read_ahead = uncached.get_positions(pull.get_read_ahead(block));
+        if needs_queue(&uncached, read_ahead.clone()) {
+            let device = self.get_device(uncached.file.device());
+            device.fetch_block(uncached, read_ahead).await?;
         }
+        let (store, request) = (self.store.clone(), pull.clone());
+        let read = move || read_blocking(&store, &request, index);
+        self.calls.run_call(&lane, &path, read).await
     }
 
     fn get_lane(&self, version: VersionId) -> Arc<Lane> {
@@ -186,38 +201,28 @@ impl DiskSource {
     }
 }
 
-/// Reads block `index` of `pull`, unless `mode` leaves it to the queue of its device.
+/// Reads block `index` of `pull`, unless it is known to be outside the page cache.
 fn read_or_locate(
     store: &HolderStore,
     pull: &Pull,
     index: usize,
-    mode: ReadMode,
 ) -> Result<BlockResult, UncachedBlock> {
     let (block, mut payload) = (&pull.blocks[index], Vec::new());
-    let outcome = match store.try_read_block(pull.version, block, mode, &mut payload) {
-        Ok(outcome) => outcome,
-        Err(CacheMiss::Uncached(uncached))
-            if needs_queue(&uncached, get_read_ahead(pull, index)) =>
-        {
-            return Err(uncached);
-        }
-        Err(_) => store.read_block(pull.version, block, &mut payload),
-    };
-    Ok((outcome, payload))
+    match store.try_read_block(pull.version, block, ReadMode::Cached, &mut payload) {
+        Ok(outcome) => Ok((outcome, payload)),
+        Err(CacheMiss::Uncached(uncached)) => Err(uncached),
+        Err(CacheMiss::MayBlock) => Ok(read_blocking(store, pull, index)),
+    }
+}
+
+fn read_blocking(store: &HolderStore, pull: &Pull, index: usize) -> BlockResult {
+    let mut payload = Vec::new();
+    let outcome = store.read_block(pull.version, &pull.blocks[index], &mut payload);
+    (outcome, payload)
 }
 
 fn needs_queue(block: &UncachedBlock, read_ahead: Range<u64>) -> bool {
-    let positions = block
-        .positions
-        .union(&block.get_positions(read_ahead).into());
+    let positions = block.positions.union(&read_ahead.into());
     let bounds = positions.bounds().unwrap_or_default();
     !block.positions.is_empty() && bounds.end - bounds.start > MAX_UNQUEUED_BYTES
-}
-
-fn get_read_ahead(pull: &Pull, index: usize) -> Range<u64> {
-    if index + 1 == pull.blocks.len() {
-        pull.read_ahead.clone()
-    } else {
-        0..0
-    }
 }
