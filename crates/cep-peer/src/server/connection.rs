@@ -27,7 +27,6 @@ use super::listener::LastUse;
 use super::memory::{ConnectionMemory, Reservation};
 use super::response::Response;
 use super::send_queue::{Ticket, TicketKey};
-use super::socket::select_congestion_control;
 use super::{Origin, ServerState, count_pull_bytes, relay};
 use crate::cache::{Addresses, Decision};
 use crate::pull::Receiver;
@@ -129,7 +128,6 @@ async fn answer_requests(
     let Some(socket) = answer_ping(socket, || state.get_probe_reply()).await? else {
         return Ok(());
     };
-    select_congestion_control(&socket);
     let connection = state.endpoint.accept(socket, MAX_REQUEST_FRAME_BYTES);
     let mut responder = Responder::new(state, connection.await?, last_use);
     let check = poll_fn(|context| responder.poll_requests(context)).await?;

@@ -103,6 +103,7 @@ impl RangeServer {
             memory: ServerMemory::new(),
             send_queue: SendQueue::new(options.upload_limit),
         });
+        socket::select_congestion_control(&listener);
         let task = tokio::spawn(listener::accept_connections(listener, state.clone()));
         Self {
             state,

@@ -232,7 +232,10 @@ impl QueueState {
         self.is_waiting = backlog_bytes >= limit_bytes;
         // Waiting until part of the limit has drained as well saves most of the measurements.
         let excess_bytes = backlog_bytes.checked_sub(limit_bytes)? + limit_bytes / 4;
-        let drain_duration = self.drain_meter.estimate_duration(excess_bytes);
+        // The backlog counts the memory of packets, and omits what waits in their sockets. The link
+        // must stay busy even if it is twice as fast as the estimate.
+        let drain_duration =
+            (self.drain_meter).estimate_duration(excess_bytes.min(backlog_bytes / 2));
         Some(drain_duration.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
     }
 

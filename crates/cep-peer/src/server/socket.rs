@@ -2,7 +2,7 @@
 
 use std::os::fd::AsRawFd;
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 /// Returns the memory of the packets of `socket` that wait in the queue of the local device.
 ///
@@ -25,10 +25,11 @@ pub(super) fn get_device_queue_bytes(socket: &TcpStream) -> u64 {
     values[libc::SK_MEMINFO_WMEM_ALLOC as usize].into()
 }
 
-/// Selects CUBIC if the host permits it, and otherwise keeps the host's default.
+/// Selects CUBIC for the connections of `listener` if the host permits it, and otherwise keeps the host's default.
 ///
 /// The receiver's window already bounds the queues. BBR would pace each connection at a rate that
-/// it has estimated from short bursts, which delays every hop of a relay chain.
-pub(super) fn select_congestion_control(socket: &TcpStream) {
-    let _ = rustix::net::sockopt::set_tcp_congestion(socket, "cubic");
+/// it has estimated from short bursts, which delays every hop of a relay chain. A connection
+/// that has started with BBR keeps its pacing timer, so a selection after `accept` is too late.
+pub(super) fn select_congestion_control(listener: &TcpListener) {
+    let _ = rustix::net::sockopt::set_tcp_congestion(listener, "cubic");
 }
