@@ -3,17 +3,22 @@
 use std::fmt;
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use crate::LayoutError;
 use crate::encoding::{Reader, implement_serde_as_bytes, write_varint};
 
 /// Half-open ranges that are sorted, not empty, disjoint and not adjacent.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct RangeSet(Vec<Range<u64>>);
+pub struct RangeSet(Ranges);
+
+/// Most sets have one range, which needs no allocation. This has the size of a `Vec`.
+type Ranges = SmallVec<[Range<u64>; 1]>;
 
 impl RangeSet {
     /// Returns the empty set.
     pub const fn new() -> Self {
-        Self(Vec::new())
+        Self(Ranges::new_const())
     }
 
     /// Adds `range`: in constant time if it starts at or after the start of the last range.
@@ -28,27 +33,34 @@ impl RangeSet {
     }
 
     /// Adds `range` at any position.
-    pub fn insert(&mut self, mut range: Range<u64>) {
+    pub fn insert(&mut self, range: Range<u64>) {
         if range.is_empty() {
             return;
         }
         let first = self.0.partition_point(|other| other.end < range.start);
         let end = self.0.partition_point(|other| other.start <= range.end);
-        if first < end {
-            range = range.start.min(self.0[first].start)..range.end.max(self.0[end - 1].end);
+        if first == end {
+            return self.0.insert(first, range);
         }
-        self.0.splice(first..end, [range]);
+        self.0[first] = range.start.min(self.0[first].start)..range.end.max(self.0[end - 1].end);
+        self.0.drain(first + 1..end);
     }
 
     /// Removes `range`.
     pub fn remove(&mut self, range: Range<u64>) {
-        let indexes = self.find_overlapping(&range);
-        if !indexes.is_empty() {
-            let head = self.0[indexes.start].start..range.start;
-            let tail = range.end..self.0[indexes.end - 1].end;
-            let remainders = [head, tail].into_iter().filter(|rest| !rest.is_empty());
-            self.0.splice(indexes, remainders);
+        let mut indexes = self.find_overlapping(&range);
+        if indexes.is_empty() {
+            return;
         }
+        let head = self.0[indexes.start].start..range.start;
+        let tail = range.end..self.0[indexes.end - 1].end;
+        for rest in [head, tail].into_iter().filter(|rest| !rest.is_empty()) {
+            match indexes.next() {
+                Some(index) => self.0[index] = rest,
+                None => self.0.insert(indexes.end, rest),
+            }
+        }
+        self.0.drain(indexes);
     }
 
     /// Replaces each element by its half, rounded down.
@@ -116,7 +128,7 @@ impl RangeSet {
 
     /// Returns the elements of either set.
     pub fn union(&self, other: &Self) -> Self {
-        let mut union = Self(Vec::with_capacity(self.0.len().max(other.0.len())));
+        let mut union = Self(Ranges::with_capacity(self.0.len().max(other.0.len())));
         let mut others = other.iter().peekable();
         for range in self {
             while let Some(earlier) = others.next_if(|next| next.start < range.start) {
@@ -219,7 +231,7 @@ impl From<Range<u64>> for RangeSet {
 
 impl FromIterator<Range<u64>> for RangeSet {
     fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
-        let mut ranges: Vec<_> = ranges
+        let mut ranges: Ranges = ranges
             .into_iter()
             .filter(|range| !range.is_empty())
             .collect();
@@ -240,7 +252,7 @@ impl<'a> IntoIterator for &'a RangeSet {
 
 impl IntoIterator for RangeSet {
     type Item = Range<u64>;
-    type IntoIter = std::vec::IntoIter<Range<u64>>;
+    type IntoIter = smallvec::IntoIter<[Range<u64>; 1]>;
 
     fn into_iter(self) -> Self::IntoIter {
         self.0.into_iter()
