@@ -21,14 +21,27 @@ pub(super) struct Entry {
     pub intact_leaves: Option<Arc<RangeSet>>,
 }
 
-/// The segment, the first leaf and the journal offset of an entry.
-type Key = (SegmentId, u64, u64);
+/// The segment, the length class, the first leaf and the journal offset of an entry.
+type Key = (SegmentId, u8, u64, u64);
+
+/// The bounds of the entries of one class differ in length by less than a factor of 8. A search
+/// therefore visits few entries, even if a single block spans a large gap.
+const LENGTH_CLASS_BITS: u32 = 3;
+const LENGTH_CLASS_COUNT: usize = u64::BITS.div_ceil(LENGTH_CLASS_BITS) as usize;
+
+impl Entry {
+    fn get_key(&self, segment: SegmentId) -> Key {
+        let Range { start, end } = self.bounds;
+        let class = (end - start).max(1).ilog2() / LENGTH_CLASS_BITS;
+        (segment, class as u8, start, self.location.offset)
+    }
+}
 
 pub(super) struct BlockIndex {
     layout: Arc<RequestLayout>,
     entries: BTreeMap<Key, Entry>,
-    /// The largest length of any entry's bounds, which limits the search for overlaps.
-    max_bounds_length: u64,
+    /// The largest length of the bounds in each class, which limits the search for overlaps.
+    max_bounds_lengths: [u64; LENGTH_CLASS_COUNT],
     held_spans: BTreeMap<SegmentId, RangeSet>,
     held_bytes: u64,
     /// Increases whenever leaves are added.
@@ -42,7 +55,7 @@ impl BlockIndex {
         Self {
             layout,
             entries: BTreeMap::new(),
-            max_bounds_length: 0,
+            max_bounds_lengths: [0; LENGTH_CLASS_COUNT],
             held_spans: BTreeMap::new(),
             held_bytes: 0,
             generation: 0,
@@ -87,16 +100,15 @@ impl BlockIndex {
     }
 
     fn insert_entry(&mut self, segment: SegmentId, entry: Entry) {
-        let Range { start, end } = entry.bounds;
-        self.max_bounds_length = self.max_bounds_length.max(end - start);
-        self.entries
-            .insert((segment, start, entry.location.offset), entry);
+        let key = entry.get_key(segment);
+        let max_length = &mut self.max_bounds_lengths[usize::from(key.1)];
+        *max_length = (entry.bounds.end - entry.bounds.start).max(*max_length);
+        self.entries.insert(key, entry);
     }
 
     /// Returns false once `entry` has been discarded or retired.
     pub fn contains_entry(&self, segment: SegmentId, entry: &Entry) -> bool {
-        let key = (segment, entry.bounds.start, entry.location.offset);
-        self.entries.contains_key(&key)
+        self.entries.contains_key(&entry.get_key(segment))
     }
 
     /// Replaces `old_entry` by `new_entry`, if any, and records the loss of `damaged_spans`.
@@ -107,8 +119,7 @@ impl BlockIndex {
         new_entry: Option<Entry>,
         damaged_spans: &RangeSet,
     ) {
-        let key = (segment, old_entry.bounds.start, old_entry.location.offset);
-        if self.entries.remove(&key).is_none() {
+        if self.entries.remove(&old_entry.get_key(segment)).is_none() {
             return;
         }
         if let Some(entry) = new_entry {
@@ -143,14 +154,18 @@ impl BlockIndex {
         let Some(bounds) = leaves.bounds() else {
             return Vec::new();
         };
-        let min_start = bounds.start.saturating_sub(self.max_bounds_length);
-        let candidates = self
-            .entries
-            .range((segment, min_start, 0)..(segment, bounds.end, 0));
-        let entries = candidates.map(|(_, entry)| entry);
+        let mut entries = Vec::new();
+        let classes = (0..).zip(self.max_bounds_lengths);
+        for (class, max_length) in classes.filter(|&(_, length)| length > 0) {
+            let min_start = bounds.start.saturating_sub(max_length - 1);
+            let keys = (segment, class, min_start, 0)..(segment, class, bounds.end, 0);
+            let candidates = self.entries.range(keys).map(|(_, entry)| entry);
+            entries.extend(
+                candidates
+                    .filter(|entry| leaves.overlaps(&entry.bounds))
+                    .cloned(),
+            );
+        }
         entries
-            .filter(|entry| leaves.overlaps(&entry.bounds))
-            .cloned()
-            .collect()
     }
 }

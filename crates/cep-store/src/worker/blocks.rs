@@ -150,17 +150,9 @@ impl WorkerStore {
             }
         }
         for batch in writes.chunk_by(|left, right| left.0 + left.1.len() as u64 == right.0) {
-            let write = |bytes: &[u8]| self.payload.write(segment.file, batch[0].0, bytes);
-            match batch {
-                [(_, bytes)] => write(bytes)?,
-                _ => write(
-                    &batch
-                        .iter()
-                        .map(|write| write.1)
-                        .collect::<Vec<_>>()
-                        .concat(),
-                )?,
-            }
+            let slices: Vec<_> = batch.iter().map(|write| write.1).collect();
+            self.payload
+                .write_slices(segment.file, batch[0].0, &slices)?;
         }
         Ok(edge_bytes)
     }

@@ -8,10 +8,11 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
 use std::sync::Once;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
+
+use crate::files::write_slices_at;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The unit of allocation. Each one waits for every busy core once, whatever its size.
@@ -42,14 +43,15 @@ impl HugePages {
         }
     }
 
-    pub fn write(&self, file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+    pub fn write(&self, file: &File, offset: u64, slices: &[&[u8]]) -> io::Result<()> {
+        let byte_count: usize = slices.iter().map(|slice| slice.len()).sum();
         let first = offset as usize / REGION_BYTES;
-        let end = (offset as usize + data.len()).div_ceil(REGION_BYTES);
+        let end = (offset as usize + byte_count).div_ceil(REGION_BYTES);
         for index in first..end.min(self.regions.len()) {
             self.regions[index].call_once(|| self.allocate_region(file, index));
         }
         self.active_write_count.fetch_add(1, Ordering::Relaxed);
-        let result = file.write_all_at(data, offset);
+        let result = write_slices_at(file, offset, slices);
         self.active_write_count.fetch_sub(1, Ordering::Relaxed);
         result
     }
@@ -113,6 +115,8 @@ fn collapse_region(file: &File, offset: i64) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
     #[test]
@@ -124,8 +128,8 @@ mod tests {
         file.set_len(length).unwrap();
         file.write_all_at(&[7], 9_000).unwrap();
         let huge_pages = HugePages::new(length);
-        huge_pages.write(&file, 9_001, &[8]).unwrap();
-        huge_pages.write(&file, length - 10, &[9; 10]).unwrap();
+        huge_pages.write(&file, 9_001, &[&[8]]).unwrap();
+        huge_pages.write(&file, length - 10, &[&[9; 10]]).unwrap();
         let mut bytes = [1; 4];
         file.read_exact_at(&mut bytes, 8_999).unwrap();
         assert_eq!(

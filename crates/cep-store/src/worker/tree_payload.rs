@@ -74,7 +74,9 @@ impl TreePayload {
 
     pub fn write(&self, file: FileId, packed_offset: u64, data: &[u8]) -> Result<(), StoreError> {
         let offset = packed_offset - self.layout.get_packed_offset(file, 0);
-        self.update_file(file, |file| write_and_start_writeback(file, offset, data))
+        self.update_file(file, |file| {
+            write_and_start_writeback(file, offset, &[data])
+        })
     }
 
     /// Copies the whole `file` from `source`, a tree of the same files.
