@@ -17,6 +17,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use cep_store::worker::WorkerStore;
 use cep_transport::Config;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
@@ -71,6 +72,7 @@ pub struct Transfer {
     store: StoreCell,
     reader: Option<StreamReader>,
     task: AbortOnDropHandle<Summary>,
+    runtime: Handle,
     has_finished: bool,
 }
 
@@ -118,6 +120,7 @@ impl Transfer {
             store,
             reader: is_stream.then(|| StreamReader(stream_receiver)),
             task: AbortOnDropHandle::new(task),
+            runtime: Handle::current(),
             has_finished: false,
         }
     }
@@ -144,7 +147,8 @@ impl Transfer {
         let summary = resume_panic(self.task.await).await;
         // Tasks that pull or relay may hold the store for a while.
         if let Some(store) = self.store.get().filter(|store| store.is_on_disk()).cloned() {
-            run_blocking(move || store.close()).await;
+            // That runtime has an idle thread, whereas the caller's may have to start one.
+            resume_panic(self.runtime.spawn_blocking(move || store.close()).await).await;
         }
         summary
     }
