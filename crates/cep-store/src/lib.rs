@@ -9,5 +9,13 @@ mod io_error;
 mod source;
 pub mod worker;
 
+// Unit tests share the fixture of the integration tests, which refers to this crate by its name.
+#[cfg(test)]
+extern crate self as cep_store;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../tests/worker/fixture.rs"]
+mod fixture;
+
 pub use io_error::IoError;
 pub use source::BlockSource;
