@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from cep import _native
 
 _Value = TypeVar("_Value")
-_WARNING_INTERVAL_S = 1
+WARNING_INTERVAL_S = 1
 
 
 class _Dispatcher:
@@ -24,7 +24,7 @@ class _Dispatcher:
         _native.log_warnings()
         self.has_timer = bool(self.futures)
         if self.has_timer:
-            asyncio.get_running_loop().call_later(_WARNING_INTERVAL_S, self.log_warnings)
+            asyncio.get_running_loop().call_later(WARNING_INTERVAL_S, self.log_warnings)
 
     def resolve_futures(self) -> None:
         for token, result in self.queue.take_finished():

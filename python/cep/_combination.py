@@ -84,6 +84,8 @@ def open_combined_dataset(
         for url in urls:
             encoded = stack.enter_context(open_encoded_dataset(storage, url, group))
             files.append(_File(url, xr.decode_cf(encoded, **decode_options), encoded.arrays, {}))
+            if len(urls) > 1:
+                encoded.release_handle()
         yield _combine_files(storage, files, concat_dim)
 
 

@@ -3,15 +3,16 @@
 import asyncio
 import io
 from collections import defaultdict
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from typing import NamedTuple, Protocol, TypeAlias
 
 from fsspec.asyn import get_loop
 
+from cep import _native
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
-from cep._asyncio import run_operation
+from cep._asyncio import WARNING_INTERVAL_S, run_operation
 from cep._file import SmallReadCache
 from cep.client import Client, iter_stream
 
@@ -19,6 +20,7 @@ from cep.client import Client, iter_stream
 _METADATA_BLOCK_BYTES = 8 * 1024
 # This many patterns fit the 8 MiB of an encoded selection.
 _MAX_REQUEST_PATTERN_COUNT = 100_000
+_MIN_WINDOW = "256KiB"
 
 IndexedResults: TypeAlias = Generator[tuple[int, bytes | None], None, None]
 
@@ -177,6 +179,34 @@ def start_reads(storage: Storage, reads: Sequence[Read]) -> Iterator[Future[list
         yield future
     finally:
         future.cancel()
+
+
+@contextmanager
+def monitor_availability(client: Client, urls: Iterable[str]) -> Iterator[None]:
+    """Logs a warning whenever more bytes of the files or directories `urls` become unavailable.
+
+    The failure detector of a stream covers all of its bytes, and one that is never read transfers
+    only the first half of its window.
+    """
+    paths = defaultdict(list)
+    for version, path in map(split_url, sorted(urls)):
+        paths[version].append(path)
+
+    async def log_warnings() -> None:
+        while True:
+            _native.log_warnings()
+            await asyncio.sleep(WARNING_INTERVAL_S)
+
+    streams = [
+        client.binding.stream(version, version_paths, [], _MIN_WINDOW, "0")
+        for version, version_paths in paths.items()
+    ]
+    future = asyncio.run_coroutine_threadsafe(log_warnings(), get_loop())
+    try:
+        yield
+    finally:
+        future.cancel()
+        streams.clear()
 
 
 def execute_reads(storage: Storage, reads: Sequence[Read]) -> list[bytes | None]:

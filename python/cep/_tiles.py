@@ -8,7 +8,7 @@ import bisect
 import itertools
 import math
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from typing import Any, NamedTuple, TypeAlias
 
@@ -274,6 +274,17 @@ def _decode_blocks(blocks: Sequence[Block], contents: IndexedResults) -> None:
             block.decode_values([received.pop(key) for key in sorted(received)])
     if result_count != len(owners):
         raise CepError(f"the request has ended after {result_count} of {len(owners)} reads")
+
+
+def list_source_urls(requests: Iterable[ArrayRequest]) -> set[str]:
+    """Returns the files and directories that have values of `requests`, without reading any."""
+    urls = set()
+    for array, key in requests:
+        axes = list(map(_Axis, split_key(key)[0]))
+        for tile in array.tiles:
+            if tile.encoded is not None and all(map(_Axis.find_span, axes, tile.extent)):
+                urls.add(tile.encoded.url)
+    return urls
 
 
 def plan_blocks(requests: Sequence[ArrayRequest]) -> list[Block]:

@@ -7,7 +7,7 @@ import glob
 import operator
 import os
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Generator, Iterable, Mapping
 from contextlib import ExitStack
 from typing import Any
 
@@ -18,8 +18,8 @@ from cep._blocks import load_blocks, split_indexes
 from cep._combination import open_combined_dataset
 from cep._coordinates import find_indexes
 from cep._iterator import BlockIterator
-from cep._storage import ClusterStorage
-from cep._tiles import load_arrays
+from cep._storage import ClusterStorage, monitor_availability
+from cep._tiles import list_source_urls, load_arrays
 from cep.errors import InvalidRequestError, PathNotFoundError
 from cep.filesystem import CepFileSystem
 
@@ -126,13 +126,20 @@ class DatasetReader(ExitStack):
         """Yields the result of `read` in blocks of `size` indexes of `dimension`, in its order.
 
         The last block may be shorter. Each block arrives while the caller processes the previous
-        one. If some bytes are unavailable, it yields every block before them and then raises.
+        one. If some bytes are unavailable, it yields every block before them and then raises. Until
+        then, a loss anywhere in the selection's files is a warning on the logger `cep`.
         """
         names, dataset = list_names(variables), self._combined.dataset
         indexes = find_indexes(dataset, sel or {}, isel or {}, method, tolerance)
         dataset = dataset if names is None else dataset[names]
         blocks = split_indexes(dataset, indexes, dimension, operator.index(size))
-        return BlockIterator(load_blocks(self._storage, self._combined, names, blocks))
+        urls = list_source_urls(self._combined.select_subset(names, indexes)[1].values())
+
+        def generate_blocks() -> Generator[xr.Dataset, None, None]:
+            with monitor_availability(self._storage.client, urls):
+                yield from load_blocks(self._storage, self._combined, names, blocks)
+
+        return BlockIterator(generate_blocks())
 
 
 def list_names(variables: str | Iterable[str] | None) -> list[str] | None:

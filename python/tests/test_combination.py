@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from pathlib import Path
 
+import h5py
 import numpy as np
 import pytest
 import xarray as xr
@@ -23,6 +24,17 @@ def publish_datasets(
 
 def build_step(value: float, **coordinates: object) -> xr.Dataset:
     return xr.Dataset({"v": (("time", "x"), [[value, value + 0.5]])}, coordinates)
+
+
+def test_several_files_keep_no_hdf5_handle_open(cluster: LocalCluster, tmp_path: Path) -> None:
+    steps = [build_step(day, time=[day]) for day in range(3)]
+    steps[1].v.encoding["zlib"] = True
+    url = publish_datasets(cluster, tmp_path, {f"{i}.nc": step for i, step in enumerate(steps)})
+    handle_count = h5py.h5f.get_obj_count(types=h5py.h5f.OBJ_FILE)
+
+    with cep.DatasetReader(f"{url}/*.nc", config=cluster.config) as reader:
+        xr.testing.assert_equal(reader.read(), xr.concat(steps, "time"))
+        assert h5py.h5f.get_obj_count(types=h5py.h5f.OBJ_FILE) <= handle_count
 
 
 def test_each_file_is_decoded_by_its_own_attributes(cluster: LocalCluster, tmp_path: Path) -> None:

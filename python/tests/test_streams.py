@@ -1,6 +1,7 @@
 """Ordered streams of bytes and of dataset blocks."""
 
 import signal
+import time
 from pathlib import Path
 
 import numpy as np
@@ -95,6 +96,38 @@ def test_blocks_before_a_loss_are_yielded(own_cluster: LocalCluster, tmp_path: P
         with pytest.raises(cep.UnavailableError, match="2.0.0"):
             next(blocks)
         with pytest.raises(cep.CepError, match="UnavailableError"):
+            next(blocks)
+
+
+@pytest.mark.parametrize("pattern", ["*.nc", "store"])
+def test_loss_far_ahead_is_logged_while_the_consumer_blocks(
+    own_cluster: LocalCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture, pattern: str
+) -> None:
+    original = xr.Dataset({"a": (("time", "x"), np.ones((10, 50_000)))}, {"time": np.arange(10)})
+    directory = tmp_path / "data"
+    encoding = {"a": {"chunks": (1, 50_000), "compressors": None}}
+    original.to_zarr(directory / "store", zarr_format=2, encoding=encoding)
+    for step in range(10):
+        original.isel(time=[step]).to_netcdf(directory / f"{step}.nc")
+    name = "store/a/9.0" if pattern == "store" else "9.nc"
+    last_file = (directory / name).rename(tmp_path / "last")
+    client, version = own_cluster.client, own_cluster.create_version_name()
+    client.publish(version, directory, own_cluster.get_node_directory(0))
+    client.publish(version, last_file, own_cluster.get_node_directory(1), file_name=name)
+    client.seal(version)
+    expected_warning = f"{last_file.stat().st_size} bytes are unavailable"
+
+    with cep.DatasetReader(f"{version}/{pattern}", config=own_cluster.config) as reader:
+        blocks = reader.iter_blocks("a", "time", 1)
+        next(blocks)
+        own_cluster.send_signal("node-1", signal.SIGKILL)
+        deadline = time.monotonic() + 30
+        while expected_warning not in caplog.text:
+            assert time.monotonic() < deadline, caplog.text
+            time.sleep(0.1)
+        for step in range(1, 9):
+            xr.testing.assert_equal(next(blocks), original.isel(time=[step]))
+        with pytest.raises(cep.UnavailableError):
             next(blocks)
 
 

@@ -29,6 +29,8 @@ class ReadPlan(NamedTuple):
 class EncodedArray(BackendArray):
     """The values of a variable in one file, before CF decoding. They load on demand."""
 
+    url: str
+    """The file or directory that has the values."""
     chunk_shape: Sequence[int]
     """The unit of transfer. It is 1 on each axis if single elements can be read."""
 
@@ -76,6 +78,8 @@ class EncodedDataset(AbstractDataStore):
     arrays: Mapping[Hashable, EncodedArray]
     attributes: Mapping[str, Any]
     encoding: dict[str, Any] = field(default_factory=dict)
+    release_handle: Callable[[], None] = lambda: None
+    """Closes the library's handle of the file. Each later read then opens one of its own."""
 
     def get_variables(self) -> dict[Hashable, xr.Variable]:
         return {

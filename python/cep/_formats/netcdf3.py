@@ -127,7 +127,7 @@ class _NetCdf3Array(EncodedArray):
         self, storage: Storage, url: str, shape: tuple[int, ...], array: StoredArray
     ) -> None:
         super().__init__(storage, shape, array.dtype)
-        self._url, self._array = url, array
+        self.url, self._array = url, array
 
     def plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         return list(map(self._plan_read, selections))
@@ -136,7 +136,7 @@ class _NetCdf3Array(EncodedArray):
         def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
             return self._array.view_values(results[0], selection)
 
-        return ReadPlan([Read(self._url, self._array.build_patterns(selection))], extract_values)
+        return ReadPlan([Read(self.url, self._array.build_patterns(selection))], extract_values)
 
 
 @contextmanager

@@ -8,7 +8,7 @@ import bisect
 import itertools
 import math
 import weakref
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
 from typing import Any, NamedTuple, TypeAlias
@@ -59,6 +59,44 @@ class _Location(NamedTuple):
     length: int
 
 
+class _Handle:
+    """The HDF5 handle of a file, which opens on demand. An open one takes 0.6 MB."""
+
+    def __init__(self, file: StorageFile) -> None:
+        self.file = file
+        self._root: h5py.File | None = None
+        self._close_root: Callable[[], object] = lambda: None
+        self._datasets: dict[str, h5py.Dataset] = {}
+        self._is_released = False
+
+    def get_root(self) -> h5py.File:
+        if self._root is None:
+            # Each chunk is decoded once per read, so a chunk cache would only take memory.
+            self._root = h5py.File(self.file, "r", rdcc_nbytes=0)
+            # HDF5 crashes if it closes a Python file after the interpreter has ended.
+            self._close_root = weakref.finalize(self._root, self._root.close)
+        return self._root
+
+    def get_dataset(self, name: str) -> h5py.Dataset:
+        if name not in self._datasets:
+            self._datasets[name] = self.get_root()[name]
+        return self._datasets[name]
+
+    def release(self) -> None:
+        """Closes the handle now, and after each further use."""
+        self._root, self._datasets, self._is_released = None, {}, True
+        self._close_root()
+
+    @contextmanager
+    def use(self) -> Iterator[None]:
+        """Encloses the calls of `get_dataset` and the use of their results."""
+        try:
+            yield
+        finally:
+            if self._is_released:
+                self.release()
+
+
 class _NetCdf4Array(EncodedArray):
     """A variable, whose HDF5 dataset may be shorter than its unlimited dimensions."""
 
@@ -66,12 +104,12 @@ class _NetCdf4Array(EncodedArray):
         self,
         storage: Storage,
         url: str,
-        file: StorageFile,
+        handle: _Handle,
         dataset: h5py.Dataset,
         variable: xr.Variable,
     ) -> None:
         super().__init__(storage, variable.shape, variable.dtype)
-        self._url, self._file, self._dataset, self._variable = url, file, dataset, variable
+        self.url, self._handle, self._name, self._variable = url, handle, dataset.name, variable
         self._properties = dataset.id.get_create_plist()
         self._is_filtered = self._properties.get_nfilters() > 0
         self._locations: dict[_GridIndex, _Location | None] = {}
@@ -80,7 +118,16 @@ class _NetCdf4Array(EncodedArray):
         ):
             self.chunk_shape = chunk_shape
 
+    @property
+    def _dataset(self) -> h5py.Dataset:
+        return self._handle.get_dataset(self._name)
+
     def plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
+        with self._handle.use():
+            plans = self._plan_stored_reads(selections)
+        return list(map(self._pad_values, plans, selections))
+
+    def _plan_stored_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         self._check_storage()
         stored_selections = [
             [
@@ -93,14 +140,12 @@ class _NetCdf4Array(EncodedArray):
             chunk_shape = self._dataset.chunks or self._dataset.shape
             chunks = [list(split_by_chunk(axes, chunk_shape)) for axes in stored_selections]
             self._locate_chunks({chunk.grid_index for group in chunks for chunk in group})
-            plans = list(map(self._plan_chunk_reads, stored_selections, chunks))
-        else:
-            plans = [ReadPlan([], partial(self._read_with_h5py, s)) for s in stored_selections]
-        return list(map(self._pad_values, plans, selections))
+            return list(map(self._plan_chunk_reads, stored_selections, chunks))
+        return [ReadPlan([], partial(self._read_with_h5py, s)) for s in stored_selections]
 
     def _check_storage(self) -> None:
         """Refuses values that h5py would take from the wrong file, or that it cannot decode."""
-        name = f"variable {self._dataset.name!r} of {self._url}"
+        name = f"variable {self._name!r} of {self.url}"
         if self._properties.get_layout() == h5py.h5d.VIRTUAL:
             raise InvalidRequestError(f"{name} is an HDF5 virtual dataset; read its source files")
         if self._properties.get_external_count():
@@ -163,10 +208,11 @@ class _NetCdf4Array(EncodedArray):
         shape = tuple(map(len, selection))
 
         def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
-            values = plan.extract_values(results)
-            if values.shape == shape:
-                return values
-            output = np.full(shape, self._fill_value, self.dtype)
+            with self._handle.use():
+                values = plan.extract_values(results)
+                if values.shape == shape:
+                    return values
+                output = np.full(shape, self._fill_value, self.dtype)
             output[tuple(map(slice, values.shape))] = values
             return output
 
@@ -181,8 +227,8 @@ class _NetCdf4Array(EncodedArray):
             bounds = itertools.pairwise(itertools.accumulate(map(len, runs), initial=0))
             parts_by_axis.append(list(zip(runs, itertools.starmap(slice, bounds), strict=True)))
         # Without the chunk cache of this second handle, each run of elements would be one read.
-        with h5py.File(self._file, "r") as root:
-            dataset = root[self._dataset.name]
+        with h5py.File(self._handle.file, "r") as root:
+            dataset = root[self._name]
             for parts in itertools.product(*parts_by_axis):
                 box, destination = [run for run, _ in parts], [target for _, target in parts]
                 output[tuple(destination) or ...] = self._read_box(dataset, box)
@@ -203,7 +249,7 @@ class _NetCdf4Array(EncodedArray):
         origin = map(int.__mul__, chunk.grid_index, self.chunk_shape)
         axes = list(map(compress_indexes, map(shift_indexes, chunk.local_indexes, origin)))
         box = [i if isinstance(i, range) else range(i[0], i[-1] + 1) for i in axes]
-        with self._file.provide_range(offset, content):
+        with self._handle.file.provide_range(offset, content):
             values = self._read_box(self._dataset, box)
         positions = [range(len(i)) if isinstance(i, range) else i - i[0] for i in axes]
         return np.asarray(values[build_outer_indexer(positions)])
@@ -219,7 +265,7 @@ class _NetCdf4Array(EncodedArray):
                 if self._is_filtered
                 else array.build_patterns(chunk.local_indexes)
             )
-            reads.append(Read(self._url, patterns))
+            reads.append(Read(self.url, patterns))
 
         def extract_chunk(index: int, content: bytes) -> NDArray[Any]:
             chunk, location = located[index]
@@ -275,16 +321,15 @@ def open_netcdf4(
     storage: Storage, url: str, file: StorageFile, group_path: str
 ) -> Iterator[EncodedDataset]:
     """Opens one group of `file`, which is at `url`."""
+    handle = _Handle(file)
     try:
-        # Each chunk is decoded once per read, so a chunk cache would only take memory.
-        root = h5py.File(file, "r", rdcc_nbytes=0)
+        root = handle.get_root()
     except OSError as error:
         if type(error) is not OSError:
             raise
         raise InvalidRequestError(f"{url} is not a NetCDF file: {error}") from None
     with ExitStack() as stack:
-        # HDF5 crashes if it closes a Python file after the interpreter has ended.
-        stack.callback(weakref.finalize(root, root.close))
+        stack.callback(handle.release)
         group = _open_group(root, url, group_path)
         # Closing a handle of its own would take time in proportion to all open files.
         with h5netcdf.File(root, "r", decode_vlen_strings=True, phony_dims="access") as netcdf_file:
@@ -295,10 +340,11 @@ def open_netcdf4(
         for name, variable in variables.items():
             prefixed_name = _NON_COORDINATE_PREFIX + name
             dataset = group[prefixed_name if prefixed_name in group else name]
-            arrays[name] = _NetCdf4Array(storage, url, file, dataset, variable)
+            arrays[name] = _NetCdf4Array(storage, url, handle, dataset, variable)
             variable.encoding["source"] = f"cep://{url}"
             variable.attrs = _decode_attributes(variable.attrs)
-        yield EncodedDataset(variables, arrays, _decode_attributes(attributes), encoding)
+        attributes = _decode_attributes(attributes)
+        yield EncodedDataset(variables, arrays, attributes, encoding, handle.release)
 
 
 def _decode_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:

@@ -93,7 +93,7 @@ class _ZarrArray(EncodedArray):
         self, storage: Storage, url: str, array: "zarr.Array[Any]", variable: xr.Variable
     ) -> None:
         super().__init__(storage, variable.shape, variable.dtype)
-        self._url, self._metadata = f"{url}/{array.path}", array.metadata
+        self.url, self._metadata = f"{url}/{array.path}", array.metadata
         self._sharding = _find_sharding(array)
         self._file_shape = array.shards or array.chunks
         self.chunk_shape = array.chunks if self._sharding else self._file_shape
@@ -127,7 +127,7 @@ class _ZarrArray(EncodedArray):
         return ReadPlan(list(reads.values()), extract_values)
 
     def _get_file_url(self, grid_index: _GridIndex) -> str:
-        return f"{self._url}/{self._metadata.encode_chunk_key(grid_index)}"
+        return f"{self.url}/{self._metadata.encode_chunk_key(grid_index)}"
 
     def _locate_chunks(self, grid_indexes: set[_GridIndex]) -> dict[_GridIndex, Read]:
         """Returns the read of each chunk, except for those that are known to be absent."""
