@@ -87,6 +87,10 @@ def count_sent_bytes(cluster: LocalCluster) -> tuple[int, int]:
     return holder_bytes, sum(node["load"]["sent_bytes"] for node in nodes) - holder_bytes
 
 
+def count_cached_bytes(cluster: LocalCluster) -> int:
+    return sum(path.stat().st_size for path in cluster.directory.glob("node-*/cache/*/*/*"))
+
+
 def run_row(arguments: argparse.Namespace, row: str, source: Path, expected_sum: float) -> None:
     reader, reader_count, interval, wave_count = ROWS[row]
     options = ["--upload-limit", arguments.upload_limit] if arguments.upload_limit != "0" else []
@@ -107,6 +111,7 @@ def run_row(arguments: argparse.Namespace, row: str, source: Path, expected_sum:
                 time.sleep(REPORT_DELAY_SECONDS)
                 run_command("cluster", "up", directory, *options)
                 previous = (0, 0)
+            time.sleep(arguments.pause if wave else 0)
             barrier, task = manager.Barrier(reader_count), (cluster.config, version, source)
             futures = [
                 pool.submit(time_reader, reader, barrier, index * interval, task)
@@ -122,7 +127,8 @@ def run_row(arguments: argparse.Namespace, row: str, source: Path, expected_sum:
             previous = current
             print(
                 f"{row} {wave} {seconds:.2f} {max(durations):.2f} "
-                f"{reader_count * region_bytes / seconds / 1e6:.0f} {holders:.2f} {others:.2f}",
+                f"{reader_count * region_bytes / seconds / 1e6:.0f} {holders:.2f} {others:.2f} "
+                f"{count_cached_bytes(cluster) / region_bytes:.2f}",
                 flush=True,
             )
 
@@ -136,6 +142,7 @@ def main() -> None:
     parser.add_argument("--cache-size")
     parser.add_argument("--cache-memory")
     parser.add_argument("--extra-waves", type=int, default=0, help="repetitions of each row")
+    parser.add_argument("--pause", type=float, default=0, help="seconds between two waves")
     parser.add_argument("--restart", action="store_true", help="kill all nodes before each of them")
     arguments = parser.parse_args()
     settings = {"CEP_CACHE_SIZE": arguments.cache_size, "CEP_CACHE_MEMORY": arguments.cache_memory}
@@ -144,7 +151,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         dataset.to_netcdf(Path(directory, "a.nc"))
         WRITERS["chunks.zarr"](dataset, Path(directory, "a.zarr"))
-        print("row, wave, s, slowest reader, MB/s, copies from the holders and from other nodes")
+        print("row, wave, s, slowest reader, MB/s, copies from holders, from others, and cached")
         for row in arguments.rows:
             run_row(arguments, row, Path(directory), compute_sum(dataset.v))
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use cep_layout::{CellId, Location, NodeId, RangeSet, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::cache::CacheSize;
 use crate::log::UnixSeconds;
 use crate::replication::NodeEntry;
 use crate::revocation::UnixMilliseconds;
@@ -206,6 +207,8 @@ pub struct NodeStatus {
     pub is_alive: Option<bool>,
     pub is_draining: bool,
     pub load: Option<NodeLoad>,
+    /// Known to the leader while the node has a session and a cache.
+    pub cache: Option<CacheSize>,
     /// The bytes of the cells in which it has found damage or a missing file.
     pub damaged_bytes: u64,
     /// Known to the leader while the node has a session.

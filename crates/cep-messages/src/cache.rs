@@ -15,6 +15,9 @@ pub const CHUNK_SHIFT: u32 = 20;
 pub const CHUNK_LEAF_COUNT: u64 = (1 << CHUNK_SHIFT) / LEAF_BYTES;
 /// A full cache evicts no line that it has served more recently than this.
 pub const MIN_VICTIM_IDLE_TIME: Duration = Duration::from_secs(60);
+/// A line may evict one that has been unused for this many times its own reuse interval. A cyclic
+/// scan therefore keeps the part that fits.
+const EVICTION_FACTOR: u32 = 4;
 /// The limit of the lines of one list in a message.
 pub const MAX_LISTED_LINE_COUNT: usize = 1 << 16;
 /// As the source of a pull, selects the cache of a node.
@@ -23,6 +26,11 @@ pub const CACHE_PEER: PeerId = PeerId(1 << 62);
 /// Returns the base-2 logarithm of the size of a version's lines. A line has whole cells and chunks.
 pub fn get_line_shift(cell_shift: u32) -> u32 {
     cell_shift.max(CHUNK_SHIFT)
+}
+
+/// Returns how long a line must have been unused before one with `reuse_interval` may evict it.
+pub fn get_min_victim_idle_time(reuse_interval: Duration) -> Duration {
+    (reuse_interval * EVICTION_FACTOR).max(MIN_VICTIM_IDLE_TIME)
 }
 
 /// Returns the ID under which the planner knows the cache of `version` on `holder`.
@@ -78,6 +86,14 @@ pub fn iter_chunk_indexes(leaves: &RangeSet) -> impl Iterator<Item = u64> {
     std::iter::successors(find_chunk(0), move |index| find_chunk(index + 1))
 }
 
+/// The size of a cache's files, and their limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheSize {
+    pub used_bytes: u64,
+    /// `--cache-size`, or less if the disk lacks the space.
+    pub limit_bytes: u64,
+}
+
 /// From a node to the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CacheReport {
@@ -94,6 +110,7 @@ pub enum CacheReport {
         /// How long the line that a new one would evict has been unused: `Duration::MAX` if there
         /// is free space, and zero if the cache stores nothing.
         victim_idle_time: Duration,
+        size: CacheSize,
     },
 }
 

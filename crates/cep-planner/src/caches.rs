@@ -35,6 +35,11 @@ impl Caches {
         Some(self.counts[&self.caches.get(&key)?.1])
     }
 
+    /// Returns the number of nodes that cache `version`.
+    pub fn count_caches(&self, version: VersionId) -> usize {
+        self.counts.get(&version).copied().unwrap_or(0)
+    }
+
     pub fn iter_caches(&self, holder: PeerKey) -> impl Iterator<Item = PeerKey> {
         let caches = self.caches.iter();
         caches.filter_map(move |(&key, &(owner, _))| (owner == holder).then_some(key))

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use cep_layout::VersionId;
-use cep_messages::cache::{CHUNK_SHIFT, Chunk, Line, MIN_VICTIM_IDLE_TIME};
+use cep_messages::cache::{CHUNK_SHIFT, CacheSize, Chunk, Line, get_min_victim_idle_time};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -124,6 +124,15 @@ impl CacheStore {
         self.capacity_bytes
     }
 
+    /// Returns the size of the files and its current limit. Does no I/O.
+    pub fn get_size(&self) -> CacheSize {
+        let index = self.index.lock();
+        CacheSize {
+            used_bytes: index.used_bytes,
+            limit_bytes: self.capacity_bytes.min(index.disk_limit_bytes),
+        }
+    }
+
     /// Marks `line` as used now. Does no I/O.
     pub fn record_use(&self, line: &Line) {
         if let Some(line) = self.index.lock().lines.get_mut(line) {
@@ -161,18 +170,21 @@ impl CacheStore {
     }
 
     /// Appends the concatenation of `parts` as a record of `chunk`, if there is space for it.
-    pub fn append_record(&self, chunk: Chunk, parts: &[&[u8]]) {
+    /// `reuse_interval` is the time since the chunk's previous use, which decides what it may evict.
+    pub fn append_record(&self, chunk: Chunk, reuse_interval: Duration, parts: &[&[u8]]) {
         let mut record = Vec::new();
         append_record(&mut record, parts);
         let _writer = self.writer.lock();
         self.record_use(&chunk.get_line());
         let length = self.index.lock().get_file_length(&chunk);
         let new_length = length + record.len() as u64;
-        let added_bytes = count_allocated_bytes(new_length) - count_allocated_bytes(length);
+        let mut added_bytes = count_allocated_bytes(new_length) - count_allocated_bytes(length);
         if length == 0 {
             self.update_disk_limit();
+            // A full cache starts no file that it could not complete.
+            added_bytes = added_bytes.max(MIN_FREE_BYTES);
         }
-        if !self.evict_lines(added_bytes, MIN_VICTIM_IDLE_TIME) {
+        if !self.evict_lines(added_bytes, get_min_victim_idle_time(reuse_interval)) {
             return;
         }
         let path = self.get_path(&chunk);
@@ -324,6 +336,8 @@ fn parse_path(relative_path: &str) -> Option<Chunk> {
 
 #[cfg(test)]
 mod tests {
+    use cep_messages::cache::MIN_VICTIM_IDLE_TIME;
+
     use super::*;
 
     const MIB: u64 = 1 << 20;
@@ -343,6 +357,10 @@ mod tests {
         CacheStore::open(directory.to_owned(), Some(capacity_bytes)).unwrap()
     }
 
+    fn append_body(store: &CacheStore, version: u64, index: u64) {
+        store.append_record(create_chunk(version, index), Duration::ZERO, &[&BODY]);
+    }
+
     fn list_indexes(directory: &Path) -> BTreeSet<u64> {
         let files = list_files(directory).into_iter();
         files.map(|(_, chunk, _)| chunk.index).collect()
@@ -352,7 +370,7 @@ mod tests {
     fn a_full_cache_evicts_only_an_idle_line() {
         let directory = tempfile::tempdir().unwrap();
         let store = open_store(directory.path(), 2 * MIB);
-        (0..3).for_each(|index| store.append_record(create_chunk(1, index), &[&BODY]));
+        (0..3).for_each(|index| append_body(&store, 1, index));
         assert_eq!(list_indexes(directory.path()), [0, 1].into());
         assert!(store.get_victim_idle_time() < MIN_VICTIM_IDLE_TIME);
 
@@ -361,7 +379,9 @@ mod tests {
             .unwrap();
         let store = open_store(directory.path(), 2 * MIB);
         store.take_changes(usize::MAX);
-        (2..4).for_each(|index| store.append_record(create_chunk(1, index), &[&BODY]));
+        // The victim is not idle enough for a chunk that is itself read so seldom.
+        store.append_record(create_chunk(1, 9), MIN_VICTIM_IDLE_TIME, &[&BODY]);
+        (2..4).for_each(|index| append_body(&store, 1, index));
 
         assert_eq!(list_indexes(directory.path()), [0, 2].into());
         let [added, removed] = [2, 1].map(|index| vec![create_chunk(1, index).get_line()]);
@@ -369,11 +389,20 @@ mod tests {
     }
 
     #[test]
+    fn a_cache_with_less_than_a_chunk_of_free_space_starts_no_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path(), MIB * 3 / 2);
+        append_body(&store, 1, 0);
+        store.append_record(create_chunk(1, 1), Duration::ZERO, &[b"small"]);
+        assert_eq!(list_indexes(directory.path()), [0].into());
+    }
+
+    #[test]
     fn a_damaged_file_is_deleted() {
         let directory = tempfile::tempdir().unwrap();
         let (store, chunk) = (open_store(directory.path(), MIB), create_chunk(1, 0));
-        store.append_record(chunk, &[b"first"]);
-        store.append_record(chunk, &[b"sec", b"ond"]);
+        store.append_record(chunk, Duration::ZERO, &[b"first"]);
+        store.append_record(chunk, Duration::ZERO, &[b"sec", b"ond"]);
         let read = || store.read_records(&chunk, |body| Some(body.to_vec()));
         assert_eq!(read(), [b"first".to_vec(), b"second".to_vec()]);
 
@@ -389,7 +418,7 @@ mod tests {
     fn removal_and_a_smaller_capacity_delete_only_cache_files() {
         let directory = tempfile::tempdir().unwrap();
         let store = open_store(directory.path(), 8 * MIB);
-        (1..3).for_each(|version| store.append_record(create_chunk(version, version), &[&BODY]));
+        (1..3).for_each(|version| append_body(&store, version, version));
         let other_path = directory.path().join("2.20/notes.txt");
         fs::write(&other_path, "text").unwrap();
 

@@ -2,7 +2,8 @@
 //!
 //! A line is *reserved* when a holder first sends it, becomes *active* when further reads would be
 //! repetitions, and is *filled* once its cache has announced it. Readers pull active and filled
-//! lines from their cache.
+//! lines from their cache. An active line that is evicted, or that no cache has space for, is
+//! *unstored*: it passes through the memory of its cache, so that concurrent readers share one copy.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -12,23 +13,20 @@ use std::time::Duration;
 
 use cep_layout::{Manifest, NodeId, Placement, RangeSet, VersionId};
 use cep_messages::cache::{
-    CacheCommand, CacheReport, Line, MAX_LISTED_LINE_COUNT, MIN_VICTIM_IDLE_TIME, Referral,
-    get_line_shift,
+    CacheCommand, CacheReport, CacheSize, Line, MAX_LISTED_LINE_COUNT, Referral, get_line_shift,
+    get_min_victim_idle_time,
 };
 
 /// The number of idle nodes per limiting holder from which caches replace the holders.
 const MIN_IDLE_FACTOR: usize = 2;
 /// A node is not idle for this long after it has limited its own readers.
 const BUSY_DURATION: Duration = Duration::from_secs(10);
-/// A line may evict one that has been unused for this many times its own reuse interval. A cyclic
-/// scan therefore keeps the part that fits.
-const EVICTION_FACTOR: u32 = 4;
 /// A reserved line becomes active when no holder has sent it for this long, and nobody needs it.
 const ACTIVATION_DELAY: Duration = Duration::from_millis(500);
 const ACTIVATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit of the reserved lines that one step examines.
 const MAX_EXAMINED_LINE_COUNT: usize = 2048;
-/// The limit of the lines that are not filled, in all caches together. The oldest are dropped.
+/// The limit of the unfilled, and of the unstored, lines of all caches. The oldest are dropped.
 const MAX_UNFILLED_LINE_COUNT: usize = 1 << 18;
 
 /// The node to which the readers of a line go.
@@ -43,9 +41,12 @@ struct Node {
     address: SocketAddr,
     /// `None` if the node has announced no cache.
     victim_idle_time: Option<Duration>,
+    size: Option<CacheSize>,
     busy_until: Duration,
-    /// The lines that are routed to it and not filled, oldest first.
+    /// The lines that are routed to it and that it is expected to store, oldest first.
     unfilled: BTreeSet<(Duration, Line)>,
+    /// The lines that are routed to it although it has no space for them, oldest first.
+    unstored: BTreeSet<(Duration, Line)>,
     /// The cells of its active and filled lines.
     cells: BTreeMap<VersionId, RangeSet>,
 }
@@ -53,16 +54,20 @@ struct Node {
 impl Node {
     /// Returns whether it would store a line that is read again `interval` after its reservation.
     fn admits(&self, interval: Duration) -> bool {
-        let required = (interval * EVICTION_FACTOR).max(MIN_VICTIM_IDLE_TIME);
-        self.victim_idle_time >= Some(required)
+        self.victim_idle_time >= Some(get_min_victim_idle_time(interval))
+    }
+
+    /// Returns whether `line` was unfilled or unstored.
+    fn remove_pending_line(&mut self, reserved_at: Duration, line: Line) -> bool {
+        self.unfilled.remove(&(reserved_at, line)) || self.unstored.remove(&(reserved_at, line))
     }
 }
 
 /// The reports of one node that the leader has yet to apply.
 #[derive(Default)]
 pub(super) struct MergedCacheReports {
-    /// Whether each changed line is now cached, and the latest idle time of the victim.
-    contents: Option<(BTreeMap<Line, bool>, Duration)>,
+    /// Whether each changed line is now cached, and the latest idle time of the victim and size.
+    contents: Option<(BTreeMap<Line, bool>, Duration, CacheSize)>,
     /// The sent and the repeated lines. Those beyond the limit of one report are dropped.
     demand: Option<[Vec<Line>; 2]>,
 }
@@ -81,22 +86,24 @@ impl MergedCacheReports {
                 added,
                 removed,
                 victim_idle_time,
+                size,
             } => {
-                let (changes, idle_time) = self.contents.get_or_insert_default();
+                let (changes, idle_time, latest_size) = self.contents.get_or_insert_default();
                 changes.extend(added.into_iter().map(|line| (line, true)));
                 changes.extend(removed.into_iter().map(|line| (line, false)));
-                *idle_time = victim_idle_time;
+                (*idle_time, *latest_size) = (victim_idle_time, size);
             }
         }
     }
 
     pub fn into_reports(self) -> impl Iterator<Item = CacheReport> {
-        let contents = self.contents.map(|(changes, victim_idle_time)| {
+        let contents = self.contents.map(|(changes, victim_idle_time, size)| {
             let (added, removed) = changes.keys().partition(|line| changes[line]);
             CacheReport::Contents {
                 added,
                 removed,
                 victim_idle_time,
+                size,
             }
         });
         let demand = (self.demand).map(|[sent, repeated]| CacheReport::Demand { sent, repeated });
@@ -146,8 +153,10 @@ impl Caches {
         let node = Node {
             address,
             victim_idle_time: None,
+            size: None,
             busy_until: Duration::ZERO,
             unfilled: BTreeSet::new(),
+            unstored: BTreeSet::new(),
             cells: BTreeMap::new(),
         };
         self.nodes.insert(id, node);
@@ -186,6 +195,11 @@ impl Caches {
                     self.reserve_line(now, line, &idle_nodes);
                 }
                 for line in repeated {
+                    if !self.routes.contains_key(&line)
+                        && let Some(node) = self.select_node(&line, &idle_nodes, |_| true)
+                    {
+                        self.route_unstored_line(now, line, node);
+                    }
                     self.activate_line(line);
                     let referral = self.get_referral(&line);
                     self.referrals.entry(id).or_default().push((line, referral));
@@ -196,15 +210,18 @@ impl Caches {
                 added,
                 removed,
                 victim_idle_time,
+                size,
             } => {
-                node.victim_idle_time = Some(victim_idle_time);
+                (node.victim_idle_time, node.size) = (Some(victim_idle_time), Some(size));
                 added
                     .into_iter()
                     .for_each(|line| self.add_line(now, id, line));
                 for line in removed {
-                    self.set_offered(id, &line, false);
+                    // It stays on this node, which knows its reuse interval.
                     if self.routes.get(&line).is_some_and(|route| route.node == id) {
-                        self.remove_route(line);
+                        self.route_unstored_line(now, line, id);
+                    } else {
+                        self.set_offered(id, &line, false);
                     }
                 }
                 while let Some(&(reserved_at, line)) = self.nodes[&id].unfilled.first()
@@ -239,6 +256,11 @@ impl Caches {
                 self.activate_line(line);
             }
         }
+    }
+
+    /// Returns the size of the cache of the node `id`, if it has announced one.
+    pub fn get_size(&self, id: NodeId) -> Option<CacheSize> {
+        self.nodes.get(&id)?.size
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {
@@ -290,28 +312,47 @@ impl Caches {
             route.sent_at = now;
             return;
         }
-        if idle_nodes.is_empty() || self.get_cells(&line).is_none() {
-            return;
+        if let Some(id) = self.select_node(&line, idle_nodes, |node| node.admits(Duration::ZERO)) {
+            self.get_node(id).unfilled.insert((now, line));
+            self.reserved.push_back(line);
+            self.insert_route(now, line, id, false);
         }
-        let holders = self.get_holders(&line);
+    }
+
+    /// Routes `line`, which has no other cache, through the memory of the node `id`.
+    fn route_unstored_line(&mut self, now: Duration, line: Line, id: NodeId) {
+        if let Some(reserved_at) = self.routes.get(&line).map(|route| route.reserved_at) {
+            self.get_node(id).remove_pending_line(reserved_at, line);
+        }
+        self.get_node(id).unstored.insert((now, line));
+        self.set_offered(id, &line, true);
+        self.insert_route(now, line, id, true);
+    }
+
+    /// Returns the next of `idle_nodes` that satisfies `predicate` and does not hold `line`.
+    fn select_node(
+        &mut self,
+        line: &Line,
+        idle_nodes: &[NodeId],
+        predicate: impl Fn(&Node) -> bool,
+    ) -> Option<NodeId> {
+        if idle_nodes.is_empty() || self.get_cells(line).is_none() {
+            return None;
+        }
+        let holders = self.get_holders(line);
         let idle_holders = holders
             .iter()
             .filter(|id| idle_nodes.binary_search(id).is_ok());
         if idle_nodes.len() - idle_holders.count() < MIN_IDLE_FACTOR * holders.len() {
-            return;
+            return None;
         }
         let mut candidates = (1..=idle_nodes.len())
             .map(|offset| self.reservation_count + offset)
             .map(|count| (count, idle_nodes[count % idle_nodes.len()]));
-        let Some((count, id)) = candidates
-            .find(|(_, id)| !holders.contains(id) && self.nodes[id].admits(Duration::ZERO))
-        else {
-            return;
-        };
+        let (count, id) =
+            candidates.find(|(_, id)| !holders.contains(id) && predicate(&self.nodes[id]))?;
         self.reservation_count = count;
-        self.get_node(id).unfilled.insert((now, line));
-        self.reserved.push_back(line);
-        self.insert_route(now, line, id, false);
+        Some(id)
     }
 
     fn activate_line(&mut self, line: Line) {
@@ -332,8 +373,8 @@ impl Caches {
             return;
         }
         if let Some(route) = self.routes.get(&line) {
-            let (node, key) = (route.node, (route.reserved_at, line));
-            if self.get_node(node).unfilled.remove(&key) && node != id {
+            let (node, reserved_at) = (route.node, route.reserved_at);
+            if self.get_node(node).remove_pending_line(reserved_at, line) && node != id {
                 self.set_offered(node, &line, false);
             }
         }
@@ -356,7 +397,7 @@ impl Caches {
 
     fn remove_route(&mut self, line: Line) {
         if let Some(route) = self.routes.remove(&line) {
-            (self.get_node(route.node).unfilled).remove(&(route.reserved_at, line));
+            (self.get_node(route.node)).remove_pending_line(route.reserved_at, line);
             self.set_offered(route.node, &line, false);
             self.send_referral(line);
         }
@@ -375,11 +416,9 @@ impl Caches {
 
     fn limit_unfilled_lines(&mut self) {
         let max_count = MAX_UNFILLED_LINE_COUNT / self.nodes.len();
-        let excess = self.nodes.values().flat_map(|node| {
-            let oldest = node
-                .unfilled
-                .iter()
-                .take(node.unfilled.len().saturating_sub(max_count));
+        let sets = (self.nodes.values()).flat_map(|node| [&node.unfilled, &node.unstored]);
+        let excess = sets.flat_map(|lines| {
+            let oldest = lines.iter().take(lines.len().saturating_sub(max_count));
             oldest.map(|&(_, line)| line)
         });
         for line in Vec::from_iter(excess) {
@@ -446,6 +485,7 @@ impl Caches {
 #[cfg(test)]
 mod tests {
     use cep_layout::{Extent, ManifestBuilder};
+    use cep_messages::cache::MIN_VICTIM_IDLE_TIME;
 
     use super::*;
 
@@ -479,6 +519,7 @@ mod tests {
             added: Vec::new(),
             removed: Vec::new(),
             victim_idle_time,
+            size: CacheSize::default(),
         };
         caches.handle_report(Duration::from_secs(now_s), NodeId(node), report);
     }
@@ -506,6 +547,41 @@ mod tests {
         caches.run_step(Duration::from_secs(2), |_, _| false);
         assert_eq!(count_offered_cells(&mut caches), [(1, 256), (2, 256)]);
         assert_eq!(caches.poll_timeout(), None);
+    }
+
+    #[test]
+    fn repeated_lines_pass_through_full_caches() {
+        let mut caches = create_caches(3);
+        (1..3).for_each(|node| report_idle_time(&mut caches, 0, node, Duration::ZERO));
+        report_demand(&mut caches, HOLDER, 0..8);
+        assert!(caches.routes.is_empty());
+
+        let (sent, repeated) = (Vec::new(), (0..8).map(create_line).collect());
+        caches.handle_report(
+            Duration::ZERO,
+            HOLDER,
+            CacheReport::Demand { sent, repeated },
+        );
+        (1..3).for_each(|node| report_idle_time(&mut caches, 1000, node, Duration::ZERO));
+        assert_eq!(count_offered_cells(&mut caches), [(1, 256), (2, 256)]);
+    }
+
+    #[test]
+    fn an_evicted_line_stays_on_its_node() {
+        let (mut caches, line) = (create_caches(3), create_line(0));
+        for (added, removed) in [(vec![line], vec![]), (vec![], vec![line])] {
+            let report = CacheReport::Contents {
+                added,
+                removed,
+                victim_idle_time: Duration::ZERO,
+                size: CacheSize::default(),
+            };
+            caches.handle_report(Duration::ZERO, NodeId(2), report);
+        }
+        assert_eq!(count_offered_cells(&mut caches), [(2, 64)]);
+
+        caches.remove_version(VERSION);
+        assert!(caches.nodes[&NodeId(2)].unstored.is_empty());
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cep_layout::{Location, NodeId, RequestId, VersionId};
 use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress, TotalProgress};
+use cep_messages::cache::CacheSize;
 use cep_messages::dispatch::Holdings;
 use cep_messages::session::Subject;
 
@@ -29,6 +30,7 @@ pub struct Observation {
 /// A live holder.
 pub struct HolderObservation {
     pub load: Option<NodeLoad>,
+    pub cache: Option<CacheSize>,
     pub holdings: BTreeMap<VersionId, Arc<Holdings>>,
 }
 
@@ -63,11 +65,12 @@ impl Leader {
         };
         for session in self.iter_holder_sessions() {
             if let SessionKind::Holder(holder) = &session.kind {
-                let load = self.planner.get_holder_load(session.peer);
-                let holdings = holder.holdings.clone();
-                observation
-                    .holders
-                    .insert(holder.node, HolderObservation { load, holdings });
+                let node = HolderObservation {
+                    load: self.planner.get_holder_load(session.peer),
+                    cache: self.caches.get_size(holder.node),
+                    holdings: holder.holdings.clone(),
+                };
+                observation.holders.insert(holder.node, node);
             }
         }
         observation

@@ -69,6 +69,7 @@ impl OverviewDraft {
             is_alive: None,
             is_draining: state.catalog.get_drain(id).is_some(),
             load: None,
+            cache: None,
             damaged_bytes: 0,
             location: None,
         });
@@ -135,6 +136,7 @@ impl OverviewDraft {
             let holder = observation.holders.get(&node.id);
             node.is_alive = (holder.is_some() || !is_new_leader).then_some(holder.is_some());
             node.load = holder.and_then(|holder| holder.load);
+            node.cache = holder.and_then(|holder| holder.cache);
             let all_holdings = holder
                 .into_iter()
                 .flat_map(|holder| holder.holdings.values());

@@ -28,6 +28,7 @@ fn create_observation(live_holdings: Vec<(u64, Holdings)>) -> Observation {
             NodeId(node),
             HolderObservation {
                 load: None,
+                cache: None,
                 holdings,
             },
         )

@@ -234,7 +234,12 @@ impl Demand {
             }
             match (&mut state.referrals, referral) {
                 (Some(referrals), Some(referral)) => drop(referrals.insert(line, referral)),
-                (Some(referrals), None) => drop(referrals.remove(&line)),
+                // The next repetition of a line that has lost its cache is reported at once.
+                (Some(referrals), None) => {
+                    if referrals.remove(&line).is_some() {
+                        state.deadlines.pop(&line);
+                    }
+                }
                 (None, _) => {}
             }
         }

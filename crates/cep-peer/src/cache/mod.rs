@@ -2,6 +2,7 @@
 //!
 //! It answers a pull from memory, from its files, or from a holder, in that order. It fetches only
 //! the leaves that are asked for, and each of them once. The leader decides who asks it.
+//! Leaves for which the disk has no space stay in memory only.
 
 mod blocks;
 mod demand;
@@ -14,7 +15,8 @@ use std::time::Duration;
 
 use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
 use cep_messages::cache::{
-    CacheCommand, CacheReport, Chunk, MAX_LISTED_LINE_COUNT, get_line_shift, iter_chunk_indexes,
+    CacheCommand, CacheReport, CacheSize, Chunk, MAX_LISTED_LINE_COUNT, get_line_shift,
+    iter_chunk_indexes,
 };
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
@@ -25,7 +27,7 @@ use futures_util::{StreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::SchedulerClient;
 use crate::client::{HolderPool, PullKind};
@@ -42,6 +44,8 @@ const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 /// The memory of a chunk without blocks.
 const CHUNK_OVERHEAD_BYTES: u64 = 512;
 const MAX_SEGMENT_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
+/// The number of chunks whose last load is remembered: twice those of the largest default size.
+const MAX_LOAD_TIME_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 17).unwrap();
 /// The limit of the time for a segment's record.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which the free space of the disk is checked.
@@ -60,7 +64,9 @@ struct Segment {
 /// One chunk in memory.
 #[derive(Default)]
 struct LoadedChunk {
-    is_loaded: OnceCell<()>,
+    /// Set once it is loaded: the time since its previous load, or zero if that is unknown. Readers
+    /// that share one load count as one use.
+    reuse_interval: OnceCell<Duration>,
     state: Mutex<ChunkState>,
     fetch_ended: Notify,
 }
@@ -109,11 +115,12 @@ pub(crate) struct Cache {
     holders: HolderPool,
     segments: Mutex<LruCache<(VersionId, SegmentId), SegmentLookup>>,
     memory: Mutex<Memory>,
+    load_times: Mutex<LruCache<Chunk, Instant>>,
     disk_operations: Arc<Semaphore>,
     unwritten_bytes: Semaphore,
     download_limiter: cep_transport::RateLimiter,
-    /// The last reported idle time of the next victim.
-    reported_idle_time: Mutex<Option<Duration>>,
+    /// The last reported idle time of the next victim, and size.
+    reported_state: Mutex<Option<(Duration, CacheSize)>>,
 }
 
 impl Cache {
@@ -135,10 +142,11 @@ impl Cache {
                 used_bytes: 0,
                 capacity_bytes: memory_bytes,
             }),
+            load_times: Mutex::new(LruCache::new(MAX_LOAD_TIME_COUNT)),
             disk_operations: Arc::new(Semaphore::new(MAX_DISK_OPERATION_COUNT)),
             unwritten_bytes: Semaphore::new(MAX_UNWRITTEN_BYTES),
             download_limiter: cep_transport::RateLimiter::new(download_limit),
-            reported_idle_time: Mutex::default(),
+            reported_state: Mutex::default(),
         })
     }
 
@@ -153,7 +161,7 @@ impl Cache {
     /// Handles the start or the end of the node's session.
     pub fn set_attached(&self, is_attached: bool) {
         self.demand.set_attached(is_attached);
-        *self.reported_idle_time.lock() = None;
+        *self.reported_state.lock() = None;
         (self.store.as_ref()).inspect(|store| store.request_announcement());
     }
 
@@ -183,13 +191,17 @@ impl Cache {
             u64::MAX => Duration::MAX,
             _ => Duration::from_secs(idle_s - idle_s % IDLE_TIME_RESOLUTION_S),
         };
-        let previous = self.reported_idle_time.lock().replace(victim_idle_time);
+        let size = store.get_size();
+        let previous = self.reported_state.lock().replace((victim_idle_time, size));
         let is_unchanged = added.is_empty() && removed.is_empty();
-        (!is_unchanged || previous != Some(victim_idle_time)).then_some(CacheReport::Contents {
-            added,
-            removed,
-            victim_idle_time,
-        })
+        (!is_unchanged || previous != Some((victim_idle_time, size))).then_some(
+            CacheReport::Contents {
+                added,
+                removed,
+                victim_idle_time,
+                size,
+            },
+        )
     }
 
     /// Returns the outcome and the payload of each block of `pull`.
@@ -322,8 +334,10 @@ impl Cache {
                 let blocks = self.access_store(read).await.unwrap_or_default();
                 self.insert_blocks(&chunk, &loaded, blocks);
             }
+            let previous = self.load_times.lock().put(chunk, Instant::now());
+            previous.map_or(Duration::ZERO, |time| time.elapsed())
         };
-        loaded.is_loaded.get_or_init(load).await;
+        loaded.reuse_interval.get_or_init(load).await;
         (self.store.as_ref()).inspect(|store| store.record_use(&chunk.get_line()));
         loaded
     }
@@ -360,8 +374,9 @@ impl Cache {
             return;
         };
         if let Ok(_permit) = self.unwritten_bytes.try_acquire_many(payload.len() as u32) {
+            let reuse_interval = loaded.reuse_interval.get().copied().unwrap_or_default();
             let append = move |store: &CacheStore| {
-                store.append_record(chunk, &[&block.encode_header(), &payload]);
+                store.append_record(chunk, reuse_interval, &[&block.encode_header(), &payload]);
             };
             self.access_store(append).await;
         }
@@ -381,7 +396,7 @@ impl Cache {
             anchors: Anchors::root(),
         };
         let byte_count = leaves.count() * cep_layout::LEAF_BYTES;
-        let pause = (self.download_limiter).reserve(tokio::time::Instant::now(), byte_count);
+        let pause = (self.download_limiter).reserve(Instant::now(), byte_count);
         if !pause.is_zero() {
             sleep(pause).await;
         }

@@ -3,6 +3,7 @@
 //! A source searches when it has gained capacity or cells, and a receiver when it has reported.
 //! Periodic searches make the planner live whatever those events and the samples miss.
 
+mod order;
 mod outbox;
 mod search;
 

@@ -31,11 +31,9 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
     }
     let visit_count = state.time_scale.scale_search(VISIT_COUNT);
     let max_work_count = get_max_work_count(state);
-    let routes = state
-        .sampler
-        .sample(&request.open_entries, visit_count)
+    let routes = super::order::sample_entries(&router, visit_count)
         .take_while(|_| router.work_count.get() < max_work_count)
-        .map(|&index| (index, request.get_entry(index).get_needed()))
+        .map(|index| (index, request.get_entry(index).get_needed()))
         .filter_map(|(index, cells)| find_route(&router, index, cells, First::Any))
         .take(state.time_scale.scale_search(RESULT_COUNT));
     let best = routes.min_by(|left, right| left.score.total_cmp(&right.score))?;

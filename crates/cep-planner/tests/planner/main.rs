@@ -1,5 +1,6 @@
 //! Checks what the planner assigns, and that every request with a source completes.
 
+mod caches;
 mod cluster;
 mod rates;
 mod scarcity;

@@ -21,6 +21,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
         address: "127.0.0.1:7100".parse().unwrap(),
         is_alive: is_leader.then_some(false),
         load: None,
+        cache: None,
         damaged_bytes: 0,
     };
     let version = VersionStatus {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, SegmentId};
-use cep_messages::cache::{CacheCommand, CacheReport, Line, get_line_shift};
+use cep_messages::cache::{CacheCommand, CacheReport, CacheSize, Line, get_line_shift};
 use cep_messages::pull::BlockRequest;
 use cep_messages::session::{HolderReport, Report};
 
@@ -116,6 +116,7 @@ impl World {
             added: cache.lines.difference(&previous.0).copied().collect(),
             removed: previous.0.difference(&cache.lines).copied().collect(),
             victim_idle_time,
+            size: CacheSize::default(),
         });
         let demand = (!cache.sent_lines.is_empty()).then(|| CacheReport::Demand {
             sent: Vec::from_iter(std::mem::take(&mut cache.sent_lines)),

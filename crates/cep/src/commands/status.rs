@@ -56,6 +56,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "is_alive": node.is_alive,
             "is_draining": node.is_draining,
             "load": node.load,
+            "cache": node.cache,
             "damaged_bytes": node.damaged_bytes,
         })
     });
@@ -101,6 +102,7 @@ fn format_status(status: &ClusterStatus) -> String {
             "RECEIVERS",
             "RATE",
             "SENT",
+            "CACHE",
         ];
         sections.push(format_table(header, overview.nodes.iter().map(format_node)));
         let header = ["VERSION", "SIZE", "ONE COPY", "NO COPY", "ACTIVE REQUESTS"];
@@ -164,13 +166,17 @@ fn format_replica(replica: &ReplicaEntry) -> [String; 5] {
     ]
 }
 
-fn format_node(node: &NodeStatus) -> [String; 7] {
+fn format_node(node: &NodeStatus) -> [String; 8] {
     let [receiver_count, rate, sent] = node.load.map_or_else(Default::default, |load| {
         [
             load.receiver_count.to_string(),
             format!("{}/s", format_bytes(load.upload_bytes_per_s)),
             format_bytes(load.sent_bytes),
         ]
+    });
+    let cache = node.cache.map(|size| {
+        let [used, limit] = [size.used_bytes, size.limit_bytes].map(format_bytes);
+        format!("{used} of {limit}")
     });
     [
         node.name.clone(),
@@ -180,6 +186,7 @@ fn format_node(node: &NodeStatus) -> [String; 7] {
         receiver_count,
         rate,
         sent,
+        cache.unwrap_or_default(),
     ]
 }
 

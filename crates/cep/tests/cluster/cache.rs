@@ -15,14 +15,21 @@ const NODE_NAMES: [&str; 3] = ["node-0", "node-1", "node-2"];
 struct Fixture {
     cluster: Cluster,
     cache_size: &'static str,
+    cache_memory: &'static str,
     content: Vec<u8>,
 }
 
 impl Fixture {
+    /// The caches keep nothing in memory, so that every read uses their files.
     fn start(cache_size: &'static str) -> Self {
+        Self::start_with_memory(cache_size, "0")
+    }
+
+    fn start_with_memory(cache_size: &'static str, cache_memory: &'static str) -> Self {
         let fixture = Self {
             cluster: Cluster::start(0),
             cache_size,
+            cache_memory,
             content: generate_bytes(1, FILE_BYTES as usize),
         };
         fixture.start_missing();
@@ -37,14 +44,13 @@ impl Fixture {
         fixture
     }
 
-    /// The caches keep nothing in memory, so that every read uses their files.
     fn start_missing(&self) {
         let command = self
             .cluster
             .cep("cluster up cluster --nodes 3 --upload-limit 6MB");
         let command = command.with_variable("CEP_CACHE_SIZE", self.cache_size);
         command
-            .with_variable("CEP_CACHE_MEMORY", "0")
+            .with_variable("CEP_CACHE_MEMORY", self.cache_memory)
             .expect_success();
     }
 
@@ -107,7 +113,24 @@ impl Fixture {
             let entries = paths.iter().flat_map(fs::read_dir).flatten().flatten();
             paths = entries.map(|entry| entry.path()).collect();
         }
+        paths.sort();
         paths
+    }
+
+    /// Returns how many caches have less than a line of free space, according to `cep status`.
+    fn count_full_caches(&self) -> usize {
+        let is_full = |node: &&serde_json::Value| {
+            let [used, limit] =
+                ["used_bytes", "limit_bytes"].map(|key| node["cache"][key].as_u64());
+            used.is_some_and(|used| Some(used + MIB) > limit)
+        };
+        let status = self.cluster.get_status();
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(is_full)
+            .count()
     }
 
     fn count_cached_bytes(&self) -> u64 {
@@ -136,6 +159,16 @@ fn direct_reads_fill_the_caches_at_the_second_read() {
     // Five reads and one fill.
     let holder_bytes = fixture.wait_for_holder_bytes(6 * FILE_BYTES);
     assert!(holder_bytes < FILE_BYTES * 5 / 2, "{holder_bytes}");
+}
+
+#[test]
+fn direct_reads_share_the_memory_of_caches_without_space() {
+    let fixture = Fixture::start_with_memory("1KiB", "256MiB");
+    (0..5).for_each(|_| fixture.read_directly());
+
+    let holder_bytes = fixture.wait_for_holder_bytes(6 * FILE_BYTES);
+    assert!(holder_bytes < FILE_BYTES * 5 / 2, "{holder_bytes}");
+    assert_eq!(fixture.count_cached_bytes(), 0);
 }
 
 #[test]
@@ -198,17 +231,15 @@ fn readers_pass_a_paused_or_dead_cache() {
 fn full_caches_keep_their_lines_until_those_are_idle() {
     let fixture = Fixture::start("2300KiB");
     wait_until("less than a line of free space in each cache", || {
-        fixture.download("ocean@v1") >= 2 * MIB
-            && fixture.count_cached_bytes() + MIB > 2 * 2300 * 1024
+        fixture.download("ocean@v1") >= 2 * MIB && fixture.count_full_caches() == 2
     });
-    fixture.publish("ocean@v2");
-    for _ in 0..3 {
-        fixture.download("ocean@v2");
-    }
     let old_paths = fixture.list_cache_files();
-    assert!(old_paths.iter().all(
-        |path| path.parent().unwrap().file_name() == old_paths[0].parent().unwrap().file_name()
-    ));
+    fixture.publish("ocean@v2");
+    wait_until("a download through the full caches", || {
+        fixture.download("ocean@v2") == FILE_BYTES
+    });
+    fixture.download("ocean@v2");
+    assert_eq!(fixture.list_cache_files(), old_paths);
     assert!(fixture.count_cached_bytes() <= 2 * 2300 * 1024);
 
     fixture.restart_nodes(|| {
@@ -217,7 +248,14 @@ fn full_caches_keep_their_lines_until_those_are_idle() {
             File::open(path).unwrap().set_modified(yesterday).unwrap();
         }
     });
-    fixture.fill_caches("ocean@v2", 2 * MIB);
+    wait_until("two lines of the new version in the caches", || {
+        let paths = fixture.list_cache_files().into_iter();
+        let new_files = paths
+            .filter(|path| !old_paths.contains(path))
+            .flat_map(fs::metadata);
+        fixture.download("ocean@v2") >= 2 * MIB
+            && new_files.map(|metadata| metadata.len()).sum::<u64>() >= 2 * MIB
+    });
 
     assert!(old_paths.iter().any(|path| !path.exists()));
     assert!(fixture.count_cached_bytes() <= 2 * 2300 * 1024);
