@@ -258,6 +258,8 @@ pub enum Outcome {
     Unavailable,
     /// A local error, such as a full disk.
     Failed,
+    /// The owner of a stream has stopped it.
+    Cancelled,
 }
 
 /// A message from a peer to its session.

@@ -221,6 +221,7 @@ impl RequestTable {
                 Outcome::Complete => RequestState::Complete,
                 Outcome::Unavailable => RequestState::Unavailable,
                 Outcome::Failed => RequestState::Failed,
+                Outcome::Cancelled => RequestState::Cancelled,
             };
             self.end(request, state);
         }

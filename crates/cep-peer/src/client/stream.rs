@@ -18,7 +18,7 @@ use crate::{
 /// The packed bytes of a query, in order and in blocks of any size.
 ///
 /// It ends either after the last byte, or with one error after every byte before the first missing
-/// one. Dropping it ends the request.
+/// one. Dropping it cancels the request.
 pub struct ByteStream(Fuse<BoxStream<'static, Result<Bytes, ClientError>>>);
 
 impl Stream for ByteStream {
@@ -73,7 +73,7 @@ impl Client {
                 () = follow => {}
                 _ = closure => {}
             }
-            transfer.shutdown().await;
+            transfer.cancel().await;
         });
         let consumer = Consumer {
             reader,

@@ -66,13 +66,21 @@ struct Driver {
     announced_at: Option<Instant>,
 }
 
+/// Why a caller stops a transfer.
+#[derive(Clone, Copy)]
+pub(super) enum StopReason {
+    Interruption,
+    /// The consumer of a stream needs no further bytes.
+    Cancellation,
+}
+
 /// Runs a transfer until `stop`. Returns its final state.
 pub(super) async fn run_transfer(
     client: Result<SchedulerClient, Error>,
     request: GetRequest,
     prior_wait: PriorWait,
     events: mpsc::UnboundedSender<TransferEvent>,
-    mut stop: oneshot::Receiver<()>,
+    mut stop: oneshot::Receiver<StopReason>,
     store_cell: StoreCell,
     stream_sender: StreamSender,
 ) -> Summary {
@@ -145,12 +153,12 @@ impl Driver {
     async fn run(
         mut self,
         deadline: Instant,
-        mut stop: oneshot::Receiver<()>,
+        mut stop: oneshot::Receiver<StopReason>,
         stream_sender: StreamSender,
     ) -> Summary {
-        let (result, is_stopped) = match self.download(deadline, &mut stop).await {
-            Some(result) => (result, false),
-            None => (Err(describe_interruption()), true),
+        let (result, stop_reason) = match self.download(deadline, &mut stop).await {
+            Ok(result) => (result, None),
+            Err(reason) => (Err(describe_interruption()), Some(reason)),
         };
         self.summary.error = result.err();
         if self.summary.error.is_some() {
@@ -163,23 +171,26 @@ impl Driver {
             Some(ErrorKind::Unavailable) => Outcome::Unavailable,
             Some(ErrorKind::Other) => Outcome::Failed,
             // No later run can resume the request of a stream.
-            Some(ErrorKind::Retry) if self.is_stream() && self.is_registered => Outcome::Failed,
+            Some(ErrorKind::Retry) if self.is_stream() && self.is_registered => match stop_reason {
+                Some(StopReason::Cancellation) => Outcome::Cancelled,
+                _ => Outcome::Failed,
+            },
             Some(_) => return self.summary,
         };
         let commit = tokio::spawn(self.attachment.session.finish(outcome));
-        if outcome == Outcome::Complete && !is_stopped {
+        if outcome == Outcome::Complete && stop_reason.is_none() {
             self.relay(stop).await;
         }
         let _ = timeout(OUTCOME_TIMEOUT, commit).await;
         self.summary
     }
 
-    /// Returns when the output is complete or cannot be completed, or none after `stop`.
+    /// Returns when the output is complete or cannot be completed, or the reason of `stop`.
     async fn download(
         &mut self,
         deadline: Instant,
-        stop: &mut oneshot::Receiver<()>,
-    ) -> Option<Result<(), Error>> {
+        stop: &mut oneshot::Receiver<StopReason>,
+    ) -> Result<Result<(), Error>, StopReason> {
         let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let store = self.store.clone();
@@ -191,7 +202,7 @@ impl Driver {
         loop {
             let result = tokio::select! {
                 biased;
-                _ = &mut *stop => return None,
+                reason = &mut *stop => return Err(reason.unwrap_or(StopReason::Interruption)),
                 _ = timer.tick() => self.handle_tick(deadline),
                 Some(result) = self.disk_tasks.join_next() => {
                     let result = resume_panic(result).await.map_err(Error::from);
@@ -204,16 +215,16 @@ impl Driver {
                 .receiver
                 .inspect(|worker| worker.get_completion());
             match (result, completion) {
-                (Err(error), _) => return Some(Err(error)),
+                (Err(error), _) => return Ok(Err(error)),
                 (_, Some(Completion::Unavailable))
                     if self.get_report_state() == ReportState::Confirmed =>
                 {
-                    return Some(Err(self.describe_unavailable()));
+                    return Ok(Err(self.describe_unavailable()));
                 }
                 (_, Some(Completion::Complete)) if self.is_acknowledged() => {
                     match self.finish_output().await {
                         Ok(false) => {}
-                        result => return Some(result.map(drop)),
+                        result => return Ok(result.map(drop)),
                     }
                 }
                 _ => {}
@@ -466,7 +477,7 @@ impl Driver {
     }
 
     /// Serves other workers until `stop`.
-    async fn relay(&mut self, mut stop: oneshot::Receiver<()>) {
+    async fn relay(&mut self, mut stop: oneshot::Receiver<StopReason>) {
         loop {
             tokio::select! {
                 _ = &mut stop => return,

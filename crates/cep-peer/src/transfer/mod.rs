@@ -68,7 +68,7 @@ impl PriorWait {
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
 pub struct Transfer {
     events: mpsc::UnboundedReceiver<TransferEvent>,
-    stop: oneshot::Sender<()>,
+    stop: oneshot::Sender<driver::StopReason>,
     store: StoreCell,
     reader: Option<StreamReader>,
     task: AbortOnDropHandle<Summary>,
@@ -143,7 +143,16 @@ impl Transfer {
     /// Stops the transfer, makes what it has received durable, and returns its final state. The
     /// next transfer can then use the same output.
     pub async fn shutdown(self) -> Summary {
-        let _ = self.stop.send(());
+        self.stop_task(driver::StopReason::Interruption).await
+    }
+
+    /// Like [`Self::shutdown`], but records an incomplete stream as cancelled instead of failed.
+    pub(crate) async fn cancel(self) -> Summary {
+        self.stop_task(driver::StopReason::Cancellation).await
+    }
+
+    async fn stop_task(self, reason: driver::StopReason) -> Summary {
+        let _ = self.stop.send(reason);
         let summary = resume_panic(self.task.await).await;
         // Tasks that pull or relay may hold the store for a while.
         if let Some(store) = self.store.get().filter(|store| store.is_on_disk()).cloned() {
