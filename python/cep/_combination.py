@@ -35,11 +35,21 @@ class CombinedDataset(NamedTuple):
     dataset: xr.Dataset
     arrays: Mapping[Hashable, TiledArray]
 
+    def select_variables(self, names: list[str] | None) -> xr.Dataset:
+        """Returns the variables `names` with their coordinates. None stands for all."""
+        if names is None:
+            return self.dataset
+        try:
+            return self.dataset[names]
+        except KeyError as error:
+            known_names = list(self.dataset.variables)
+            raise KeyError(f"variables names {error}; the dataset has {known_names}") from None
+
     def select_subset(
         self, names: list[str] | None, indexes: DimensionIndexes
     ) -> tuple[xr.Dataset, dict[Hashable, ArrayRequest]]:
         """Returns the variables `names` at `indexes`, and what each of them has yet to load."""
-        dataset = self.dataset if names is None else self.dataset[names]
+        dataset = self.select_variables(names)
         variables = {}
         requests: dict[Hashable, ArrayRequest] = {}
         for name, variable in dataset.variables.items():

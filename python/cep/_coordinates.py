@@ -56,12 +56,7 @@ def find_indexes(
         # Unlike `dataset[name]`, this loads no other coordinate.
         coordinate = xr.DataArray(dataset.variables[name].compute(), name=name)
         if not isinstance(label, slice) and coordinate.ndim == 1:
-            selected = _build_locator(coordinate.variable).sel(
-                {"label": _strip_dimension(label)},
-                method,
-                tolerance,
-            )
-            add_indexes(coordinate.dims[0], selected.values)
+            add_indexes(coordinate.dims[0], _search_labels(coordinate, label, method, tolerance))
         elif name in dataset.xindexes:
             add_indexes(coordinate.dims[0], _search_range(coordinate, label))
         else:
@@ -97,6 +92,22 @@ def _build_locator(labels: xr.Variable) -> xr.DataArray:
     """Returns the position of each of the one-dimensional `labels`, indexed by them."""
     coordinate = xr.Variable("label", labels.data)
     return xr.DataArray(np.arange(labels.size), {"label": coordinate}, "label")
+
+
+def _search_labels(
+    coordinate: xr.DataArray, label: object, method: str | None, tolerance: object
+) -> NDArray[np.intp]:
+    """Returns the position of a value, or those of a list, in a one-dimensional coordinate."""
+    if isinstance(label, tuple):
+        raise InvalidRequestError(
+            f"sel has the tuple {label!r} for {coordinate.name!r}; pass a slice or a list"
+        )
+    locator = _build_locator(coordinate.variable)
+    try:
+        return locator.sel({"label": _strip_dimension(label)}, method, tolerance).values
+    except KeyError:
+        hint = "; pass method='nearest'" if method is None else f" with method={method!r}"
+        raise KeyError(f"coordinate {coordinate.name!r} has no match for {label!r}{hint}") from None
 
 
 def _search_range(coordinate: xr.DataArray, label: slice) -> NDArray[np.intp]:

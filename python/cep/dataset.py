@@ -131,7 +131,7 @@ class DatasetReader(ExitStack):
         """
         names, dataset = list_names(variables), self._combined.dataset
         indexes = find_indexes(dataset, sel or {}, isel or {}, method, tolerance)
-        dataset = dataset if names is None else dataset[names]
+        dataset = self._combined.select_variables(names)
         blocks = split_indexes(dataset, indexes, dimension, operator.index(size))
         urls = list_source_urls(self._combined.select_subset(names, indexes)[1].values())
 
@@ -159,6 +159,8 @@ def expand_urls(filesystem: CepFileSystem, url: str | Iterable[str]) -> list[str
         elif matches := filesystem.glob(path):
             urls += sorted(matches, key=_build_natural_key)
         else:
+            # This names the cause if the version does not exist or is not sealed.
+            filesystem.client.stat(split_url(item)[0])
             raise PathNotFoundError(f"no file matches {path}")
     if not urls:
         raise InvalidRequestError("url is an empty list")

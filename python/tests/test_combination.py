@@ -37,6 +37,19 @@ def test_several_files_keep_no_hdf5_handle_open(cluster: LocalCluster, tmp_path:
         assert h5py.h5f.get_obj_count(types=h5py.h5f.OBJ_FILE) <= handle_count
 
 
+def test_errors_name_the_argument(cluster: LocalCluster, tmp_path: Path) -> None:
+    url = publish_datasets(cluster, tmp_path, {"a.nc": build_step(1, time=[5])}) + "/*.nc"
+    with cep.DatasetReader(url, config=cluster.config) as reader:
+        with pytest.raises(KeyError, match="variables names 'w'; the dataset has .*'v'"):
+            reader.read("w")
+        with pytest.raises(KeyError, match="'time' has no match for 6"):
+            reader.read(sel={"time": 6})
+        with pytest.raises(cep.InvalidRequestError, match="pass a slice or a list"):
+            reader.read(sel={"time": (0, 9)})
+    with pytest.raises(FileNotFoundError, match="version absent@v1"):
+        cep.read_dataset("absent@v1/*.nc", config=cluster.config)
+
+
 def test_each_file_is_decoded_by_its_own_attributes(cluster: LocalCluster, tmp_path: Path) -> None:
     steps = [build_step(day, time=[np.datetime64(f"2020-01-0{day}", "ns")]) for day in (1, 2, 3)]
     for step, scale in zip(steps, (0.5, 0.25, 0.125), strict=True):

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, run_command
 
 import cep
 
@@ -77,6 +77,24 @@ def test_blocks_concatenate_to_the_selection(cluster: LocalCluster, tmp_path: Pa
     assert [block.sizes["time"] for block in blocks] == [3, 3, 2]
     xr.testing.assert_equal(xr.concat(blocks, "time"), original.sel(sel))
     xr.testing.assert_equal(xr.concat(unordered, "y"), original[["b"]].isel(y=[7, 1, 30]))
+
+
+def test_finished_blocks_leave_no_failed_request(own_cluster: LocalCluster, tmp_path: Path) -> None:
+    xr.Dataset({"a": ("x", np.ones(500_000))}).to_netcdf(tmp_path / "a.nc")
+    url = f"{own_cluster.publish_path(tmp_path / 'a.nc')}/a.nc"
+
+    def wait_for_request(state: str) -> None:
+        while state not in (
+            output := run_command("requests", "--config", own_cluster.config).stdout
+        ):
+            assert "failed" not in output
+
+    with cep.DatasetReader(url, config=own_cluster.config) as reader:
+        blocks = reader.iter_blocks("a", "x", 100_000)
+        next(blocks)
+        wait_for_request("active")
+        assert len(list(blocks)) == 4
+        wait_for_request("cancelled")
 
 
 def test_blocks_before_a_loss_are_yielded(own_cluster: LocalCluster, tmp_path: Path) -> None:
