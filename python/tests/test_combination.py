@@ -46,7 +46,7 @@ def test_errors_name_the_argument(cluster: LocalCluster, tmp_path: Path) -> None
             reader.read(sel={"time": 6})
         with pytest.raises(cep.InvalidRequestError, match="pass a slice or a list"):
             reader.read(sel={"time": (0, 9)})
-    with pytest.raises(FileNotFoundError, match="version absent@v1"):
+    with pytest.raises(cep.VersionNotFoundError, match="version absent@v1"):
         cep.read_dataset("absent@v1/*.nc", config=cluster.config)
 
 
