@@ -242,3 +242,17 @@ None concerns the new features. The false reports of `starved-holder` and `conge
 
 Four runs of under four minutes (12,378 faults) had shown none of those on a0d1c72, apart from a warning at 28.5 s. One long
 starvation of the schedulers gives several violations at once, so the number of such episodes matters more than that of faults.
+
+## When a partition starts
+
+In `relay-only`, reports came 28.5 to 35.3 s after the start of requests that a relay was serving. The check was wrong: it counted
+from the start, although the documented 30 s begin with the first attempt to cross the partition. It also passed the same episode
+without any report, so it penalized reporting and not silence.
+
+| Option | Result |
+|---|---|
+| Exempt requests that complete | Rejected: no report of that episode would be timed |
+| Count the host's packets to the holder at the router | Rejected: a Python reader shares the host and its slow link, so a packet belongs to no attempt |
+| Poll the process's sockets every 100 ms | Chosen. The last poll without a socket is the start, and an unobserved attempt counts from its own start as before |
+
+The observation also allows a check that was impossible before: a request that is open 30 s after its first socket must have reported.

@@ -294,6 +294,29 @@ impl Attempt<'_> {
         Ok(has_answered)
     }
 
+    /// Waits until the process connects to `peer`, which is recorded, or answers, or for `timeout`.
+    ///
+    /// A connection that a partition blocks lasts for seconds, so polling finds it.
+    pub fn record_first_connection(&self, peer: &Host, timeout: Duration) {
+        const POLL_INTERVAL: Duration = Duration::from_millis(100);
+        let mut unconnected_s = get_time();
+        let deadline_s = unconnected_s + timeout.as_secs_f64();
+        while !self.has_answered() && unconnected_s < deadline_s {
+            let poll_s = get_time();
+            match peer.has_connection_from(self.get_process_id()) {
+                Ok(false) => unconnected_s = poll_s,
+                Ok(true) => {
+                    let (attempt, peer) = (self.id.clone(), peer.name.clone());
+                    let event = Event::FirstConnection { attempt, peer };
+                    return self.download.recorder.record_at(unconnected_s, event);
+                }
+                // The process has exited. Without the record, its reports count from its start.
+                Err(_) => return,
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     /// Returns whether the process exited within `timeout`.
     pub fn wait_for_exit(&mut self, timeout: Duration) -> bool {
         wait_until(timeout, || self.process.get_exit_status().is_some())

@@ -3,9 +3,10 @@
 //! Each host has one veth link to a router namespace, which has no link to the machine's network.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::process::{self, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -108,6 +109,22 @@ impl Host {
             received_bytes: columns[0].parse()?,
             sent_bytes: columns[8].parse()?,
         }))
+    }
+
+    /// Returns whether the process `process_id` has a TCP socket, in any state, to this host.
+    pub fn has_connection_from(&self, process_id: u32) -> io::Result<bool> {
+        let table = fs::read_to_string(format!("/proc/{process_id}/net/tcp"))?;
+        let address = format!("{:08X}:", u32::from_ne_bytes(self.address.octets()));
+        // The table has the sockets of all processes in the namespace.
+        let sockets: Vec<PathBuf> = table
+            .lines()
+            .map(|row| row.split_whitespace().collect::<Vec<_>>())
+            .filter(|columns| columns[2].starts_with(&address))
+            .map(|columns| format!("socket:[{}]", columns[9]).into())
+            .collect();
+        let descriptors = fs::read_dir(format!("/proc/{process_id}/fd"))?;
+        let mut targets = descriptors.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+        Ok(targets.any(|target| sockets.contains(&target)))
     }
 
     fn run_ip_commands(&self, lines: &str) -> anyhow::Result<()> {

@@ -65,6 +65,12 @@ pub enum Event {
         attempt: String,
         traffic: Traffic,
     },
+    /// The attempt's process has a socket to the holder `peer` for the first time. The record has
+    /// the time of the last observation without one.
+    FirstConnection {
+        attempt: String,
+        peer: String,
+    },
     AttemptEnded {
         attempt: String,
         exit: Exit,

@@ -163,7 +163,8 @@ pub fn read_through_relay(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result
         let read_from_relay = |jobs: &mut Jobs| {
             let _fault = cluster.begin_fault("worker_slow_link", host, Effect::Overloaded);
             let _limit = network.limit_rate(host, Direction::Inbound, LINK_BYTES_PER_S / 2)?;
-            jobs.run_during_fault([create_job(), create_job().with_python()])
+            let download = create_job().with_observed_holder(holder_host);
+            jobs.run_during_fault([download, create_job().with_python()])
         };
         let request = create_request(cluster, relay_host, version, vec![vec![0, VERSION_BYTES]]);
         // Only a leader tells a worker of relays.

@@ -4,7 +4,7 @@ use std::fs;
 use std::slice;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -17,6 +17,7 @@ use super::python::{IN_MEMORY_METHODS, Reader};
 use super::version_faults::{create_version, publish_and_seal, run_removal};
 use crate::blackbox::attempt::{Attempt, Download};
 use crate::blackbox::dataset::Version;
+use crate::blackbox::network::Host;
 use crate::blackbox::record::Request;
 use crate::blackbox::service::wait_until;
 
@@ -48,6 +49,8 @@ pub struct Job {
     pub request: Request,
     /// Further options of `cep get`, or `None` for an in-memory read in Python.
     options: Option<&'static [&'static str]>,
+    /// A holder to which the first connection of each `cep get` is recorded.
+    observed_holder: Option<Host>,
 }
 
 impl Job {
@@ -58,11 +61,17 @@ impl Job {
             request: create_request(cluster, &cluster.shared_worker, version, selection),
             version: version.clone(),
             options: Some(&[]),
+            observed_holder: None,
         }
     }
 
     pub fn with_options(mut self, options: &'static [&'static str]) -> Self {
         self.options = Some(options);
+        self
+    }
+
+    pub fn with_observed_holder(mut self, holder: &Host) -> Self {
+        self.observed_holder = Some(holder.clone());
         self
     }
 
@@ -92,7 +101,12 @@ impl Job {
             (Some(options), _) => {
                 run_request(cluster, host, self.version, self.request, |download| {
                     repeat_attempt(|_| {
-                        start_attempt(cluster, download, options)?.finish(ANSWER_TIMEOUT)
+                        let start = Instant::now();
+                        let attempt = start_attempt(cluster, download, options)?;
+                        if let Some(holder) = &self.observed_holder {
+                            attempt.record_first_connection(holder, ANSWER_TIMEOUT);
+                        }
+                        attempt.finish(ANSWER_TIMEOUT.saturating_sub(start.elapsed()))
                     })
                 })
             }

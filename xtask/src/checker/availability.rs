@@ -33,7 +33,36 @@ pub fn check_reports(history: &History, request: &RequestHistory, verdict: &mut 
             report.check_delay(&subtract_ranges(&reported, &earlier), verdict);
             earlier.extend(reported);
         }
+        if let Some((start_s, _)) = attempt.first_connection
+            && is_report_missing(&sources, request, attempt, start_s)
+        {
+            let description = format!(
+                "no report within {REPORT_LIMIT_S} s of its first connection across the partition, at {start_s:.1}"
+            );
+            let subject = request.describe_attempt(attempt);
+            verdict.add_violation(Promise::BoundedSilence, subject, description);
+        }
     }
+}
+
+/// Returns whether `attempt` neither reported nor answered by 30 s after `start_s`, although no
+/// requested byte had a holder in that time. Relays do not postpone such a report.
+fn is_report_missing(
+    sources: &Sources,
+    request: &RequestHistory,
+    attempt: &AttemptHistory,
+    start_s: f64,
+) -> bool {
+    let due_s = start_s + REPORT_LIMIT_S;
+    let lost = sources.list_sourceless(&request.requested, |loss| {
+        loss.severity == Severity::Outage
+            && loss.interval.start <= start_s
+            && loss.interval.end >= due_s
+    });
+    let mut lines = attempt.lines.iter();
+    lost == request.requested
+        && attempt.get_answer_time() > due_s
+        && !lines.any(|(time_s, line)| *time_s <= due_s && !line.unavailable.is_empty())
 }
 
 /// One line with unavailable ranges.
@@ -147,6 +176,7 @@ impl Report<'_> {
             let lost = source.list_lost(|loss| is_outage(loss) && loss.is_recent(self.time_s));
             losses.push((self.time_s, subtract_ranges(&impaired, &lost)));
         }
+        losses.extend(self.find_partition_loss());
         let pauses = self.history.faults.list_pauses(&self.request.request.host);
         let acknowledgement_s = self
             .attempt
@@ -182,6 +212,18 @@ impl Report<'_> {
             }
             remaining = subtract_ranges(&remaining, &ranges);
         }
+    }
+
+    /// Returns the first connection to a running holder, from which a partition between the two
+    /// counts, and that holder's bytes. It excuses nothing if the holder had a fault of its own.
+    fn find_partition_loss(&self) -> Option<(f64, Ranges)> {
+        let (time_s, holder) = self.attempt.first_connection.as_ref()?;
+        let (faults, window) = (&self.history.faults, self.attempt.lifetime.start..*time_s);
+        let is_running = faults.list_during(&window).all(|(_, fault)| {
+            matches!(fault.effect, Effect::CutFrom(_)) || !faults.covers(&fault.target, holder)
+        });
+        let stored = &self.sources.by_holder.get(holder.as_str())?.stored;
+        (is_running && *time_s <= self.time_s).then(|| (*time_s, stored.clone()))
     }
 
     /// Returns when other workers that may have held some of `reported` ceased to be sources.

@@ -49,6 +49,8 @@ pub struct AttemptHistory {
     pub lifetime: Range<f64>,
     pub lines: Vec<(f64, Line)>,
     pub traffic: Option<Traffic>,
+    /// When it first tried to reach the named holder, if that was observed.
+    pub first_connection: Option<(f64, String)>,
     pub stream_output: Option<StreamOutput>,
     /// `None` if the recorder died together with the process.
     pub exit: Option<Exit>,
@@ -119,6 +121,10 @@ impl History {
             Event::Traffic { attempt, traffic } => {
                 self.extend_attempt(request_by_attempt, &attempt, time_s)?
                     .traffic = Some(traffic);
+            }
+            Event::FirstConnection { attempt, peer } => {
+                self.extend_attempt(request_by_attempt, &attempt, time_s)?
+                    .first_connection = Some((time_s, peer));
             }
             Event::AttemptEnded { attempt, exit } => {
                 self.extend_attempt(request_by_attempt, &attempt, time_s)?

@@ -84,6 +84,47 @@ fn overload_does_not_extend_the_limit_of_a_report() {
         .assert_violations(&[BoundedSilence]);
 }
 
+/// Returns a request that is cut off from both holders, and receives relayed bytes until 60 s.
+fn create_relayed_request(connection_s: Option<f64>) -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.start(1.0).add_progress(2..60, 1).complete(60.0);
+    for holder in ["h0", "h1"] {
+        scenario.add_fault(0.0, 99.0, "w", json!({"cut_from": holder}));
+    }
+    if let Some(time_s) = connection_s {
+        scenario.add_to_attempt(time_s, "first_connection", "peer", json!("h1"));
+    }
+    scenario
+}
+
+#[test]
+fn partition_counts_from_the_first_observed_connection() {
+    for (connection_s, expected) in [
+        (Some(10.1), &[][..]),
+        (Some(9.9), &[BoundedSilence]),
+        (Some(41.0), &[BoundedSilence]),
+        (None, &[BoundedSilence]),
+    ] {
+        create_relayed_request(connection_s)
+            .add_report(40.0, "unreachable")
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn first_connection_does_not_postpone_the_report_of_a_dead_holder() {
+    create_relayed_request(Some(20.0))
+        .add_fault(2.0, 99.0, "h1", json!("down"))
+        .add_report(40.0, "unreachable")
+        .assert_violations(&[BoundedSilence]);
+}
+
+#[test]
+fn first_connection_across_a_partition_makes_a_report_due() {
+    create_relayed_request(Some(29.0)).assert_violations(&[BoundedSilence]);
+    create_relayed_request(Some(31.0)).assert_violations(&[]);
+}
+
 #[test]
 fn overload_must_not_end_a_request() {
     for (target, effect, expected) in [
