@@ -256,3 +256,31 @@ without any report, so it penalized reporting and not silence.
 | Poll the process's sockets every 100 ms | Chosen. The last poll without a socket is the start, and an unobserved attempt counts from its own start as before |
 
 The observation also allows a check that was impossible before: a request that is open 30 s after its first socket must have reported.
+
+In 79 episodes, 74 workers opened such a socket, 0 to 15.6 s after their start. 69 of them reported, 16.1 to 23.4 s after the socket
+and up to 32.1 s after the start. No check fired.
+
+## Power loss with caches and pinned copies
+
+On bde1ced, the fleet launcher passed 84 power losses of 9 machines, whose nodes each had 11 to 37 MB in their caches at the end.
+
+A second cluster had three machines, each with a scheduler and a node, which lost power 30 times in all. A fourth machine published a
+version about every 2 s, drained its holder or requested three copies, and deleted that holder at once. It also streamed from a slow holder, so that the
+three cached. All 208 versions were then correct as downloads and as streams, and `cep replicate` hashed each promised copy without
+a repair. A control file without `fsync` lost lines in each of the 30 power losses. The slow holder never lost power, and received 29 of the
+copies, so those prove nothing.
+
+## Findings on bde1ced
+
+33,015 faults gave 14 violations. The silences before an acknowledgement and the reruns with status 4 did not recur. Only the first
+cause below was reproduced; the others come from timelines and the code.
+
+| Finding | Cause |
+|---|---|
+| All replicas truncated, with old node IDs: 31.4 s in a script that pauses the schedulers from 1.5 to 7.5 s and kills them at 9.7 s; 15.3 s without old IDs | Only a direct pull asked an old ID. It needs two lists of lost cells from one leader, or 8 s without a leader, so short-lived leaders postponed the 12 s of the negative reply. Changed in f96549a |
+| 3 workers received nothing for 88 s after `congested-link` | Probably the holder's kernel dropped the connection after the worker had used its 5 probes, so the worker never sent again and got no reset |
+| 5 exits with 3 in 1 of 30 `starved-holder` episodes, 14 to 17 s after a restart of all schedulers | Probably the holder's new handshakes took over 12 s, and replicas that had never heard it confirmed its silence |
+| Python raised exactly 5 s after its logged report, three times | It waits that long for a leader to record the outcome |
+| A credential that was issued after a revocation was refused | The revocation had the time of a leader whose clock had jumped. The list of promises had denied that dependence |
+| A Python read answered `retry` just after its report | Not diagnosed |
+| Two Python downloads were silent for 31.6 and 34.0 s | The first had received bytes at 6.6 s, and the second probably read from a slow cache. The check cannot see either, and was left strict |
