@@ -273,12 +273,12 @@ copies, so those prove nothing.
 ## Findings on bde1ced
 
 33,015 faults gave 14 violations. The silences before an acknowledgement and the reruns with status 4 did not recur. Only the first
-cause below was reproduced; the others come from timelines and the code.
+two causes below were reproduced; the others come from timelines and the code.
 
 | Finding | Cause |
 |---|---|
-| All replicas truncated, with old node IDs: 31.4 s in a script that pauses the schedulers from 1.5 to 7.5 s and kills them at 9.7 s; 15.3 s without old IDs | Only a direct pull asked an old ID. It needs two lists of lost cells from one leader, or 8 s without a leader, so short-lived leaders postponed the 12 s of the negative reply. Changed in f96549a |
-| 3 workers received nothing for 88 s after `congested-link` | Probably the holder's kernel dropped the connection after the worker had used its 5 probes, so the worker never sent again and got no reset |
+| All replicas truncated, with old node IDs: 31.4 s in a script that pauses the schedulers from 1.5 to 7.5 s and kills them at 9.7 s; 15.3 s without old IDs | Only a direct pull asked an old ID. It needs two lists of lost cells from one leader, or 8 s without a leader, so short-lived leaders postponed the 12 s of the negative reply. With f96549a, the script gives 14.5 s |
+| 3 workers received nothing for 88 s after `congested-link` | The holder's kernel drops the connection after the worker has used its 5 probes, so the worker never sends again and gets no reset. A script that pauses the only holder for 25 s, and then drops its packets for 12 s, left such a half-open connection on bde1ced and 48b4c0a |
 | 5 exits with 3 in 1 of 30 `starved-holder` episodes, 14 to 17 s after a restart of all schedulers | Probably the holder's new handshakes took over 12 s, and replicas that had never heard it confirmed its silence |
 | Python raised exactly 5 s after its logged report, three times | It waits that long for a leader to record the outcome |
 | A credential that was issued after a revocation was refused | The revocation had the time of a leader whose clock had jumped. The list of promises had denied that dependence |
