@@ -3,7 +3,7 @@
 //! An assignment succeeds after its estimated size has passed the links of its source and of its
 //! receiver. That loads the leader realistically, but says nothing about the makespan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cep_layout::{CellId, RangeSet};
@@ -51,6 +51,8 @@ struct Host<'a> {
     registration: Registration,
     /// Absent while the process is dead.
     session: Option<usize>,
+    /// The hosts that have had an assignment from it since its start.
+    children: BTreeSet<HostIndex>,
     upload_idle_at: Duration,
     /// The transmission time of all assignments that it has served or will serve.
     upload_time: Duration,
@@ -139,6 +141,7 @@ impl<'a> Host<'a> {
             node,
             registration,
             session: None,
+            children: BTreeSet::new(),
             upload_idle_at: Duration::ZERO,
             upload_time: Duration::ZERO,
             download_idle_at: Duration::ZERO,
@@ -318,6 +321,7 @@ impl Load<'_> {
         if source.session.is_none() {
             return self.end_assignment(index, id, false);
         }
+        source.children.insert(index);
         let start = source.upload_idle_at.max(now);
         let sent_at = occupy_link(
             &mut source.upload_idle_at,
@@ -366,14 +370,15 @@ impl Load<'_> {
             return self.queue.schedule_after(ELECTION_TIME, Event::Election);
         };
         self.send_input(dead, SessionInput::Close);
-        self.sessions.retain(|_, host| *host != dead);
         let host = &mut self.hosts[dead];
-        host.session = None;
+        if let Some(session) = host.session.take() {
+            self.sessions.remove(&session);
+        }
         host.state.assignments.clear();
         host.orphans.clear();
         self.queue
             .schedule_at(now.saturating_add(fault.get_duration()), Event::Start(dead));
-        for index in 0..self.hosts.len() {
+        for index in std::mem::take(&mut self.hosts[dead].children) {
             let assignments = self.hosts[index].state.assignments.iter();
             let orphans = assignments.filter(|a| find_host(a.source.address) == dead);
             for (id, cells) in orphans.map(|a| (a.id, a.cells.clone())).collect::<Vec<_>>() {
