@@ -115,6 +115,9 @@ impl MergedCacheReports {
 pub(super) struct Caches {
     versions: BTreeMap<VersionId, (Arc<Manifest>, Arc<Placement>)>,
     nodes: BTreeMap<NodeId, Node>,
+    /// The last result of `list_idle_nodes` and the time at which it expires, unless a node has
+    /// changed since.
+    idle_nodes: Option<(Arc<[NodeId]>, Duration)>,
     routes: BTreeMap<Line, Route>,
     /// The reserved lines, and some that no longer are.
     reserved: VecDeque<Line>,
@@ -160,6 +163,12 @@ impl Caches {
             cells: BTreeMap::new(),
         };
         self.nodes.insert(id, node);
+        self.idle_nodes = None;
+        if self.routes.len() > self.get_max_unfilled_count() {
+            for id in Vec::from_iter(self.nodes.keys().copied()) {
+                self.limit_unfilled_lines(id);
+            }
+        }
         let lines = self
             .routes
             .keys()
@@ -176,6 +185,7 @@ impl Caches {
             self.remove_route(line);
         }
         self.nodes.remove(&id);
+        self.idle_nodes = None;
     }
 
     /// Applies a report of the node `id`. Lines that do not exist are ignored.
@@ -186,6 +196,8 @@ impl Caches {
         match report {
             CacheReport::Demand { sent, repeated } => {
                 let was_idle = std::mem::replace(&mut node.busy_until, now + BUSY_DURATION) <= now;
+                self.idle_nodes
+                    .take_if(|(_, expires_at)| was_idle || *expires_at <= now);
                 let idle_nodes = self.list_idle_nodes(now);
                 if was_idle {
                     // The load may have turned out to be even.
@@ -204,7 +216,6 @@ impl Caches {
                     let referral = self.get_referral(&line);
                     self.referrals.entry(id).or_default().push((line, referral));
                 }
-                self.limit_unfilled_lines();
             }
             CacheReport::Contents {
                 added,
@@ -212,6 +223,9 @@ impl Caches {
                 victim_idle_time,
                 size,
             } => {
+                if node.victim_idle_time.is_none() {
+                    self.idle_nodes = None;
+                }
                 (node.victim_idle_time, node.size) = (Some(victim_idle_time), Some(size));
                 added
                     .into_iter()
@@ -292,18 +306,19 @@ impl Caches {
     }
 
     /// Returns the idle nodes that have a cache in ascending order, unless they are too few.
-    fn list_idle_nodes(&self, now: Duration) -> Vec<NodeId> {
-        let busy_count = self
-            .nodes
-            .values()
-            .filter(|node| node.busy_until > now)
-            .count();
-        let is_idle = |node: &Node| node.busy_until <= now && node.victim_idle_time.is_some();
-        let idle = self.nodes.iter().filter(|(_, node)| is_idle(node));
-        let idle: Vec<_> = idle.map(|(&id, _)| id).collect();
-        Some(idle)
-            .filter(|idle| idle.len() >= MIN_IDLE_FACTOR * busy_count)
-            .unwrap_or_default()
+    fn list_idle_nodes(&mut self, now: Duration) -> Arc<[NodeId]> {
+        let (idle_nodes, _) = self.idle_nodes.get_or_insert_with(|| {
+            let times = self.nodes.values().map(|node| node.busy_until);
+            let busy_times = times.filter(|&time| time > now);
+            let is_idle = |node: &Node| node.busy_until <= now && node.victim_idle_time.is_some();
+            let idle = self.nodes.iter().filter(|(_, node)| is_idle(node));
+            let mut idle: Vec<_> = idle.map(|(&id, _)| id).collect();
+            if idle.len() < MIN_IDLE_FACTOR * busy_times.clone().count() {
+                idle.clear();
+            }
+            (idle.into(), busy_times.min().unwrap_or(Duration::MAX))
+        });
+        idle_nodes.clone()
     }
 
     /// Gives a line without a cache to the next of `idle_nodes` that would store it.
@@ -316,6 +331,7 @@ impl Caches {
             self.get_node(id).unfilled.insert((now, line));
             self.reserved.push_back(line);
             self.insert_route(now, line, id, false);
+            self.limit_unfilled_lines(id);
         }
     }
 
@@ -327,6 +343,7 @@ impl Caches {
         self.get_node(id).unstored.insert((now, line));
         self.set_offered(id, &line, true);
         self.insert_route(now, line, id, true);
+        self.limit_unfilled_lines(id);
     }
 
     /// Returns the next of `idle_nodes` that satisfies `predicate` and does not hold `line`.
@@ -414,13 +431,19 @@ impl Caches {
         }
     }
 
-    fn limit_unfilled_lines(&mut self) {
-        let max_count = MAX_UNFILLED_LINE_COUNT / self.nodes.len();
-        let sets = (self.nodes.values()).flat_map(|node| [&node.unfilled, &node.unstored]);
-        let excess = sets.flat_map(|lines| {
-            let oldest = lines.iter().take(lines.len().saturating_sub(max_count));
-            oldest.map(|&(_, line)| line)
-        });
+    fn get_max_unfilled_count(&self) -> usize {
+        MAX_UNFILLED_LINE_COUNT / self.nodes.len()
+    }
+
+    /// Drops the oldest unfilled lines of the node `id` that exceed its share of the limit.
+    fn limit_unfilled_lines(&mut self, id: NodeId) {
+        let (node, max_count) = (&self.nodes[&id], self.get_max_unfilled_count());
+        let excess = [&node.unfilled, &node.unstored]
+            .into_iter()
+            .flat_map(|lines| {
+                let oldest = lines.iter().take(lines.len().saturating_sub(max_count));
+                oldest.map(|&(_, line)| line)
+            });
         for line in Vec::from_iter(excess) {
             self.remove_route(line);
         }
@@ -592,6 +615,17 @@ mod tests {
         report_demand(&mut caches, NodeId(1), 0..0);
         report_demand(&mut caches, HOLDER, 0..8);
         assert!(caches.routes.is_empty());
+    }
+
+    #[test]
+    fn a_node_gets_lines_again_after_its_busy_period() {
+        let mut caches = create_caches(3);
+        report_demand(&mut caches, NodeId(1), 0..0);
+        for (now, expected_count) in [(BUSY_DURATION / 2, 0), (BUSY_DURATION, 1)] {
+            let (sent, repeated) = (vec![create_line(0)], Vec::new());
+            caches.handle_report(now, HOLDER, CacheReport::Demand { sent, repeated });
+            assert_eq!(caches.routes.len(), expected_count);
+        }
     }
 
     #[test]
