@@ -17,6 +17,7 @@ use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::outbox::Outbox;
 use super::propose_request_command;
 use super::table::SessionRoute;
 use crate::raft::RaftHandle;
@@ -59,6 +60,7 @@ impl LeaderHandle {
             .spawn(move || {
                 let thread = LeaderThread {
                     raft,
+                    outbox: Outbox::start(&replica_runtime),
                     replica_runtime,
                     settings,
                     origin: Instant::now(),
@@ -109,6 +111,7 @@ pub(super) fn describe_not_serving() -> CallError {
 struct LeaderThread {
     raft: RaftHandle,
     replica_runtime: runtime::Handle,
+    outbox: Outbox,
     settings: PlannerSettings,
     origin: Instant,
     /// The term and its leader, which outlasts a temporary loss of the quorum.
@@ -139,6 +142,9 @@ impl LeaderThread {
                 }
             }
             let has_pending_work = self.run_steps(budget) || !self.shared.inbox.lock().is_empty();
+            if !has_pending_work {
+                self.outbox.flush();
+            }
             let timeout = self
                 .get_serving_leader()
                 .map(|leader| leader.poll_timeout());
@@ -241,7 +247,8 @@ impl LeaderThread {
                 });
                 self.flush_outputs();
                 let id = route.key;
-                route.client.send(FromScheduler::Reply { id, result });
+                self.outbox
+                    .push(&route.client, FromScheduler::Reply { id, result });
                 self.routes.insert(session, route);
             }
             (Input::Close, leader) => {
@@ -265,7 +272,8 @@ impl LeaderThread {
             match output {
                 Output::Notice(session, notice) => {
                     if let Some(route) = self.routes.get(&session) {
-                        route.client.send(FromScheduler::Notice(route.key, notice));
+                        self.outbox
+                            .push(&route.client, FromScheduler::Notice(route.key, notice));
                     }
                 }
                 Output::Propose(command) => {
@@ -275,5 +283,6 @@ impl LeaderThread {
                 }
             }
         }
+        self.outbox.flush_if_due();
     }
 }

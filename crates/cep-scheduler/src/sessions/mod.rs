@@ -10,6 +10,7 @@ mod calls;
 mod connection;
 mod leader_thread;
 mod liveness;
+mod outbox;
 mod revocation;
 mod table;
 
