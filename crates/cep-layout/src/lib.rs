@@ -22,6 +22,7 @@ mod placement;
 mod range_set;
 mod records;
 mod request_layout;
+mod search;
 mod selection;
 
 pub use cut::{CutError, SegmentCut, cut_parts, split_at_segment_limit};

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::error::check_limit;
 use crate::extent::Combiner;
+use crate::search::find_partition;
 use crate::{Extent, FileId, LayoutError, MAX_COMBINE_STEPS, MAX_FILE_COUNT};
 
 /// The file IDs `first + i * stride` for `i < count`.
@@ -84,9 +86,10 @@ impl SelectionItem {
 }
 
 /// A union of items, normalized so that each item's files all precede those of the next.
+/// A single item is inline, which saves the leader a cache miss for each relay that it compares.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Vec<SelectionItem>")]
-pub struct Selection(Vec<SelectionItem>);
+pub struct Selection(SmallVec<[SelectionItem; 1]>);
 
 impl Selection {
     /// Returns the union of `items`, which may come in any order and may overlap.
@@ -106,7 +109,7 @@ impl Selection {
         }
         items.dedup_by(|next, previous| extend_run(previous, next));
         items.shrink_to_fit();
-        Ok(Self(items))
+        Ok(Self(items.into()))
     }
 
     /// Returns the items in ascending order of file ID.
@@ -123,9 +126,11 @@ impl Selection {
 
     /// Returns the first selected file at or after `file`, with its item.
     pub fn find_file(&self, file: FileId) -> Option<(FileId, &SelectionItem)> {
-        let index = self
-            .0
-            .partition_point(|item| item.files.get_last() < file.into());
+        let (first, last) = (self.0.first()?.files, self.0.last()?.files);
+        let position = file.saturating_sub(first.first).into();
+        let span = last.get_last() + 1 - u64::from(first.first);
+        let is_before = |index: usize| self.0[index].files.get_last() < file.into();
+        let index = find_partition(self.0.len(), (position, span), is_before);
         let item = self.0.get(index)?;
         let distance = file
             .saturating_sub(item.files.first)
@@ -154,7 +159,7 @@ impl TryFrom<Vec<SelectionItem>> for Selection {
             ));
         }
         check_file_ids(&items)?;
-        Ok(Self(items))
+        Ok(Self(items.into()))
     }
 }
 

@@ -19,6 +19,7 @@ pub(crate) use combine::{Combiner, Operation};
 use run_list::RunList;
 
 use crate::error::check_limit;
+use crate::search::find_partition;
 use crate::{LayoutError, MAX_FILE_BYTES, RangeSet};
 
 /// A set of bytes in one file: a part, a segment or a request's bytes. Cheap to clone.
@@ -124,10 +125,12 @@ impl Extent {
     }
 }
 
-/// Returns the index of the first child that ends after the relative `offset`.
+/// Returns the index of the first child that ends after the relative `offset`, in a sequence of `span`.
 #[inline]
-fn find_child(children: &[Child], offset: u64) -> usize {
-    children.partition_point(|child| child.extent.end() <= offset)
+fn find_child(children: &[Child], offset: u64, span: u64) -> usize {
+    find_partition(children.len(), (offset, span), |index| {
+        children[index].extent.end() <= offset
+    })
 }
 
 /// Offsets above [`MAX_FILE_BYTES`] are dropped.

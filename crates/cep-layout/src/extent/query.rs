@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use super::{Extent, Shape, find_child};
+use crate::search::find_partition;
 use crate::{LEAF_BYTES, RangeSet, intersect_ranges};
 
 impl Extent {
@@ -14,13 +15,13 @@ impl Extent {
             _ if offset >= self.span => self.byte_count,
             _ if offset == 0 => 0,
             Shape::Dense => offset,
-            Shape::Runs(runs) => runs.count_bytes_before(offset),
+            Shape::Runs(runs) => runs.count_bytes_before(offset, self.span),
             Shape::Repeat(repeat) => {
                 offset / repeat.stride * repeat.body.byte_count
                     + repeat.body.count_bytes_before(offset % repeat.stride)
             }
             Shape::Sequence(children) => {
-                let child = &children[find_child(children, offset)];
+                let child = &children[find_child(children, offset, self.span)];
                 child.bytes_before + child.extent.count_bytes_before(offset)
             }
         }
@@ -37,15 +38,16 @@ impl Extent {
         let offset = match &self.shape {
             _ if rank >= self.byte_count => return None,
             Shape::Dense => rank,
-            Shape::Runs(runs) => runs.find_byte_by_rank(rank),
+            Shape::Runs(runs) => runs.find_byte_by_rank(rank, self.byte_count),
             Shape::Repeat(repeat) => {
                 let body = &repeat.body;
                 rank / body.byte_count * repeat.stride
                     + body.find_byte_by_rank(rank % body.byte_count)?
             }
             Shape::Sequence(children) => {
-                let child =
-                    &children[children.partition_point(|child| child.bytes_before <= rank) - 1];
+                let is_before = |index: usize| children[index].bytes_before <= rank;
+                let end = find_partition(children.len(), (rank, self.byte_count), is_before);
+                let child = &children[end - 1];
                 child.extent.find_byte_by_rank(rank - child.bytes_before)?
             }
         };
@@ -75,7 +77,7 @@ impl Extent {
             _ if offset >= self.span => return None,
             Shape::Dense => (0, offset..self.span),
             Shape::Runs(runs) => {
-                let run = runs.iter_from(offset).next()?;
+                let run = runs.iter_from(offset, self.span).next()?;
                 (0, run.start.max(offset)..run.end)
             }
             Shape::Repeat(repeat) => {
@@ -87,7 +89,7 @@ impl Extent {
             }
             Shape::Sequence(children) => (
                 0,
-                children[find_child(children, offset)]
+                children[find_child(children, offset, self.span)]
                     .extent
                     .find_run(offset)?,
             ),
@@ -148,7 +150,7 @@ impl Extent {
                 }
             }
             Shape::Runs(runs) => runs
-                .iter_from(window.start - start)
+                .iter_from(window.start - start, self.span)
                 .map(|run| start + run.start..start + run.end)
                 .take_while(|run| run.start < window.end)
                 .for_each(|run| visitor(intersect_ranges(&run, &window))),
@@ -159,7 +161,8 @@ impl Extent {
                     base += repeat.stride;
                 }
             }
-            Shape::Sequence(children) => children[find_child(children, window.start - start)..]
+            Shape::Sequence(children) => children
+                [find_child(children, window.start - start, self.span)..]
                 .iter()
                 .take_while(|child| start + child.extent.start < window.end)
                 .for_each(|child| child.extent.visit(start, &window, max_gap, visitor)),
@@ -198,7 +201,7 @@ impl Extent {
         let (whole, children) = match &self.shape {
             Shape::Sequence(children) => (
                 None,
-                &children[find_child(children, offset.saturating_sub(self.start))..],
+                &children[find_child(children, offset.saturating_sub(self.start), self.span)..],
             ),
             _ => (Some((self, self.start)), &[][..]),
         };
@@ -211,7 +214,10 @@ impl Extent {
             .flat_map(move |(extent, start)| {
                 let (piece, runs) = match &extent.shape {
                     _ if start + extent.span <= offset => (None, None),
-                    Shape::Runs(runs) => (None, Some(runs.iter_from(offset.saturating_sub(start)))),
+                    Shape::Runs(runs) => (
+                        None,
+                        Some(runs.iter_from(offset.saturating_sub(start), extent.span)),
+                    ),
                     _ => (Some(extent.move_to(start)), None),
                 };
                 let runs = runs.into_iter().flatten();

@@ -3,8 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::search::find_partition;
+
 /// The integer width in bytes and the run count, then for each run its start and the total length
 /// up to its end. Padding lets every integer be read as 8 bytes.
+///
+/// The searches take the `span` or the `byte_count` of the list, to estimate where to start.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct RunList(Arc<[u8]>);
 
@@ -26,21 +30,21 @@ impl RunList {
     }
 
     /// Returns the number of bytes below `offset`.
-    pub fn count_bytes_before(&self, offset: u64) -> u64 {
-        let index = self.find_last_started(offset);
+    pub fn count_bytes_before(&self, offset: u64, span: u64) -> u64 {
+        let index = self.find_last_started(offset, span);
         self.get_rank(index + 1)
             .min(self.get_rank(index) + offset - self.get_start(index))
     }
 
     /// Returns the offset of the byte that has `rank` bytes before it, which must exist.
-    pub fn find_byte_by_rank(&self, rank: u64) -> u64 {
-        let index = self.find_last(|index| self.get_rank(index) <= rank);
+    pub fn find_byte_by_rank(&self, rank: u64, byte_count: u64) -> u64 {
+        let index = self.find_last((rank, byte_count), |index| self.get_rank(index) <= rank);
         self.get_start(index) + rank - self.get_rank(index)
     }
 
     /// Iterates over the runs that end after `offset`.
-    pub fn iter_from(&self, offset: u64) -> impl Iterator<Item = Range<u64>> {
-        let first = self.find_last_started(offset);
+    pub fn iter_from(&self, offset: u64, span: u64) -> impl Iterator<Item = Range<u64>> {
+        let first = self.find_last_started(offset, span);
         let first = first + usize::from(self.get_run(first).end <= offset);
         (first..self.0[1].into()).map(|index| self.get_run(index))
     }
@@ -72,19 +76,13 @@ impl RunList {
         u64::from_le_bytes(*bytes) & (u64::MAX >> (64 - 8 * width))
     }
 
-    fn find_last_started(&self, offset: u64) -> usize {
-        self.find_last(|index| self.get_start(index) <= offset)
+    fn find_last_started(&self, offset: u64, span: u64) -> usize {
+        self.find_last((offset, span), |index| self.get_start(index) <= offset)
     }
 
     /// Returns the last index of the prefix on which `predicate` holds. It holds for index 0.
     #[inline]
-    fn find_last(&self, predicate: impl Fn(usize) -> bool) -> usize {
-        let (mut index, mut length) = (0, usize::from(self.0[1]));
-        while length > 1 {
-            let half = length / 2;
-            index += if predicate(index + half) { half } else { 0 };
-            length -= half;
-        }
-        index
+    fn find_last(&self, estimate: (u64, u64), predicate: impl Fn(usize) -> bool) -> usize {
+        find_partition(self.0[1].into(), estimate, predicate) - 1
     }
 }

@@ -15,6 +15,7 @@ pub use builder::ManifestBuilder;
 pub use demand::Cell;
 pub use directory::{PathEntry, trim_path};
 
+use crate::search::find_partition;
 use crate::{
     CellGrid, CellId, Extent, FileId, FileRecord, Hash, Placement, SegmentId, SegmentRecord,
     VersionId, VersionInfo, VersionName,
@@ -185,9 +186,9 @@ impl Manifest {
 
     /// Returns the segment of `cell`, by binary search.
     pub fn find_cell_segment(&self, cell: CellId) -> SegmentId {
-        self.segments
-            .partition_point(|segment| segment.first_cell <= cell) as SegmentId
-            - 1
+        let estimate = (cell.into(), self.cell_count().into());
+        let is_before = |index: usize| self.segments[index].first_cell <= cell;
+        find_partition(self.segments.len(), estimate, is_before) as SegmentId - 1
     }
 }
 
