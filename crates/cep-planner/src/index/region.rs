@@ -41,9 +41,12 @@ impl Members {
         member: Member,
         is_stage: bool,
     ) -> Option<(Member, u32)> {
-        self.counts.replace(old, member.cells);
-        if member.is_dense {
-            self.dense_counts.replace(old, member.cells);
+        // Most updates change only one of a region's lists, and must not load the other's counters.
+        if old != member.cells {
+            self.counts.replace(old, member.cells);
+            if member.is_dense {
+                self.dense_counts.replace(old, member.cells);
+            }
         }
         let list = if is_stage {
             &mut self.stages

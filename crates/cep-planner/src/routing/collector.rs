@@ -156,7 +156,11 @@ impl Collector<'_> {
             let connections = self.router.history.get_connections();
             known.extend(connections.iter().rev().take(count).copied());
         }
-        known.iter().for_each(|&relay| self.add_peer(relay, true));
+        // A separate loop, so that the cache misses of its lookups overlap.
+        let members = known.iter().filter_map(|&key| self.find_relay(key));
+        for relay in &SmallVec::<[Member; CANDIDATE_COUNT]>::from_iter(members) {
+            self.add_relay(relay, true, true);
+        }
         let mut scan_count = match self.lost {
             0 => time_scale.scale_search(SCAN_COUNT),
             _ => usize::MAX,
@@ -165,7 +169,11 @@ impl Collector<'_> {
         for (depth, peers) in state.network.iter_neighbors(self.router.key) {
             if peers.len() < relays.len() / 2 && peers.len() <= SCAN_COUNT {
                 let peers = state.sampler.scan(peers).filter(|key| !known.contains(key));
-                peers.for_each(|&peer| self.add_peer(peer, false));
+                for &peer in peers {
+                    if let Some(relay) = self.find_relay(peer) {
+                        self.add_relay(&relay, false, false);
+                    }
+                }
                 max_depth = depth;
                 break;
             }
@@ -193,23 +201,18 @@ impl Collector<'_> {
         }
     }
 
-    /// Adds the peer `key` if it relays some of the cells.
-    fn add_peer(&mut self, key: PeerKey, is_known: bool) {
-        if let Some(request) = self.state.index.get(key)
-            && request.version == self.router.request.version
-            && request.role != Role::Leaf
-            && let Some((index, entry)) = request.find_entry(self.id)
-            && entry.get_offered() & self.cells != 0
-        {
-            let relay = Member {
-                key,
-                entry: index,
-                is_dense: request.shape.is_dense(),
-                cells: entry.get_offered(),
-                held: entry.held,
-            };
-            self.add_relay(&relay, is_known, is_known);
-        }
+    /// Returns the peer `key` if it relays some of the cells.
+    fn find_relay(&self, key: PeerKey) -> Option<Member> {
+        let request = self.state.index.get(key)?;
+        let is_relay = request.version == self.router.request.version && request.role != Role::Leaf;
+        let (index, entry) = request.find_entry(self.id).filter(|_| is_relay)?;
+        (entry.get_offered() & self.cells != 0).then(|| Member {
+            key,
+            entry: index,
+            is_dense: request.shape.is_dense(),
+            cells: entry.get_offered(),
+            held: entry.held,
+        })
     }
 
     /// Adds a relay that can be a source, or that has bytes which the others lack. One that
