@@ -7,19 +7,19 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
-use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
+use tokio::net::TcpStream;
 
 use crate::path::connect_path;
 
 /// The delay between the attempts on two addresses that RFC 8305 recommends.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
-/// Connects to whichever address of `name` accepts first, as in RFC 8305 ("Happy Eyeballs").
+/// Connects to whichever of `addresses` accepts first, as in RFC 8305 ("Happy Eyeballs").
 ///
 /// The next attempt starts when an earlier one fails or after `ATTEMPT_DELAY`, and earlier attempts
 /// continue. If all fail, the error is that of the last.
-pub(crate) async fn connect_socket(name: impl ToSocketAddrs) -> io::Result<TcpStream> {
-    let mut addresses = interleave_families(lookup_host(name).await?.collect()).into_iter();
+pub(crate) async fn connect_socket(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let mut addresses = interleave_families(addresses).into_iter();
     let mut attempts = FuturesUnordered::new();
     loop {
         attempts.extend(addresses.next().map(connect_path));
@@ -71,7 +71,7 @@ mod tests {
         let expected = listener.local_addr().unwrap();
 
         let addresses = [dropping_address, refusing_address, expected];
-        let connection = timeout(Duration::from_secs(60), connect_socket(&addresses[..])).await;
+        let connection = timeout(Duration::from_secs(60), connect_socket(addresses.into())).await;
         assert_eq!(connection.unwrap().unwrap().peer_addr().unwrap(), expected);
     }
 
@@ -79,9 +79,9 @@ mod tests {
     async fn connect_fails_when_every_address_has_failed() {
         let sockets = [bind_socket(), bind_socket()];
         let addresses = sockets.each_ref().map(|&(_, address)| address);
-        let error = connect_socket(&addresses[..]).await.unwrap_err();
+        let error = connect_socket(addresses.into()).await.unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
-        assert!(connect_socket(&addresses[..0]).await.is_err());
+        assert!(connect_socket(Vec::new()).await.is_err());
     }
 
     #[test]

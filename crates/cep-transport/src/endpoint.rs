@@ -8,12 +8,13 @@ use cep_messages::revocation::Revocations;
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::{Acceptor, UnbufferedServerConnection};
 use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
-use tokio::net::{TcpStream, ToSocketAddrs};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 use crate::connect::connect_socket;
 use crate::handshake::{Established, Handshake, establish_stream};
 use crate::handshake_limit::HandshakeLimit;
+use crate::lookup::resolve_address;
 use crate::path::{set_keep_alive, set_path_timeout};
 use crate::validity::{PeerCredential, SharedRevocations};
 use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
@@ -172,16 +173,16 @@ impl Endpoint {
         self.revocations.subscribe()
     }
 
-    /// Connects to any address of `address`. It fails with the path, and waits for a slow server.
+    /// Connects to any address of `HOST:PORT`. It fails with the path, and waits for a slow server.
     ///
     /// In TLS 1.3, the server's rejection of this end's certificate is an error of the first read.
     pub async fn connect(
         &self,
-        address: impl ToSocketAddrs,
+        address: impl ToString,
         service: Service,
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
-        let socket = connect_socket(address).await?;
+        let socket = connect_socket(resolve_address(address.to_string()).await?).await?;
 
         service.check_client_role(self.identity.role)?;
         socket.set_nodelay(true)?;

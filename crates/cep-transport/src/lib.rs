@@ -18,6 +18,7 @@ mod identity;
 mod idle;
 mod listener;
 mod local_address;
+mod lookup;
 mod path;
 mod ping;
 mod rate_limiter;

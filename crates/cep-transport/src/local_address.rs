@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use if_addrs::{Interface, get_if_addrs};
 use ipnet::IpNet;
-use tokio::net::lookup_host;
 use tokio::time::timeout;
 
 use crate::SchedulerAddress;
 use crate::listener::get_wildcard_address;
+use crate::lookup::resolve_address;
 
 /// The longest wait for the addresses of a scheduler, whose route is only a hint.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -127,7 +127,8 @@ pub async fn find_reachable_ip(
     if addresses().all(|address| is_loopback_text(address)) {
         return loopback_ip;
     }
-    let lookups = addresses().map(|address| timeout(LOOKUP_TIMEOUT, lookup_host(address)));
+    let lookups =
+        addresses().map(|address| timeout(LOOKUP_TIMEOUT, resolve_address(address.clone())));
     let destinations = join_all(lookups).await.into_iter().flatten().flatten();
     let route_sources = destinations.flatten().flat_map(find_route_source);
     let select = |ips: Vec<IpAddr>| {

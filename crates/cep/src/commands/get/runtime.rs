@@ -8,17 +8,17 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use tokio::runtime::{Builder, Handle};
 
-/// A worker syncs twice a second. Any second blocking thread then times out, which matters for the
-/// thread limit of a machine with thousands of workers.
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(700);
-
 /// Returns a runtime on a new thread that lasts as long as the process.
 pub fn start_transfer_runtime() -> Result<Handle> {
     let (sender, receiver) = std::sync::mpsc::sync_channel(1);
     // The runtime is built on its thread, since dropping it within the caller's would panic.
     let run = move || {
         let mut builder = Builder::new_current_thread();
-        builder.thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE);
+        // One permanent thread does the disk work. A thread that has exited cannot be replaced while
+        // the machine is at its thread limit, and tokio then panics.
+        builder
+            .max_blocking_threads(1)
+            .thread_keep_alive(Duration::MAX);
         match builder.enable_all().build() {
             Ok(runtime) => {
                 let _ = sender.send(Ok(runtime.handle().clone()));
@@ -33,4 +33,23 @@ pub fn start_transfer_runtime() -> Result<Handle> {
         .context("cannot start the thread of the transfer")?;
     let runtime = receiver.recv()?;
     runtime.context("cannot create the runtime of the transfer")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn concurrent_disk_tasks_share_one_thread() {
+        let runtime = start_transfer_runtime().unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        let first = runtime.spawn_blocking(move || {
+            let _ = receiver.recv();
+            std::thread::current().id()
+        });
+        let second = runtime.spawn_blocking(|| std::thread::current().id());
+        drop(sender);
+
+        assert_eq!(first.await.unwrap(), second.await.unwrap());
+    }
 }
