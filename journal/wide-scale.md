@@ -99,3 +99,37 @@ evidence and stall timeouts alike. All runs are `basins`, built without LTO, and
 The first row looked like a fix, and was probably chance. The rule only delays a worker's entry into recovery, and all
 have entered before the host is overloaded. It also made real reports up to 8 times late, so it was removed. Not tried:
 cancelling probes and direct pulls while the timers are late.
+
+## The cost model and the new failure detector
+
+Seed 811 on an idle 32-core virtual machine, one run each. The cores were 97 to 100% busy for most of each run, and the
+leader's thread ran for 12 to 38% of the time in the runs at slowdown 3. No run ended within its time limit, so none has a ratio.
+
+| Workload, slowdown | Commit | Bound | p50, p99 of the completions | Incomplete at the limit | CPU seconds of workers, holders |
+|---|---|---|---|---|---|
+| `hotspot`, 3 | bea72cc | 60.0 s | 103, 110 s | 903 at 110 s | 2,596, 419 |
+| `mixed`, 3 | bea72cc | 72.6 s | 95, 118 s | 1 at 130 s | 2,410, 485 |
+| `mixed`, 3 | 76973b8 | 72.6 s | 91, 100 s | 4 at 135 s | 2,137, 452 |
+| `basins-scheduler-pause`, 4 | bea72cc | 86.9 s | 221, 230 s | 1,979 at 230 s | 4,366, 1,505 |
+
+The targets of 1.25 and 1.35 are out of reach on these cores: `hotspot` would need all processes to fit in 2,400 CPU seconds, and
+they took 3,180. With 420 workers and 28 holders at the same rates, and spare cores, `hotspot` took 1.19. `mixed` took 1.27, and 1.17 on
+76973b8 in a concurrent run. A worker's transfer thread woke about 28 times per second for about 135 microseconds each; its profile has no function above 3%.
+
+The private memory of 200 workers of `mixed` has grown. At 50 s its median was 2,160 kB against 1,648 on 76973b8, and its maximum
+4,128 against 2,968. Among 420 workers the mean was 2,093 against 1,866 kB, with 52 against 44 descriptors, so
+the further connections may be the cause.
+
+### A crash at the thread limit
+
+During the pause the machine had up to 4,200 runnable threads, and 31,980 in all. In a second run, which was stopped at 95 s, 880 workers
+exited with a panic of tokio: it could not start the thread for a sync. That thread exited after 700 ms without work, *in order to* stay
+below the limit, and so every stalled worker needed a new one at the worst time. `prlimit --nproc=1` on one worker, and a holder paused
+for 2 s, reproduce it.
+
+A worker now has exactly one thread for the disk, which never exits. A permanent pool without that cap was not tried: a task that starts
+just after another can add a second thread, and 6,000 workers with four threads and the nodes' 8,700 would reach the limit. Name lookups used the same pool, and
+now have threads of their own, so that a slow resolver delays no sync.
+
+In those two runs 410 and 316 workers also reported ranges as `unreachable`, although no holder was down. In the second run none exited for that reason.
+The same workload with 420 workers on 2 cores had no report.
