@@ -5,23 +5,25 @@ use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
 use cep_messages::PROTOCOL_VERSION;
 use cep_messages::liveness::PATH_TIMEOUT;
 use cep_messages::revocation::Revocations;
-use rustls::client::UnbufferedClientConnection;
-use rustls::server::{Acceptor, UnbufferedServerConnection};
-use rustls::{ClientConfig, ServerConfig, pki_types::ServerName};
+use rustls::{ClientConfig, ServerConfig, pki_types::ServerName, server::Acceptor};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::connect::connect_socket;
-use crate::handshake::{Established, Handshake, establish_stream};
 use crate::handshake_limit::HandshakeLimit;
 use crate::lookup::resolve_address;
 use crate::path::{set_keep_alive, set_path_timeout};
+use crate::read_ahead::ReadAhead;
 use crate::validity::{PeerCredential, SharedRevocations};
 use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
 
 /// A server closes a connection that has not authenticated after this long. It bounds the
 /// descriptors that strangers can hold, and is far beyond the handshake of any running peer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The bytes that a server encrypts per system call, and holds at most while its socket is full.
+const SERVER_WRITE_BYTES: usize = 256 << 10;
 
 /// The protocol of a connection, negotiated with the protocol version through ALPN.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,23 +98,21 @@ pub struct Connection {
 
 impl Connection {
     fn new(
-        Established {
-            stream,
-            peer_certificate,
-            protocol,
-        }: Established,
+        stream: TlsStream<ReadAhead>,
         revocations: &SharedRevocations,
         max_frame_bytes: usize,
     ) -> Result<Self, Error> {
-        let socket = stream.socket();
-        let mut credential = peer_certificate
-            .and_then(|certificate| PeerCredential::new(&certificate, revocations))
+        let (socket, session) = stream.get_ref();
+        let socket = socket.socket();
+        let mut credential = session
+            .peer_certificates()
+            .and_then(|chain| PeerCredential::new(chain.first()?, revocations))
             .ok_or(Error::WrongCluster)?;
         credential.check()?;
         let identity = credential.identity.clone();
         let service = Service::ALL
             .into_iter()
-            .find(|service| protocol == Some(service.to_alpn()))
+            .find(|service| session.alpn_protocol() == Some(&service.to_alpn()))
             .ok_or(Error::ProtocolVersion)?;
         let (local_address, peer_address) = (socket.local_addr()?, socket.peer_addr()?);
         let stream = SharedStream::new(stream, credential);
@@ -190,11 +190,13 @@ impl Endpoint {
         // An IP address is not sent as SNI, and the verifier ignores it.
         let server_name = ServerName::from(socket.peer_addr()?.ip());
         let is_raft = service == Service::Raft;
-        let (config, protocols) = (self.client_config.clone(), vec![service.to_alpn()]);
-        let start = || UnbufferedClientConnection::new_with_alpn(config, server_name, protocols);
-        let established = run_handshake(socket, start, &self.outbound_handshakes, is_raft).await?;
-        set_keep_alive(established.stream.socket(), false)?;
-        let connection = Connection::new(established, &self.revocations, max_frame_bytes)?;
+        let handshake = TlsConnector::from(self.client_config.clone())
+            .with_alpn(vec![service.to_alpn()])
+            .connect(server_name, ReadAhead::new(socket));
+        let stream =
+            finish_handshake(Box::pin(handshake), &self.outbound_handshakes, is_raft).await?;
+        set_keep_alive(stream.get_ref().0.socket(), false)?;
+        let connection = Connection::new(stream, &self.revocations, max_frame_bytes)?;
         service.check_server_role(connection.identity.role)?;
         Ok(connection)
     }
@@ -209,12 +211,15 @@ impl Endpoint {
         set_path_timeout(&socket, Some(PATH_TIMEOUT))?;
         let accept = async {
             let is_raft = Service::Raft.is_offered_on(&socket).await?;
-            let start = || UnbufferedServerConnection::new(self.server_config.clone());
-            run_handshake(socket, start, &self.inbound_handshakes, is_raft).await
+            let handshake = TlsAcceptor::from(self.server_config.clone())
+                .accept_with(ReadAhead::new(socket), |session| {
+                    session.set_buffer_limit(Some(SERVER_WRITE_BYTES))
+                });
+            finish_handshake(Box::pin(handshake), &self.inbound_handshakes, is_raft).await
         };
-        let established = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept).await;
-        let established = established.map_err(|_| Error::HandshakeTimeout)??;
-        let connection = Connection::new(established, &self.revocations, max_frame_bytes)?;
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept).await;
+        let stream = stream.map_err(|_| Error::HandshakeTimeout)??;
+        let connection = Connection::new(stream, &self.revocations, max_frame_bytes)?;
         connection
             .service
             .check_client_role(connection.identity.role)?;
@@ -225,19 +230,15 @@ impl Endpoint {
 
 /// Raft does not queue behind clients, and has timeouts of its own: the kernel's would also end
 /// a snapshot that its receiver is too busy to read.
-async fn run_handshake<H: Handshake>(
-    socket: TcpStream,
-    start: impl FnOnce() -> Result<H, rustls::Error>,
+async fn finish_handshake<S: Into<TlsStream<ReadAhead>>>(
+    handshake: impl Future<Output = io::Result<S>>,
     limit: &HandshakeLimit,
     is_raft: bool,
-) -> io::Result<Established> {
-    // Its state is large, and would otherwise stay in the connection's task.
-    let handshake =
-        Box::pin(async { establish_stream(socket, start().map_err(io::Error::other)?).await });
+) -> io::Result<TlsStream<ReadAhead>> {
     if !is_raft {
-        return limit.run_handshake(handshake).await;
+        return Ok(limit.run_handshake(handshake).await?.into());
     }
-    let established = handshake.await?;
-    set_path_timeout(established.stream.socket(), None)?;
-    Ok(established)
+    let stream: TlsStream<_> = handshake.await?.into();
+    set_path_timeout(stream.get_ref().0.socket(), None)?;
+    Ok(stream)
 }

@@ -50,7 +50,6 @@ pub(crate) fn build_configs(
         .with_custom_certificate_verifier(Arc::new(verifier))
         .with_client_cert_resolver(credential.clone());
     client.resumption = Resumption::disabled();
-    client.enable_secret_extraction = true;
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])
@@ -62,7 +61,6 @@ pub(crate) fn build_configs(
         .with_cert_resolver(credential);
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
-    server.enable_secret_extraction = true;
     server.alpn_protocols = Service::ALL.map(Service::to_alpn).to_vec();
     Ok((client, server))
 }
