@@ -27,7 +27,7 @@ and the new heartbeat table and late pulls, but no driver code.
 | A probe's phase is random within 8 s | Within 4 s, and a refused probe has failed at once | 27 s, plus the check interval and the announcement, left no slack below 28 s |
 | A negative reply is reported after 20 s | When it is repeated after 12 s, or at once after an outage of 20 s | Without a leader the first read comes after 8 s, and a blocked file needs 5 s more |
 | A stalled relay says nothing about holders | A *kernel timeout* at any source makes each holder answer one ping | Behind a partition, the leader offers holders one by one. A slow or killed relay causes no ping |
-| TCP keep-alive on data connections | Only during the handshake; at most 5 unanswered probes afterwards | 6,000 workers with 64 connections each would send 190,000 packets per second (computed) |
+| TCP keep-alive on data connections | Only during the handshake; one probe per 8 s after 5 unanswered ones | 6,000 workers with 64 connections each would send 190,000 packets per second (computed) |
 | A replica that hears other peers confirms | A replica whose own timers were timely for 12 s | A cluster with one holder has no other heartbeats |
 | The holder list is fetched every 5 s | Every 8 s, and only if the leader has a holder that the worker lacks | The leader's list of lost cells already tells when a fetch is useless |
 | Direct pulls from every holder | From 8 at a time, at the lowest priority, with a request for their holdings | The holdings replace the samples, and also find damage inside a segment |
@@ -96,6 +96,9 @@ as likely, 77 such faults after the first change gave no silence and no exit wit
 | Reports at 28 to 34.5 s after a partition, without a working leader | The first pull crossed the partition 8 s late, and the 20 s started then | A kernel timeout counts from the holder's last response, at most 12 s earlier. That gains 4 s |
 | In 4 of 400,000 seeds, a report stayed for over 10 s after a holder's recovery | Its responses failed two proofs in a row, and the next probe came 8 s later | Probes are 3 s apart after a failed proof |
 | 31.7 s with all replicas truncated | An earlier node ID at a live address had evidence from that address, but nobody asked it for bytes until 8 s after the last leader | A response counts for every holder with that address |
+| A worker waited without end for a healthy holder | Its 5 probes were acknowledged but unanswered, and the holder's kernel then dropped the connection | Probes go on, one per 8 s |
+| 5 of 64 workers of a starved holder exited with 3 after all schedulers had restarted | Probably the holder's new handshakes took over 12 s, and a replica confirmed that silence | A replica that has never heard a holder needs 60 s |
+| Python raised 5 s after its report | The transfer waited for a leader to record the outcome | That outcome waits 1 s |
 | `scheduler-cpu` seeds 1,000,066 and 1,000,165 made no progress | Indexing had strict priority over dispatch, and idle workers repeat their snapshots faster than a starved leader indexes them | Each tick also dispatches |
 
 Left: in 3 of 200 `holder-link` seeds, no worker progresses for 120 s. About 100 workers queue two pulls each on a link of 12 kB/s, which the

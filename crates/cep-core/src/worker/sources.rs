@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::PROBE_INTERVAL;
 use super::window::DeliveryWindow;
 
 /// The limit of the connections to sources.
@@ -13,8 +14,8 @@ const MAX_SOURCE_COUNT: usize = 64;
 const STALL_ROUND_TRIPS: u32 = 16;
 pub const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
-/// The limit of a source's unanswered probes, so that they cannot fill a slow link. They outlast
-/// the time after which the source's kernel drops a connection.
+/// The unanswered probes after which a source gets one per [`PROBE_INTERVAL`], so that they cannot
+/// fill a slow link. They never end: only sending reveals a connection that the source has dropped.
 const MAX_PROBE_COUNT: u32 = 5;
 /// A relay that answers probes is slow after this long without a block. It exceeds the time
 /// for which a correct relay defers a pull.
@@ -44,7 +45,8 @@ pub(super) struct SourceState {
 impl SourceState {
     /// Returns whether a probe may be sent, and if so counts it.
     pub fn take_probe(&mut self, now: Duration) -> bool {
-        let is_allowed = self.probe_count < MAX_PROBE_COUNT;
+        let is_allowed =
+            self.probe_count < MAX_PROBE_COUNT || now >= self.probed_at + PROBE_INTERVAL;
         if is_allowed {
             (self.probe_count, self.probed_at) = (self.probe_count + 1, now);
         }
@@ -148,4 +150,16 @@ impl Sources {
             .filter_map(|(&address, state)| Some((address, classify(state)?)))
             .collect()
     }
+}
+
+#[test]
+fn silent_source_is_probed_without_end() {
+    let (mut sources, address) = (Sources::default(), SocketAddr::from(([127, 0, 0, 1], 1)));
+    sources.open(Duration::ZERO, address).late_pull_count = 1;
+    let is_probed = |&time_s: &u64| {
+        let silent = sources.take_silent(Duration::from_secs(time_s), Duration::ZERO);
+        matches!(silent[..], [(_, Silence::NeedsProbe)])
+    };
+    let late_times = (0..200).filter(is_probed).filter(|&time_s| time_s >= 100);
+    assert!((10..=13).contains(&late_times.count()));
 }

@@ -30,7 +30,8 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(22);
 /// The registration gets this long even if the startup, which may hash a large existing output,
 /// has used up [`ACKNOWLEDGEMENT_TIMEOUT`].
 const MIN_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a shutdown waits for a leader to record the outcome.
+/// How long a shutdown waits for a leader to record the outcome. Unavailable ranges wait less,
+/// because a caller of the library learns of them only afterwards.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest interval between two announcements of unavailable ranges.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
@@ -181,7 +182,11 @@ impl Driver {
         if outcome == Outcome::Complete && stop_reason.is_none() {
             self.relay(stop).await;
         }
-        let _ = timeout(OUTCOME_TIMEOUT, commit).await;
+        let limit = match outcome {
+            Outcome::Unavailable => ANNOUNCEMENT_INTERVAL,
+            _ => OUTCOME_TIMEOUT,
+        };
+        let _ = timeout(limit, commit).await;
         self.summary
     }
 

@@ -62,6 +62,8 @@ pub(super) struct Holder {
     /// When a heartbeat last arrived at any replica, plus twice its delay: a retransmission
     /// timeout doubles, so a late heartbeat predicts a later one.
     silent_from: Duration,
+    /// The time of the latest query whose replica would have had its heartbeats.
+    pub observed_at: Duration,
     saturated_at: Option<Duration>,
     /// The probes and the connection errors since the last evidence.
     probe_count: u32,
@@ -288,9 +290,9 @@ impl Holder {
             && self.count_failed_probes(now) >= FAILURE_COUNT
     }
 
-    /// Returns whether a healthy replica, asked at `observed_at`, lacks its heartbeats too.
-    pub fn is_silent_at(&self, observed_at: Duration) -> bool {
-        observed_at >= self.silent_from + CONFIRMATION_DELAY
+    /// Returns whether a healthy replica lacks its heartbeats too.
+    pub fn is_silent(&self) -> bool {
+        self.observed_at >= self.silent_from + CONFIRMATION_DELAY
     }
 
     /// Returns whether connections are failing repeatedly while neither link was congested. The

@@ -42,6 +42,9 @@ const CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The time that is left of [`UNAVAILABLE_THRESHOLD`] when a holder becomes suspect. A negative
 /// reply, or a replica's lack of heartbeats, is final once it has lasted this long.
 const CONFIRMATION_DELAY: Duration = UNAVAILABLE_THRESHOLD.saturating_sub(PROBE_INTERVAL);
+/// Replaces [`CONFIRMATION_DELAY`] at a replica that has never heard a holder. The first heartbeat
+/// needs a handshake, which takes a holder that is short of CPU time much longer.
+const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Availability {
@@ -53,9 +56,8 @@ pub(super) struct Availability {
     /// When the caller started to wait for the request.
     started_at: Duration,
     next_query_at: Duration,
-    /// The time of the latest query that any replica has answered, and that a healthy one has.
+    /// The time of the latest query that any replica has answered.
     answered_query_at: Duration,
-    observed_at: Duration,
     /// The end of the last congestion, which is the maximum until a fast reply has shown it.
     congested_until: Option<Duration>,
     /// Whether any connection has timed out, so that a partition may hide a further holder.
@@ -155,19 +157,21 @@ impl Availability {
                 self.congested_until.min(Some(sent_at))
             };
         }
-        if reply.healthy_duration >= CONFIRMATION_DELAY {
-            self.observed_at = self.observed_at.max(sent_at);
-        }
         let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
         let timely = HeartbeatAges {
             sent: reply.heartbeat_age,
             received: reply.heartbeat_age,
         };
         for node in self.watched_nodes.iter().take(reply.watched_count) {
-            let age = late_nodes.get(node).copied();
-            if let (Some(age), Some(holder)) =
-                (age.unwrap_or(Some(timely)), self.holders.get_mut(node))
+            let age = late_nodes.get(node).copied().unwrap_or(Some(timely));
+            let Some(holder) = self.holders.get_mut(node) else {
+                continue;
+            };
+            if reply.healthy_duration >= age.map_or(FIRST_HEARTBEAT_TIMEOUT, |_| CONFIRMATION_DELAY)
             {
+                holder.observed_at = holder.observed_at.max(sent_at);
+            }
+            if let Some(age) = age {
                 let is_saturated = reply.saturated_nodes.contains(node);
                 // A replica that was paused has delayed the heartbeat itself.
                 let path_delay = if age.sent <= reply.healthy_duration {

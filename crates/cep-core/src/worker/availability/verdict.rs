@@ -62,8 +62,7 @@ impl Availability {
         let is_healthy = now >= self.resumed_at + PROBE_INTERVAL;
         let is_confirmed = |holder: &Holder| {
             is_healthy
-                && (holder.is_silent_at(self.observed_at)
-                    || holder.has_repeated_errors(now, self.congested_until))
+                && (holder.is_silent() || holder.has_repeated_errors(now, self.congested_until))
         };
         if now < self.relayed_at + PROBE_INTERVAL {
             ReportState::Pending

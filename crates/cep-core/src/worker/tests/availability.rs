@@ -79,6 +79,8 @@ fn dead_holder_is_reported_in_time_and_used_again_after_its_return() {
 #[test]
 fn only_a_replica_confirms_the_report_of_a_paused_holder() {
     for mut scenario in list_scenarios() {
+        // The replica gets one heartbeat before the pause.
+        scenario.run_scheduler();
         scenario.set_fault(1, Fault::Paused);
         scenario.wait_for_report(&serve_all);
         let expected = match scenario.replica_round_trip {
@@ -404,4 +406,15 @@ fn negative_reply_counts_for_an_earlier_node_at_the_same_address() {
     scenario.assign(1, SECOND_CELLS, &[1]);
     scenario.wait_for_report(&lack_second_segment);
     assert_second_segment_reported(&scenario, UnavailableReason::Missing);
+}
+
+#[test]
+fn replica_that_has_never_heard_a_holder_confirms_after_a_minute() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Paused);
+    let reported_at = scenario.wait_for_report(&serve_all);
+    scenario.run(Duration::from_secs(59) - reported_at, &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
+    scenario.run(Duration::from_secs(5), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
 }

@@ -195,7 +195,7 @@ impl Scenario {
         self.now
     }
 
-    fn run_scheduler(&mut self) {
+    pub fn run_scheduler(&mut self) {
         self.heartbeats.handle_tick(self.now);
         for index in [0, 1] {
             if !matches!(self.faults.get(&index), Some(Fault::Dead | Fault::Paused)) {
