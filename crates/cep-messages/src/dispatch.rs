@@ -152,9 +152,10 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentResult {
     pub id: AssignmentId,
-    /// The selected bytes that arrived from the first source, and from the fallbacks.
+    /// The selected bytes that arrived from the first source.
     pub source_bytes: u64,
-    pub fallback_bytes: u64,
+    /// The mean time that its recent pulls have spent outside it, or 0 if it has delivered none.
+    pub round_trip_us: u32,
     /// What each source did not deliver, if anything.
     pub shortfalls: Vec<Shortfall>,
 }

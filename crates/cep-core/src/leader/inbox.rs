@@ -224,7 +224,7 @@ mod tests {
         let create_result = |sequence| AssignmentResult {
             id: AssignmentId { term: 1, sequence },
             source_bytes: 1,
-            fallback_bytes: 0,
+            round_trip_us: 0,
             shortfalls: Vec::new(),
         };
         Input::Report(Report::Worker(WorkerReport::Progress(Progress {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
@@ -22,6 +23,8 @@ pub(super) struct AssignedSource {
     pub node: Option<NodeId>,
     pub pending: PositionSet,
     pub received_bytes: u64,
+    /// The mean round trip of the source at its last delivery.
+    pub round_trip: Duration,
     /// The number of consecutive responses without data.
     pub empty_response_count: u32,
     shortfalls: BTreeMap<ShortfallCause, PositionSet>,
@@ -35,6 +38,7 @@ impl AssignedSource {
             node,
             pending: PositionSet::new(),
             received_bytes: 0,
+            round_trip: Duration::ZERO,
             empty_response_count: 0,
             shortfalls: BTreeMap::new(),
         }
@@ -185,10 +189,8 @@ impl ActiveAssignment {
         let mut result = AssignmentResult {
             id: self.message?.id,
             source_bytes: self.sources[0].received_bytes,
-            fallback_bytes: self.sources[1..]
-                .iter()
-                .map(|assigned| assigned.received_bytes)
-                .sum(),
+            round_trip_us: u32::try_from(self.sources[0].round_trip.as_micros())
+                .unwrap_or(u32::MAX),
             shortfalls: Vec::new(),
         };
         for assigned in self.sources {

@@ -47,12 +47,14 @@ impl Worker {
         self.window
             .record_delivery(now, delivery.wire_bytes, round_trip);
         self.rate_meter.record_delivery(now, delivery.wire_bytes);
+        let mut mean_round_trip = round_trip;
         if let Some(source) = self.sources.get_mut(pull.address) {
             source
                 .window
                 .record_delivery(now, delivery.wire_bytes, round_trip);
             source.heard_at = now;
             source.delivered_at = now;
+            mean_round_trip = source.window.get_mean_round_trip();
         }
         self.held_bytes += delivery.selected_bytes;
         let unserved_bytes = pull.byte_count.saturating_sub(delivery.wire_bytes);
@@ -65,6 +67,7 @@ impl Worker {
         if let Some(assignment) = self.assignments.get_mut(&pull.assignment) {
             let assigned = &mut assignment.sources[pull.source_index];
             assigned.received_bytes += delivery.selected_bytes;
+            assigned.round_trip = mean_round_trip;
             assigned.empty_response_count = match delivery.selected_bytes {
                 0 if assigned.node.is_some() => (assigned.empty_response_count + 1).min(u64::BITS),
                 _ => 0,

@@ -388,7 +388,7 @@ impl Cluster {
         let mut result = AssignmentResult {
             id: assignment.id,
             source_bytes: 0,
-            fallback_bytes: 0,
+            round_trip_us: 0,
             shortfalls: Vec::new(),
         };
         let mut pending = self.receivers[&peer]

@@ -342,7 +342,7 @@ impl Load<'_> {
         let mut result = AssignmentResult {
             id,
             source_bytes: 0,
-            fallback_bytes: 0,
+            round_trip_us: 0,
             shortfalls: Vec::new(),
         };
         if is_success {
