@@ -1,4 +1,4 @@
-//! What one receiver has learned about its sources: connections, failures and shortfalls.
+//! What one receiver has learned about its sources: round trips, failures and shortfalls.
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -8,6 +8,8 @@ use crate::peers::PeerKey;
 
 /// The number of recent sources to which a receiver is assumed to have a connection.
 const MAX_CONNECTION_COUNT: usize = 64;
+/// The number of the latest sources whose shortest round trip shows the receiver's own queues.
+const BASELINE_SOURCE_COUNT: usize = 3;
 /// The first and the longest delay after consecutive failures.
 const BACKOFF_S: [f64; 2] = [0.2, 3.2];
 
@@ -38,6 +40,10 @@ pub struct Exclusion {
 pub struct History {
     /// The recent sources, latest last.
     connections: Vec<PeerKey>,
+    /// The last round trip of each of `connections`.
+    round_trips_s: Vec<Option<f32>>,
+    mean_round_trip_s: f32,
+    baseline_round_trip_s: f32,
     failures: FxHashMap<PeerKey, Backoff>,
     exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
 }
@@ -52,11 +58,39 @@ impl History {
     }
 
     pub fn record_connection(&mut self, source: PeerKey) {
-        self.connections.retain(|&key| key != source);
-        if self.connections.len() == MAX_CONNECTION_COUNT {
-            self.connections.remove(0);
-        }
+        let index = self.find_connection(source);
+        self.round_trips_s
+            .push(index.and_then(|index| self.round_trips_s[index]));
         self.connections.push(source);
+        let is_full = self.connections.len() > MAX_CONNECTION_COUNT;
+        if let Some(index) = index.or(is_full.then_some(0)) {
+            self.connections.remove(index);
+            self.round_trips_s.remove(index);
+        }
+    }
+
+    fn find_connection(&self, source: PeerKey) -> Option<usize> {
+        self.connections.iter().rposition(|&key| key == source)
+    }
+
+    pub fn record_round_trip(&mut self, source: PeerKey, round_trip_s: f32) {
+        if let Some(index) = self.find_connection(source).filter(|_| round_trip_s > 0.0) {
+            self.round_trips_s[index] = Some(round_trip_s);
+            let known = self.round_trips_s.iter().flatten().copied();
+            let latest = known.clone().rev().take(BASELINE_SOURCE_COUNT);
+            self.baseline_round_trip_s = latest.fold(round_trip_s, f32::min);
+            self.mean_round_trip_s = known.clone().sum::<f32>() / known.count() as f32;
+        }
+    }
+
+    /// Returns the time that pulls from `source` wait in queues which other sources avoid: its round
+    /// trip beyond twice the baseline. A source without a measurement has the mean round trip.
+    pub fn get_path_delay_s(&self, source: PeerKey) -> f64 {
+        let known = self
+            .find_connection(source)
+            .and_then(|index| self.round_trips_s[index]);
+        let round_trip_s = known.unwrap_or(self.mean_round_trip_s);
+        f64::from(round_trip_s - 2.0 * self.baseline_round_trip_s).max(0.0)
     }
 
     /// Records a failed pull, and returns whether it is the first since the last backoff.
@@ -129,5 +163,30 @@ impl History {
     pub fn select_remainders(&self, region: RegionId) -> CellMask {
         self.iter_exhaustions(region)
             .fold(0, |cells, exclusion| cells | exclusion.cells)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotmap::SlotMap;
+
+    use super::*;
+
+    #[test]
+    fn only_a_round_trip_far_above_the_latest_ones_is_a_path_delay() {
+        let (mut history, mut keys) = (History::default(), SlotMap::<PeerKey, ()>::with_key());
+        let [near, far, unmeasured] = [(); 3].map(|()| keys.insert(()));
+        for (source, round_trip_s) in [(near, 0.125), (far, 0.875), (unmeasured, 0.0)] {
+            history.record_connection(source);
+            history.record_round_trip(source, round_trip_s);
+        }
+        history.record_connection(near);
+        let get_delays = |history: &History| {
+            [near, far, unmeasured].map(|source| history.get_path_delay_s(source))
+        };
+        assert_eq!(get_delays(&history), [0.0, 0.625, 0.25]);
+        // A queue in the receiver's own link delays every source.
+        history.record_round_trip(near, 0.5);
+        assert_eq!(get_delays(&history), [0.0; 3]);
     }
 }

@@ -20,6 +20,8 @@ use crate::version::Version;
 
 /// The price of a holder without first copies to send. Requests that arrive later may need it.
 const MIN_HOLDER_PRICE: f64 = 0.5;
+/// The ratio of a worker's downlink to its uplink at which the uplink has its full price.
+const MAX_ASYMMETRY: f64 = 11.0;
 /// The time without a report after which a peer with work is suspect: in seconds and in rounds.
 const SILENCE_S: f64 = 1.5;
 const SILENCE_ROUNDS: f64 = 4.0;
@@ -281,22 +283,13 @@ impl State {
             );
         }
         // A worker's pulls wait behind its responses, so relaying over a weak uplink slows its download.
+        // That delays the job only if the download has no slack.
         for (key, _, missing_bytes) in workers {
             let rate = self.network.get_download_rate(key);
-            let is_weak = self.network.get_uplink(key).bytes_per_s < rate / 4.0;
-            let is_lagging = missing_bytes / rate
-                > self
-                    .time_scale
-                    .mean_remaining_s
-                    .midpoint(self.time_scale.time_left_s);
-            self.network.set_price(
-                key,
-                match (is_weak, is_lagging) {
-                    (false, _) => 0.0,
-                    (true, false) => MAX_PRICE / 4.0,
-                    (true, true) => MAX_PRICE,
-                },
-            );
+            let asymmetry = rate / self.network.get_uplink(key).bytes_per_s / MAX_ASYMMETRY;
+            let urgency = missing_bytes / rate / self.time_scale.time_left_s;
+            let price = MAX_PRICE * asymmetry.min(1.0).powi(2) * urgency.min(1.0).powi(4);
+            self.network.set_price(key, price);
         }
         if !self.was_measured {
             self.assignments

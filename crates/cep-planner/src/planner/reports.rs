@@ -199,6 +199,7 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
     {
         let (source, history) = (assignment.get_source(), &mut state.histories[key]);
         history.retain_failures(|failed| failed != source && state.peers.contains(failed));
+        history.record_round_trip(source, result.round_trip_us as f32 / 1e6);
         state.network.record_success(source);
     }
     for shortfall in &result.shortfalls {

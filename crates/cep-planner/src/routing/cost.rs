@@ -16,6 +16,9 @@ use crate::version::Version;
 const CONNECTION_ROUNDS: f64 = 0.6;
 /// The preference for each halving of a cell's copies.
 const RARITY_ROUNDS: f64 = 0.3;
+/// The highest price of a path without locations, and the queueing delay at which it is reached.
+const MAX_PATH_PRICE: f64 = 3.0;
+const MAX_PATH_DELAY_S: f64 = 0.06;
 /// The share of a holder's price that a first copy pays if the flow gives it to another holder.
 pub const UNPLANNED_SHARE: f64 = 0.7;
 
@@ -170,6 +173,12 @@ impl Step<'_> {
                 let local_share = share.max(cells::get_share(cells, copies.stored));
                 price += (copies.price * share).max(crossing_price * local_share);
             }
+        }
+        // Without locations, only the round trip shows a saturated link between the two hosts.
+        if self.candidates.copies.len() == 1 {
+            let delay_s = self.router.history.get_path_delay_s(source.key);
+            let share = source.entry.map_or(duplicate_share, |_| 1.0);
+            price += MAX_PATH_PRICE * (delay_s / MAX_PATH_DELAY_S).min(1.0) * share;
         }
         (price, duplicate_share)
     }
