@@ -3,6 +3,7 @@
 
 The bound of `bound.py` pools all uplinks. This linear program finds the workloads on which no
 schedule of cep can reach it. Holders may still send any bytes, as their stages do.
+It counts whole leaves, but no hashes, and it ignores the download rates.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ from scipy.optimize import linprog
 from scipy.sparse import csr_matrix
 
 from bound import find_remote_ranges, merge_selections
-from segments import count_bytes_before
+from segments import LEAF_SHIFT, count_bytes_before, find_covering_blocks
 from workload import Ranges, Workload, expand_selection, load_workload
 
 SLICE_COUNT = 600
@@ -58,8 +59,10 @@ def compute_relay_bound(workload: Workload) -> float:
     cuts = np.linspace(0, workload.dataset_bytes, SLICE_COUNT + 1).astype(np.int64)
 
     def count_by_slice(ranges: Ranges) -> NDArray[np.float64]:
-        byte_counts = count_bytes_before(ranges, cuts) if len(ranges) else cuts * 0
-        return np.diff(byte_counts) / UNIT_BYTES
+        if len(ranges) == 0:
+            return np.zeros(SLICE_COUNT)
+        leaves = find_covering_blocks(ranges, LEAF_SHIFT) << LEAF_SHIFT
+        return np.diff(count_bytes_before(leaves, cuts)) / UNIT_BYTES
 
     program = Program()
     sizes = np.array([count_by_slice(expand_selection(w.selection)) for w in workload.workers])

@@ -71,12 +71,12 @@ def test_holders_send_shared_leaves_and_hashes_once() -> None:
 
 
 def test_a_worker_relays_only_what_it_requests() -> None:
-    holders = [Holder("h0", 1000, 1000, [[0, 12_000]])]
-    workers = [Worker(f"w{i}", 250, 10_000, 0, [[0, 6000]]) for i in range(4)]
-    workers.append(Worker("w4", 100_000, 10_000, 0, [[9000, 3000]]))
-    workload = Workload("test", 0, 12_000, holders, workers, [])
+    holders = [Holder("h0", 1000, 1000, [[0, 12_288]])]
+    workers = [Worker(f"w{i}", 250, 10_000, 0, [[0, 6144]]) for i in range(4)]
+    workers.append(Worker("w4", 100_000, 10_000, 0, [[9216, 3072]]))
+    workload = Workload("test", 0, 12_288, holders, workers, [])
     assert compute_bound(workload).upload_s < 1
-    assert compute_relay_bound(workload) == pytest.approx(27_000 / 2000)
+    assert compute_relay_bound(workload) == pytest.approx(27_648 / 2000)
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -38,7 +38,7 @@ pub struct Exclusion {
 
 #[derive(Debug, Default)]
 pub struct History {
-    /// The recent sources, latest last.
+    /// The recent sources, and the receivers that have found this peer near, latest last.
     connections: Vec<PeerKey>,
     /// The last round trip of each of `connections`.
     round_trips_s: Vec<Option<f32>>,
@@ -74,13 +74,18 @@ impl History {
     }
 
     pub fn record_round_trip(&mut self, source: PeerKey, round_trip_s: f32) {
-        if let Some(index) = self.find_connection(source).filter(|_| round_trip_s > 0.0) {
+        if let Some(index) = self.find_connection(source) {
             self.round_trips_s[index] = Some(round_trip_s);
             let known = self.round_trips_s.iter().flatten().copied();
             let latest = known.clone().rev().take(BASELINE_SOURCE_COUNT);
             self.baseline_round_trip_s = latest.fold(round_trip_s, f32::min);
             self.mean_round_trip_s = known.clone().sum::<f32>() / known.count() as f32;
         }
+    }
+
+    /// Returns whether `round_trip_s` is far below the mean of the sources.
+    pub fn is_near(&self, round_trip_s: f32) -> bool {
+        3.0 * round_trip_s < self.mean_round_trip_s
     }
 
     /// Returns the time that pulls from `source` wait in queues which other sources avoid: its round
@@ -176,7 +181,7 @@ mod tests {
     fn only_a_round_trip_far_above_the_latest_ones_is_a_path_delay() {
         let (mut history, mut keys) = (History::default(), SlotMap::<PeerKey, ()>::with_key());
         let [near, far, unmeasured] = [(); 3].map(|()| keys.insert(()));
-        for (source, round_trip_s) in [(near, 0.125), (far, 0.875), (unmeasured, 0.0)] {
+        for (source, round_trip_s) in [(near, 0.125), (far, 0.875)] {
             history.record_connection(source);
             history.record_round_trip(source, round_trip_s);
         }

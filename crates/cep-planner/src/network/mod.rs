@@ -132,6 +132,10 @@ impl Network {
         Some(&self.meters.get(owner)?.upload)
     }
 
+    pub fn is_uplink_saturated(&self, key: PeerKey) -> bool {
+        self.meters[self.get_owner(key)].upload.is_saturated()
+    }
+
     pub fn get_download_meter(&self, key: PeerKey) -> &DelayMeter {
         &self.meters[key].download
     }

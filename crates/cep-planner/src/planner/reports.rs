@@ -199,8 +199,8 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
     {
         let (source, history) = (assignment.get_source(), &mut state.histories[key]);
         history.retain_failures(|failed| failed != source && state.peers.contains(failed));
-        history.record_round_trip(source, result.round_trip_us as f32 / 1e6);
         state.network.record_success(source);
+        record_round_trip(state, key, source, result.round_trip_us as f32 / 1e6);
     }
     for shortfall in &result.shortfalls {
         let Some(source) = state.peers.find_key(shortfall.peer) else {
@@ -227,6 +227,23 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
             state.histories[key].add_exclusion(region, exclusion);
             trim_exclusions(state, key, region);
         }
+    }
+}
+
+/// Records the round trip from `key` to `source`. For a receiver without a shared location, it is the
+/// only evidence of a saturated link between the two hosts.
+fn record_round_trip(state: &mut State, key: PeerKey, source: PeerKey, round_trip_s: f32) {
+    if round_trip_s == 0.0 || state.network.iter_locations(key).next().is_some() {
+        return;
+    }
+    state.histories[key].record_round_trip(source, round_trip_s);
+    // Near peers are rare in a sample, so a discovery serves both directions.
+    if state.histories[key].is_near(round_trip_s)
+        && let Some(history) = state.histories.get_mut(source)
+        && !history.is_connected(key)
+    {
+        history.record_connection(key);
+        history.record_round_trip(key, round_trip_s);
     }
 }
 

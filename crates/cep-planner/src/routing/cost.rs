@@ -174,9 +174,9 @@ impl Step<'_> {
                 price += (copies.price * share).max(crossing_price * local_share);
             }
         }
-        // Without locations, only the round trip shows a saturated link between the two hosts.
-        if self.candidates.copies.len() == 1 {
-            let delay_s = self.router.history.get_path_delay_s(source.key);
+        // A saturated uplink lengthens the round trip too, but its backlog has counted already.
+        let delay_s = self.router.history.get_path_delay_s(source.key);
+        if delay_s > 0.0 && !network.is_uplink_saturated(source.key) {
             let share = source.entry.map_or(duplicate_share, |_| 1.0);
             price += MAX_PATH_PRICE * (delay_s / MAX_PATH_DELAY_S).min(1.0) * share;
         }
