@@ -7,7 +7,6 @@ use super::candidates::{Candidate, Candidates, Copies};
 use super::router::{CANDIDATE_COUNT, Router, get_connection_rounds};
 use crate::cells::{CellMask, RegionId};
 use crate::index::{EntryIndex, Member, Region, Role};
-use crate::network::MAX_PRICE;
 use crate::peers::PeerKey;
 use crate::sample::{self, Points, Sample};
 use crate::state::State;
@@ -71,7 +70,7 @@ pub fn collect_candidates(
         collector.add_relays(source);
     }
     if subtracted.is_empty() {
-        collector.add_earlier_waiters();
+        collector.add_waiting_stages();
     }
     if router.request.prefers_caches {
         collector.withdraw_cached_cells();
@@ -304,39 +303,12 @@ impl Collector<'_> {
             })
     }
 
-    /// Counts the cells as copied whose first copy should go to another waiter. A stage exists for
-    /// lack of other relays. If a narrow selection preceded a wider one, a scarce holder would send
-    /// the edges of every run separately, each with its proof.
-    fn add_earlier_waiters(&mut self) {
-        let (state, request, waiters) = (self.state, self.router.request, &self.region.waiters);
-        let whole = &mut self.result.copies[0].whole;
-        if request.role != Role::Stage && self.cells & !*whole != 0 {
-            waiters
-                .stages
-                .iter()
-                .for_each(|stage| *whole |= stage.cells);
-        }
-        let is_scarce = |key| state.network.get_uplink(key).price > MAX_PRICE / 2.0;
-        let mut holders = self
-            .result
-            .list
-            .iter()
-            .filter(|source| source.entry.is_none());
-        if request.shape.is_dense() || !holders.any(|holder| is_scarce(holder.key)) {
-            return;
-        }
-        let count = state.time_scale.scale_search(CANDIDATE_COUNT);
-        for waiter in state.sampler.sample(&waiters.workers, count) {
-            let other = &state.index[waiter.key];
-            if waiter.cells & self.cells & !self.result.copies[0].whole != 0
-                && other.role == Role::Relay
-                && other.shape.density > 1.02 * request.shape.density
-            {
-                let sample = self.get_sample();
-                let probes = Sample::select_probes(sample.select_within(waiter.cells), 4);
-                if probes != 0 && sample.select_covered(&other.selection, probes) == probes {
-                    self.result.copies[0].whole |= waiter.cells;
-                }
+    /// Counts the cells that a stage waits for as copied, so that it gets their first copy. It exists
+    /// for lack of other relays.
+    fn add_waiting_stages(&mut self) {
+        if self.router.request.role != Role::Stage {
+            for stage in &self.region.waiters.stages {
+                self.result.copies[0].whole |= stage.cells;
             }
         }
     }

@@ -125,8 +125,7 @@ impl Step<'_> {
         let score = delay_rounds
             + CONNECTION_ROUNDS * (f64::from(!is_connected) + parallel.count() as f64)
             + RARITY_ROUNDS * copy_share.log2()
-            + (1.0 - get_share(covered) / get_share(points)
-                + fragment_share.midpoint(duplicate_share))
+            + (1.0 - get_share(covered) / get_share(points) + fragment_share / 2.0)
             + RECOVERY_BUDGET_ROUNDS * f64::from(source.is_suspect);
         let leg = Leg {
             source: source.key,
