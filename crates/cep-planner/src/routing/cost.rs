@@ -19,6 +19,9 @@ const RARITY_ROUNDS: f64 = 0.3;
 /// The highest price of a path without locations, and the queueing delay at which it is reached.
 const MAX_PATH_PRICE: f64 = 3.0;
 const MAX_PATH_DELAY_S: f64 = 0.06;
+/// That delay is at least the time of this many bytes on the slower uplink of the two ends, where a
+/// single response would otherwise cause it.
+const MAX_PATH_DELAY_BYTES: f64 = 12.0 * GROUP_BYTES as f64;
 /// The share of a holder's price that a first copy pays if the flow gives it to another holder.
 pub const UNPLANNED_SHARE: f64 = 0.7;
 
@@ -177,7 +180,10 @@ impl Step<'_> {
         let delay_s = self.router.history.get_path_delay_s(source.key);
         if delay_s > 0.0 && !network.is_uplink_saturated(source.key) {
             let share = source.entry.map_or(duplicate_share, |_| 1.0);
-            price += MAX_PATH_PRICE * (delay_s / MAX_PATH_DELAY_S).min(1.0) * share;
+            let rates =
+                [source.key, self.router.key].map(|key| network.get_uplink(key).bytes_per_s);
+            let max_delay_s = MAX_PATH_DELAY_S.max(MAX_PATH_DELAY_BYTES / rates[0].min(rates[1]));
+            price += MAX_PATH_PRICE * (delay_s / max_delay_s).min(1.0) * share;
         }
         (price, duplicate_share)
     }
