@@ -16,12 +16,8 @@ use crate::version::Version;
 const CONNECTION_ROUNDS: f64 = 0.6;
 /// The preference for each halving of a cell's copies.
 const RARITY_ROUNDS: f64 = 0.3;
-/// The highest price of a path without locations, and the queueing delay at which it is reached.
+/// The highest price of a path without locations.
 const MAX_PATH_PRICE: f64 = 3.0;
-const MAX_PATH_DELAY_S: f64 = 0.06;
-/// That delay is at least the time of this many bytes on the slower uplink of the two ends, where a
-/// single response would otherwise cause it.
-const MAX_PATH_DELAY_BYTES: f64 = 12.0 * GROUP_BYTES as f64;
 /// The share of a holder's price that a first copy pays if the flow gives it to another holder.
 pub const UNPLANNED_SHARE: f64 = 0.7;
 
@@ -36,6 +32,14 @@ pub fn get_first_copy_value(
     // Cells with several replicas wait, since another holder can send them if the demand changes.
     let replica_count = f64::from(version.storage.count_replicas(id, cells).max(1));
     RARITY_ROUNDS / 2.0 * waiter_count.log2() + RARITY_ROUNDS * price * (1.0 - replica_count.log2())
+}
+
+/// Returns the delay at which a path between uplinks of `bytes_per_s` has its highest price. The two
+/// hosts cause less by themselves: a receiver's window queues from 42 ms to 200 ms at 1 Gbit/s, and
+/// a slow uplink a few blocks.
+fn get_max_path_delay_s(bytes_per_s: f64) -> f64 {
+    let window_s = (0.2 * bytes_per_s / 125e6).clamp(0.06, 0.2);
+    window_s.max(12.0 * GROUP_BYTES as f64 / bytes_per_s)
 }
 
 /// The cells and the points that the next leg of a route may supply.
@@ -182,7 +186,7 @@ impl Step<'_> {
             let share = source.entry.map_or(duplicate_share, |_| 1.0);
             let rates =
                 [source.key, self.router.key].map(|key| network.get_uplink(key).bytes_per_s);
-            let max_delay_s = MAX_PATH_DELAY_S.max(MAX_PATH_DELAY_BYTES / rates[0].min(rates[1]));
+            let max_delay_s = get_max_path_delay_s(rates[0].min(rates[1]));
             price += MAX_PATH_PRICE * (delay_s / max_delay_s).min(1.0) * share;
         }
         (price, duplicate_share)
