@@ -57,3 +57,6 @@ error is the difference of the two ratios to the floor, which range from 1.08 to
 
 Disks, the CPU of workers and holders, the order of messages after a loss, and the leader's cost of encoding and
 encrypting messages.
+
+It has no node caches either, since its holders report no demand. That hid [a regression](cost-model.md#a-cache-made-two-holders-idle).
+Scale `small` alone hides faults too: run `weak-uplink` at `wide` and `hotspot` at `gigabit` after a change of any price.
