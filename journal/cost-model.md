@@ -35,7 +35,7 @@ without labels, with peaks of up to 94% of the CPU.
 | Lines and named constants, from 7,359 and 170 | Fewer; a third | 7,469, with caches and streams; 84 | **Missed** |
 
 The model predicts the family: 35 of 40 within 0.1; real runs are 0.04 slower on average, and 0.18 at most.
-It does not predict `weak-uplink` (1.14 with seed 11), and the cause of that regression is unknown.
+It did not predict `weak-uplink`. The sections at the end have the causes and the changes since this table.
 
 ## What each part gains by itself
 
@@ -58,6 +58,7 @@ On seeds 1 to 100 the model gives 1.11 / 1.49 / 2.85. In 15 of the 17 seeds abov
 
 - **The floor can be unreachable.** A worker relays only what it requests. `relay_bound.py` then exceeds 1.35 times the floor on
   at least 5 of the 100 seeds, and 1.20 on at least 9. It explains only two of seeds 701 to 740 (1.31 and 1.17).
+  Those figures counted no leaves' edges. With them, seed 160 (runs of 540 B) has a bound of 1.82 in place of 1.29, and takes 2.07.
 - **Prices cover only first copies.** In seed 59, three holders send duplicates for 20 s while most others are idle: a cell is not staged
   again when its stage is saturated.
 - **A rack's link is not measured while its sources are saturated.** In seed 19, 36 MB/s are estimated at 100.
@@ -80,23 +81,73 @@ The link model. A mean is geometric, over slow seeds and public workloads. One s
 | The last three together | 1.405 | 1.573; small requests' p99 0.46 s |
 | Entry price 1 in place of 2.2; half the price of a rack's link; a discount for first copies there (12 workloads) | 1.36 | 1.35; 1.36; 1.37 |
 
-### Racks without labels: promising, not merged
-
-A receiver reports each source's mean round trip with an assignment's result. Its excess over twice the receiver's shortest one
-has a price, which is highest at 40 ms. Receivers then prefer the sources in their rack without knowing it.
-
-| Variant | `hotspot` in 8 unlabeled racks | `mixed` without racks |
-|---|---|---|
-| No price | 3.09, 3.27 | 1.07 |
-| Price 2 | 2.13, 2.14 | 1.21 |
-| Price 2, against the last 6 sources only | 2.01 | 1.17 |
-| Price 3, the last 6 sources, and none if either end's uplink is saturated | 2.18, 2.24 | 1.07 |
-
-The last variant would reach libtorrent's 2.26. It ran on five workloads and never with real processes, and two seeds without
-racks lost 0.04 and 0.05. It needs a run on the whole family first.
-
 ## A receiver that never got its last intact cell
 
 In seed 11353 of the fault simulator at 237898e, a worker was assigned three damaged cells every 6 s, and never its one intact
 cell. A budget grows while its receiver is idle, so that any price is paid eventually, but every ended assignment reset that time.
 Now only a completed one does. The trace has no prices, so this cause was inferred from the code.
+
+## A cache made two holders idle
+
+`weak-uplink` (seed 11, real processes) took 1.24, and 1.13 at 76973b8. The guesses were the data plane and the rate
+estimates. The bytes per host showed the cause: the two hot holders sent for 7 s, and all others for 20 s. Their repeated
+reads had activated the [node caches](cache.md), and the planner then asked only the caches, whose links the stages had filled already.
+The link model has no caches.
+
+Now caches replace the holders only for requests that start later. That alone gave 1.17, as did `--cache-size 0`.
+Later readers still leave the holders idle, which is the cost of the target of 2.5 copies.
+
+## The largest relays were idle
+
+In seed 19, the relays with the most needed bytes had no backlog. An uplink below a quarter of the downlink had the price 4 while
+its worker lagged, and the largest requests always counted as lagging. The link model:
+
+| Rule | Seed 19 | 720 | 717 (uplinks of 0.4 MB/s, no slack) | Mean of 9 workloads |
+|---|---|---|---|---|
+| Price 1, or 4 while lagging | 1.54 | 1.64 | 1.20 | 1.341 |
+| Always 1 | 1.36 | 1.52 | 1.31 | 1.324 |
+| Weak below an eighth | 1.35 | 1.55 | 1.22 | 1.323 |
+| Lagging only with a full window | 1.37 | 1.52 | 1.20 | 1.312 |
+| Lagging only near the job's remaining time | 1.39 | 1.54 | 1.18 | 1.308 |
+| Chosen: a product of asymmetry and urgency, without cases | 1.35 | 1.53 | 1.19 | 1.307 |
+
+On seeds 101 to 160, which were not used to choose it, the mean fell from 1.278 to 1.260 and the p90 from 1.69 to 1.60. The median stayed
+at 1.18. `weak-uplink` at scale `wide` keeps its makespan (53 s against 51 and 55), but its mean wait grows from 45 to 50 s.
+
+## Racks without labels
+
+A receiver reports each source's mean round trip with an assignment's result. The excess over twice the shortest one of its latest
+sources has a price. The link model, over the floor; means of two to six runs:
+
+| Variant | `hotspot` in 8 unlabeled racks | `mixed` without racks |
+|---|---|---|
+| No price | 3.17 | 1.06 |
+| Price 3, highest at 40 ms, against the last 6 sources; none if either uplink is saturated | 2.22 | 1.06 |
+| Highest at 60 ms, against the last 3; also for saturated uplinks | 2.13 | 1.10 |
+| The same, but none while the receiver's downlink is full | 2.57 | 1.06 |
+| None if the source's uplink is saturated | 2.31 | 1.07 |
+| Chosen: that, and a source learns of a receiver that has found it near | 2.02 | 1.07 |
+
+Inheriting a near source's own near sources gained less than the last step, and cost `mixed` more. Skipping far connections in the sample gained nothing on top of it.
+With labels too, the price cost the family 0.01, so it applies only without them.
+
+The fixed 60 ms was fitted to scale `small`, and the family did not show it. One frame takes 450 ms on the uplinks of `weak-uplink` at `wide`,
+which went from 51 to 94 s. `hotspot` at `gigabit`, whose windows queue 200 ms, went from 1.04 to 1.07. With a delay that depends on the rate they take 54 s and 1.03.
+
+## The constants are at a plateau
+
+Two random factorial designs varied 50 and 28 constants at once, in 347 and 422 pairs of opposite settings on 150 workloads (standard errors 0.4% and 0.2%).
+The largest effects were 2%, all against staging earlier. The best eight changes together gained nothing on seeds 101 to 160 (1.260 and 1.260), and were dropped.
+
+| Option (link model) | Result |
+|---|---|
+| Removed: first copies go to a wider selection first; a preference against duplicates besides their price | `basins` 1.06 with and without; within 2% at scale `wide` |
+| Stage a cell again when all of its stages are saturated | 1.387 to 1.385 on 13 workloads |
+| A price for a relay with more demand per uplink than the others of its region | Seeds 110 and 134 gain 0.14 and 0.09, but seeds 41 to 100 go from 1.201 to 1.208 |
+| A discount at the holders for regions whose workers cannot supply each other | 1.490 to 1.491 on 10 slow seeds |
+| First copies go to fast or idle uplinks | No effect |
+
+## `failover` has little room
+
+Its last worker is the one that is paused for 2.5 s. That worker's download takes the whole bound of 12.5 s, so no schedule is below 1.20,
+even without the loss of the leader.
