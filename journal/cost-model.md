@@ -95,6 +95,7 @@ reads had activated the [node caches](cache.md), and the planner then asked only
 The link model has no caches.
 
 Now caches replace the holders only for requests that start later. That alone gave 1.17, as did `--cache-size 0`.
+With the changes below, seeds 11 and 12 take 1.15 and 1.16.
 Later readers still leave the holders idle, which is the cost of the target of 2.5 copies.
 
 ## The largest relays were idle
@@ -127,6 +128,9 @@ sources has a price. The link model, over the floor; means of two to six runs:
 | The same, but none while the receiver's downlink is full | 2.57 | 1.06 |
 | None if the source's uplink is saturated | 2.31 | 1.07 |
 | Chosen: that, and a source learns of a receiver that has found it near | 2.02 | 1.07 |
+
+Real processes take 2.08 and 1.95 (seeds 11 and 12, on a shared machine), where libtorrent took 2.26. Each rack still gets 14 to 17 copies.
+Without the last step they took 2.32 to 2.38.
 
 Inheriting a near source's own near sources gained less than the last step, and cost `mixed` more. Skipping far connections in the sample gained nothing on top of it.
 With labels too, the price cost the family 0.01, so it applies only without them.
