@@ -50,8 +50,59 @@ The cost model is more expensive than the planner before it. In the link model a
 | Commit 3e11f37, another seed and machine | 5 to 8 | 9 to 15 | 15 |
 | Commit 5868407, seed 301 | 21 | 40 | 70 |
 
-A profile of the real thread on `mixed` at scale `wide` is flat, with two exceptions. Neither has been addressed.
+A profile of the real thread on `mixed` at scale `wide` was flat, with two exceptions, which the next section addresses.
 
 - `futex` takes 18%, more than half of it to wake other threads. The leader wakes a connection task for each command. Handing a step's
   outputs to one task would remove most of those calls.
 - `Selection::get_extent` and `Extent::find_run` take 12%, probably in cache misses on the selections of sampled relays.
+
+## Cache misses and wake-ups
+
+The searches for routes take 70 to 80% of the planner's time. By source line they are cache misses, and none exceeds 4%.
+
+| Change | Result |
+|---|---|
+| The searches of extents, selections and segments start at an interpolated index. A selection's only item is inline. The lookups of a receiver's connections have their own loop, and an entry's update skips unchanged counters | Measured together; see the next table. The link model made the same number of assignments and had the same makespan on three workloads |
+| One task takes the leader's messages, at most once per millisecond while it is busy | The thread's CPU time per short request was not measurably different. Not measured with thousands of workers, for which it is meant |
+| The list of idle caches is kept until a node changes | Its scan and that for excess lines were about 5% of the real thread at scale `wide`. Not measured again |
+| A loop that loads the counters of 200 regions before they are indexed | The rebuild was 5% shorter on average in 11 pairs, which also differed in the search of segments. Not kept |
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | 100 to 92 microseconds per assignment, but the longest stall went from 4 to 15 ms. Not kept |
+
+Microseconds of the leader per assignment in the metadata benchmark, on a loaded machine. Both versions ran at the same time.
+
+| Case | Before | After the first row |
+|---|---|---|
+| mixed, 2 seeds | 112, 97 | 96, 89 |
+| 1.16 million files, 2 seeds | 138, 115 | 103, 97 |
+| 50 million irregular ranges | 150 | 119 |
+
+The reassignment of the irregular case seemed to fall from 770-990 ms to 330-550 ms with this change. It did not: a control on the
+change's parent took 397 ms, so the cause is probably cff3800, which dispatches at every tick of an overloaded leader.
+
+With all changes, seeds 1 and 2, six cases at a time at a load average of 10 to 40. The machine was less loaded than for the first table of this file,
+which explains part of the difference.
+
+| Case | Stall, ms | Reassignment, ms | Rebuild, s | Memory, GB |
+|---|---|---|---|---|
+| mixed | 4, 4 | 118, 85 | 0.62, 0.48 | 0.6 |
+| basins | 5, 5 | 166, 159 | 0.63, 0.72 | 0.5 |
+| 1.16 million files | 4, 5 | 122, 135 | 0.81, 0.98 | 2.9 |
+| 50 million irregular ranges | 6, 5 | **332, 347** | **1.03, 1.00** | 2.1 |
+| mixed, 4 times the size | 6, 7 | **358, 356** | **1.49, 1.46** | 1.9 |
+| mixed, 10 times the size | 19, 19 | 343, 411 | **5.47**, 4.99 | 4.7 |
+
+Half of a rebuild reads snapshots, and most of the rest creates index entries. The longest stall at 10 times the size is one attachment, probably
+that at which the tables of peers double.
+
+## Short requests
+
+`cargo xtask bench requests` offers 10,000 downloads of 4 KiB per second. It has not been run on an idle machine, and other load decides its result.
+On 32 cores with a load average of 28 to 44, nine alternating pairs of runs of 8 s gave:
+
+| Commit | Runs with at least 9,850 per second | Their p99, ms | The slowest run, per second | Client's and leader's CPU per request, microseconds |
+|---|---|---|---|---|
+| bea72cc | 3 | 379 to 928 | 6,158 | 546 to 751, 307 to 480 |
+| With the changes above | 5 | 117 to 449 | 3,810 | 530 to 718, 314 to 460 |
+
+An earlier run of bea72cc had 9,983 per second with a p99 of 120 ms, and 23 ms for the leader's part alone. At a load average of 80, both versions fell to
+470 per second, which was not traced. The leader's thread takes about 40 microseconds per request, and is not the limit.
