@@ -53,7 +53,14 @@ The stream bounds the memory of hot reads too, and needs no such rule. It misses
 some size between 104 and 200 MB, because the window and the request cost about 35 MB together. It pulls only from the
 holders of its window, whereas each batch spanned the whole selection; that cost is not measured.
 
-Each open NetCDF-4 file keeps about 0.6 MB, so 100 or 256 files of 2 MB peak at 1.55 and 1.53.
+Of the 30 to 37 MB above a result of 68 MB, a window of 1 MiB still leaves 16 (1.24 times, but 1.6 s instead of 0.3 to 0.5). One of
+8 MiB gives 1.38-1.47, `MALLOC_ARENA_MAX=1` 1.44-1.49, and a low `MALLOC_MMAP_THRESHOLD_` 1.38-1.41. The rest is mostly 2 to 3 MB in the arena of each
+runtime thread. Since the result's pages are touched as they arrive, a window that shrinks toward the end and returns its
+pages could be larger at no cost, which might also restore the time of hot reads. That is not built.
+
+Each open NetCDF-4 file kept about 0.7 MB, so 100 files of 2 MB peaked at 1.56-1.58. The files of a glob are now closed after their
+metadata is decoded, and opened again to locate or decompress chunks: 0.08 MB each, and 1.23-1.25. That read took
+1.9-2.7 s, and 1.7-2.7 s before (four alternating runs on a shared machine).
 
 ## Opening many small files
 

@@ -40,9 +40,14 @@ holders sent at most 1.11 copies. That was before the fault below was fixed, whi
 A relay could look up a block just before its own consumer discarded it. The read then failed, the stream logged
 "stored leaves are damaged", and answered *damaged*. No wrong byte was delivered. The read is now repeated
 with the current index. Four runs of 32 streams logged five such reports before, and none after. With windows of 8 MB,
-the holders' copies fell from 1.47 to 1.08, and the time from 1.7 to 1.3 s. No deterministic test covers this race.
+the holders' copies fell from 1.47 to 1.08, and the time from 1.7 to 1.3 s. A unit test
+discards between the lookup and the read, and fails without the repetition. It does not check the log.
 
-## Limits
+## Losses ahead of `iter_blocks`
 
 `iter_blocks` makes one read per block, because the blocks of a dimension need not be in the order of the files' offsets. It
-therefore finds a loss only one block ahead.
+therefore found a loss only one block ahead. Now it also opens a stream of the selection's files with the smallest window, and never
+reads it: that costs a request and 128 KiB, and the failure detector does the rest. The exact byte ranges would avoid warnings about
+bytes that the selection does not need, but would require the index of every chunk before the first block, and that index may be what is lost.
+
+A stream that was dropped ended as `failed`, so each successful loop left a failed request. A client's stream now ends as `cancelled`.
