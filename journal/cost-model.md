@@ -58,7 +58,7 @@ On seeds 1 to 100 the model gives 1.11 / 1.49 / 2.85. In 15 of the 17 seeds abov
 
 - **The floor can be unreachable.** A worker relays only what it requests. `relay_bound.py` then exceeds 1.35 times the floor on
   at least 5 of the 100 seeds, and 1.20 on at least 9. It explains only two of seeds 701 to 740 (1.31 and 1.17).
-  Those figures counted no leaves' edges. With them, seed 160 (runs of 540 B) has a bound of 1.82 in place of 1.29, and takes 2.07.
+  Those figures counted only the requested bytes. With whole leaves, seed 160 (runs of 540 B) has a bound of 1.82 in place of 1.29, and takes 2.07.
 - **Prices cover only first copies.** In seed 59, three holders send duplicates for 20 s while most others are idle: a cell is not staged
   again when its stage is saturated.
 - **A rack's link is not measured while its sources are saturated.** In seed 19, 36 MB/s are estimated at 100.
@@ -114,6 +114,7 @@ its worker lagged, and the largest requests always counted as lagging. The link 
 
 On seeds 101 to 160, which were not used to choose it, the mean fell from 1.278 to 1.260 and the p90 from 1.69 to 1.60. The median stayed
 at 1.18. `weak-uplink` at scale `wide` keeps its makespan (53 s against 51 and 55), but its mean wait grows from 45 to 50 s.
+With real processes and all changes below, seed 19 went from 1.47 to 1.40 and seed 720 from 1.66 to 1.55, in one run each.
 
 ## Racks without labels
 
@@ -141,7 +142,7 @@ which went from 51 to 94 s. `hotspot` at `gigabit`, whose windows queue 200 ms, 
 ## The constants are at a plateau
 
 Two random factorial designs varied 50 and 28 constants at once, in 347 and 422 pairs of opposite settings on 150 workloads (standard errors 0.4% and 0.2%).
-The largest effects were 2%, all against staging earlier. The best eight changes together gained nothing on seeds 101 to 160 (1.260 and 1.260), and were dropped.
+The largest effects were 2%, all against staging earlier. Eight of the best changes together gained nothing on seeds 101 to 160 (1.260 and 1.260), and were dropped.
 
 | Option (link model) | Result |
 |---|---|
