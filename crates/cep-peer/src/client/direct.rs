@@ -28,7 +28,7 @@ const BLOCK_LEAF_COUNT: u64 = 1 << 11;
 /// the transfer and the verification overlap.
 const MIN_BLOCK_COUNT: u64 = 8;
 /// A smaller payload is verified before another thread could take it over.
-const MIN_OFFLOADED_BYTES: usize = 192 << 10;
+const MIN_OFFLOADED_BYTES: usize = 384 << 10;
 /// The leaves of a selection that are expanded at once.
 const WINDOW_LEAF_COUNT: u64 = 1 << 14;
 /// The limit of the replicas that are tried for one block.
