@@ -11,8 +11,8 @@ use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-/// The threads of [`sync_in_parallel`]. They wait for a disk or a server, not for a core.
-const SYNC_THREAD_COUNT: usize = 16;
+/// The threads of [`run_in_parallel`]. They wait for a disk or a server, not for a core.
+const IO_THREAD_COUNT: usize = 16;
 /// The first version of Linux whose `syncfs` reports failed writeback.
 const MIN_SYNCFS_KERNEL_VERSION: [u32; 2] = [5, 8];
 
@@ -88,26 +88,23 @@ fn reports_syncfs_errors(kernel_release: &str) -> bool {
     version.ge(MIN_SYNCFS_KERNEL_VERSION)
 }
 
-/// Calls `sync` for each of `items` on several threads, and returns the first error.
-pub(crate) fn sync_in_parallel<T: Sync, E: Send>(
+/// Calls `operation` for each of `items` on several threads, and returns the first error.
+pub(crate) fn run_in_parallel<T: Sync, E: Send>(
     items: &[T],
-    sync: impl Fn(&T) -> Result<(), E> + Sync,
+    operation: impl Fn(&T) -> Result<(), E> + Sync,
 ) -> Result<(), E> {
-    let chunk_length = items
-        .len()
-        .div_ceil(SYNC_THREAD_COUNT)
-        .max(SYNC_THREAD_COUNT);
-    let sync_chunk = |chunk: &[T]| chunk.iter().try_for_each(&sync);
+    let chunk_length = items.len().div_ceil(IO_THREAD_COUNT).max(IO_THREAD_COUNT);
+    let run_chunk = |chunk: &[T]| chunk.iter().try_for_each(&operation);
     if items.len() <= chunk_length {
-        return sync_chunk(items);
+        return run_chunk(items);
     }
     std::thread::scope(|scope| {
         let chunks = items.chunks(chunk_length);
         let threads: Vec<_> = chunks
-            .map(|chunk| scope.spawn(move || sync_chunk(chunk)))
+            .map(|chunk| scope.spawn(move || run_chunk(chunk)))
             .collect();
         let mut threads = threads.into_iter();
-        threads.try_for_each(|thread| thread.join().expect("syncing a file does not panic"))
+        threads.try_for_each(|thread| thread.join().expect("a file operation does not panic"))
     })
 }
 
@@ -209,7 +206,7 @@ mod tests {
         for failed in [0, 63, 999, 1000] {
             let sync = |&item: &i32| if item == failed { Err(item) } else { Ok(()) };
             assert_eq!(
-                sync_in_parallel(&items, sync).err(),
+                run_in_parallel(&items, sync).err(),
                 (failed < 1000).then_some(failed)
             );
         }

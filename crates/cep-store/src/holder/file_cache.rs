@@ -1,8 +1,9 @@
 //! The open files of a holder. It may have millions of files, but only so many descriptors.
 
+use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use lru::LruCache;
@@ -12,7 +13,8 @@ use super::open_file::{OpenFile, ReadMode};
 
 /// The most recently used files, open for reading.
 pub(super) struct FileCache {
-    files: Mutex<LruCache<PathBuf, Arc<OpenFile>>>,
+    /// A `Path` would be parsed for each hash and comparison, while the lock is held.
+    files: Mutex<LruCache<OsString, Arc<OpenFile>>>,
 }
 
 impl FileCache {
@@ -25,7 +27,7 @@ impl FileCache {
     /// Returns the cached file, or opens it. A blocked `open` delays no other file.
     pub(super) fn open(&self, path: &Path, mode: ReadMode) -> io::Result<Arc<OpenFile>> {
         let may_block = mode != ReadMode::Nonblocking;
-        if let Some(file) = self.files.lock().get(path)
+        if let Some(file) = self.files.lock().get(path.as_os_str())
             && (may_block || file.supports_nonblocking_reads())
         {
             return Ok(file.clone());
@@ -33,15 +35,15 @@ impl FileCache {
         if !may_block {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let file = Arc::new(OpenFile::open(path)?);
-        let evicted = self.files.lock().push(path.to_owned(), file.clone());
+        let (key, file) = (path.into(), Arc::new(OpenFile::open(path)?));
+        let evicted = self.files.lock().push(key, file.clone());
         drop(evicted);
         Ok(file)
     }
 
     /// Closes the file, so that the next use finds what is at `path` then.
     pub(super) fn close(&self, path: &Path) {
-        let file = self.files.lock().pop(path);
+        let file = self.files.lock().pop(path.as_os_str());
         drop(file);
     }
 

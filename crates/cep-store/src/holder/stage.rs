@@ -21,7 +21,7 @@ use super::parts::{HASHES_EXTENSION, Part, Publication};
 use super::run_on_all_cores;
 use super::scan::{PublicationSource, Scan, ScannedFile};
 use crate::files::{
-    get_parent_directory, sync_directory, sync_file, sync_filesystem, sync_in_parallel,
+    get_parent_directory, run_in_parallel, sync_directory, sync_file, sync_filesystem,
 };
 use crate::io_error::IoContext;
 
@@ -152,12 +152,12 @@ fn sync_files(files: &[ScannedFile]) -> Result<(), HolderError> {
     if files.len() > MAX_SEPARATELY_SYNCED_FILE_COUNT && sync_filesystems(&parents)? {
         return Ok(());
     }
-    sync_in_parallel(&Vec::from_iter(paths), |path| {
+    run_in_parallel(&Vec::from_iter(paths), |path| {
         ignore_unsupported(File::open(path).and_then(|file| sync_file(&file)), path)
     })?;
     // A name is durable only if the entries of all directories above it are.
     let directories: BTreeSet<_> = parents.iter().flat_map(|path| path.ancestors()).collect();
-    sync_in_parallel(&Vec::from_iter(directories), |path| {
+    run_in_parallel(&Vec::from_iter(directories), |path| {
         ignore_unsupported(sync_directory(path), path)
     })
 }

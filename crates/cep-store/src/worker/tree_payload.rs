@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use super::error::StoreError;
 use super::state::remove_path;
 use super::write_hints::write_and_start_writeback;
-use crate::files::{close_file, sync_filesystem, sync_in_parallel};
+use crate::files::{close_file, run_in_parallel, sync_filesystem};
 use crate::io_error::IoContext;
 
 /// With more unsynced files than this, one `syncfs` replaces the fsync of each where it can.
@@ -181,7 +181,7 @@ impl TreePayload {
         }
         let names = files.iter().map(|&file| self.find_relative_path(file));
         let directories: BTreeSet<_> = names.clone().flat_map(list_directories).collect();
-        sync_in_parallel(&Vec::from_iter(names.chain(directories)), |name| {
+        run_in_parallel(&Vec::from_iter(names.chain(directories)), |name| {
             let result = self.use_file(name, File::sync_all);
             result.context("fsync", &self.path.join(name))
         })?;
@@ -234,23 +234,37 @@ impl TreePayload {
                 }
             }
         }
-        let mut pending_directories = vec![PathBuf::new()];
+        let (mut pending_directories, mut files) = (vec![Path::new("")], Vec::new());
         while let Some(directory) = pending_directories.pop() {
-            let path = self.path.join(&directory);
+            let path = self.path.join(directory);
             for entry in fs::read_dir(&path).context("list", &path)? {
                 let entry = entry.context("list", &path)?;
-                let metadata = entry.metadata().context("list", &path)?;
-                let name = directory.join(entry.file_name());
-                match expected.get(name.as_os_str()) {
-                    Some(None) if metadata.is_dir() => pending_directories.push(name),
-                    Some(&Some(length)) if metadata.is_file() && metadata.len() <= length => {
-                        scan.full_length_file_count += usize::from(metadata.len() == length);
+                let file_type = entry.file_type().context("list", &path)?;
+                match expected.get_key_value(directory.join(entry.file_name()).as_os_str()) {
+                    Some((&name, None)) if file_type.is_dir() => {
+                        pending_directories.push(Path::new(name));
+                    }
+                    Some((&name, &Some(length))) if file_type.is_file() => {
+                        files.push((name, length))
                     }
                     _ => scan.unexpected_paths.push(entry.path()),
                 }
             }
         }
-        Ok(scan)
+        // On one thread, this takes a fifth of a transfer of small files.
+        scan.full_length_file_count = files.len();
+        let scan = Mutex::new(scan);
+        run_in_parallel(&files, |&(name, expected_length)| {
+            let path = self.path.join(name);
+            let length = path.symlink_metadata().context("stat", &path)?.len();
+            if length != expected_length {
+                let mut scan = scan.lock();
+                scan.full_length_file_count -= 1;
+                (scan.unexpected_paths).extend((length > expected_length).then_some(path));
+            }
+            Ok::<_, StoreError>(())
+        })?;
+        Ok(scan.into_inner())
     }
 }
 
