@@ -79,3 +79,48 @@ state, and was not the cause.
 Two workers of commit 5868407 on `hotspot`: allocating and clearing pages took 14 to 25%, context switches 7 to 8%, hashing 8% and encryption 5%.
 `basins` has no function above 8%. Skipping the hand-over of large responses to other threads, once a receiver has as many sources as threads, took
 7.2, 7.2 and 6.4 CPU seconds per GB against 10.6 (the first run), 8.1 and 6.5, with 24 workers of scale `fast` on a loaded machine. That is within the noise, so it was not kept.
+
+## Copies, allocations and timers
+
+A profile of all workers of `hotspot` at scale `small` had 22% in interrupts, which forward the testbed's packets, 19% in clearing new
+pages, 6% in the final check of the output, and no function of cep above 2%. Three things in it were waste:
+
+- rustls copied each received byte four times and each sent byte once. It now does only the handshake and the key schedule. cep decrypts
+  in its read buffer and copies once, and it encrypts straight from the payload. Tests run both sides against rustls, key updates included.
+- One block that spanned a gap made every lookup in the block index scan its segment. Entries are now grouped by length.
+  A set of one range no longer allocates.
+- Each source's socket had kept the pacing timer of BBR. See `pull-window.md`.
+
+Runs on a loaded machine differ by more than these gains. So the workers of *one* run were divided among the builds, which has a standard
+error of 0.1 CPU seconds per GB on `hotspot`. It cannot see costs that land on other processes, such as interrupts.
+
+| Comparison | Workers' CPU seconds per GB |
+|---|---|
+| `hotspot`: before, and with the first two changes, which were not measured separately | 22.0, 19.6 |
+| The same with glibc's `mxfast=0`, and with `tcache_count=100` (not kept) | 19.4, 19.5 |
+| `hotspot` with and without the pacing timer; two successive runs, of which the first may have paid for new memory | 21.1, 18.1 |
+| `basins`, before and with all changes; the standard error is 1 | 31.8, 32.0 |
+| `hotspot` at scale `fast`, the same | 9.6, 9.4 |
+
+Against commit 76973b8, alternately on an idle 32-core virtual machine. CPU seconds per GB of the whole machine:
+
+| Workload | Now | 76973b8 | Plain TCP, or libtorrent |
+|---|---|---|---|
+| `hotspot` | 26.4, 25.7, 24.9 | 31.8, 31.4, 31.5 | 17.6 |
+| `basins` | 48.9, 47.9, 48.2 | 51.7, 53.3 | 12.8 |
+| `hotspot` at scale `fast` | 14.2 (the first run), 8.8, 8.9 | 10.8, 10.9, 11.1 | libtorrent 9.7, 9.7, 9.8 |
+| Its ratio | 2.47 (the first run), 1.46, 1.53 | 1.77, 1.78, 1.79 | libtorrent 1.78, 1.70, 1.78 |
+
+The target of 0.6 times is missed: on `hotspot` it would be 8% above plain TCP. `basins` has more room. Its workers spend about 10% in
+`malloc` and `free`, and 8% in loading the hashes of neighboring blocks, mostly on cache misses.
+
+## One reader
+
+| Change | Before | After |
+|---|---|---|
+| 100,000 files: `stat` on 16 threads before the rename, and cheaper keys of the holder's open files; five runs, 76973b8 took 1.13 s | 1.15 s | 0.98 s |
+| 1 MiB from Python: blocks of 256 KiB are verified on the caller's thread; HTTP took 1.65 ms on that loaded machine | 1.67 ms | 1.48 ms |
+| The same with cuts at group boundaries, with blocks of 128 KiB, and with 512 KiB (not kept) | 1.48 ms | 1.50, 1.53, 1.61 ms |
+
+On an idle machine that read still took 1.7 to 2.2 ms, and HTTP 0.85 to 1.16. Runs of 1 KiB and more are now written with `pwritev`, which saves a
+copy; it was not measured by itself. The time of a strided run on one core follows the cost of new pages, and equals that of 76973b8.

@@ -49,9 +49,23 @@ A file system that tells nothing about its cache, such as NFS before Linux 6.5, 
 - *`fstatfs` succeeds on an open file.* A FUSE file system need not implement it, and the first version reported
   such files as corrupt.
 
-## Open: repeated reads from a throttled device
+## Repeated reads from a throttled device
 
-`bench/datapath/cold_disk.py` on commit 6b29497 read the same 1 GiB six times, alternately dense and strided, and dropped the page cache
-before each read. They took 7.0, 30.3, 10.8, 28.4, 19.2 and 17.3 s, and `dd` 6.7 to 6.8 s. Commit 76973b8 did not finish its set-up and one pair in 150 s.
-The cause was not found. Two guesses are untested: the cluster's four idle nodes fill their caches from the same disk, or the
-stored hashes, which this script also drops from the page cache, are read in small pieces outside the sweep.
+`bench/datapath/cold_disk.py` reads the same 1 GiB repeatedly, alternately dense and strided, and drops the page cache before each read.
+Only the first read was fast. The device's counters showed 15 s of reads of 64 KiB, while the idle nodes' caches grew: the second read
+of a line goes through a cache, whose pull had no read-ahead. The stored hashes, the other guess, were not the cause. A receiver now sends its
+read-ahead to caches too, and they pass it on. 4-core virtual machine, 300 operations and 150 MiB per second, `dd` 6.7 to 6.8 s:
+
+| Build | Seconds of the successive reads |
+|---|---|
+| Before | 7.4, 18.8, 23.4, 20.7 |
+| After | 7.5, 6.9, 7.0, 6.9, 7.0, 6.9 |
+
+## When a read makes the holder busy
+
+Every read on another thread counted as busy time. Opening a file needs such a thread, so one reader of 100,000 cached files made
+their holder a limit, idle nodes cached the files, and later runs took 3.1 s against the 1.6 s of commit 76973b8. A read now counts once it
+misses the page cache, or has lasted 20 ms. A limit of 2 ms alone did not stop the caching.
+
+**Open:** on a virtual machine that reclaims idle pages, 0.7% of those files missed the page cache, which is over a tenth of the time. The
+caches then still took the files, and a run took up to 3.0 s. A cache serves small files more slowly than their holder.

@@ -133,4 +133,28 @@ slow link, so the send queue compares the interface's counter with its own bytes
 `ss` shows why: the kernel lets each flow queue two packets, and some of the older flows have much larger ones. Larger windows changed
 nothing (36.0, 36.8, 37.5), and BBR gave 16. More would need more connections per receiver, which is no fair share.
 
+The rate of each connection per second confirms this. All 16 of cep's had the rate of six of the eight other flows, to within 6%. The
+other two had started on the empty link, and Linux sizes packets by a flow's minimum round trip, so each took 5 to 23 times as much.
+With `net.ipv4.tcp_tso_rtt_log=0` on the holder, cep gets 59.9 and 61.8 Mbit/s of an equal share of 61.1. With the default it gets 28.3 and 37.6,
+and no socket option changes that size.
+
 Other cep processes on the same host count as other programs. Their responses are then ordered only within each connection. That cost was not measured.
+
+## A holder's link with small packets
+
+The same 16 workers alone on 100 Mbit/s with an MTU of 1,500 took 13.1 to 13.3 s, where commit 76973b8 took 11.5 and 11.7. The device's queue
+swung between 460 kB and zero. There were two causes:
+
+- CUBIC was selected after `accept`. A connection that has started with BBR keeps its pacing timer, and paced bytes wait in the socket, where
+  the send queue cannot see them. CUBIC is now selected on the listener.
+- The send queue slept until its whole excess should have drained. `SO_MEMINFO` counts the memory of packets, and omits the
+  bytes that the kernel has yet to queue, so it overslept. It now sleeps for at most half of the backlog.
+
+| Variant, one run each on a 4-core virtual machine | Seconds |
+|---|---|
+| Neither | 13.1 |
+| CUBIC on the listener | 12.0 |
+| At most half of the backlog | 11.7 |
+| Both (kept) | 11.6 |
+| CUBIC on the listener, and the send rate as a lower bound of the drain rate | 11.9 |
+| All three | 11.9 |
