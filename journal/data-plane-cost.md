@@ -122,5 +122,16 @@ The target of 0.6 times is missed: on `hotspot` it would be 8% above plain TCP. 
 | 1 MiB from Python: blocks of 256 KiB are verified on the caller's thread; HTTP took 1.65 ms on that loaded machine | 1.67 ms | 1.48 ms |
 | The same with cuts at group boundaries, with blocks of 128 KiB, and with 512 KiB (not kept) | 1.48 ms | 1.50, 1.53, 1.61 ms |
 
-On an idle machine that read still took 1.7 to 2.2 ms, and HTTP 0.85 to 1.16. Runs of 1 KiB and more are now written with `pwritev`, which saves a
-copy; it was not measured by itself. The time of a strided run on one core follows the cost of new pages, and equals that of 76973b8.
+Runs of 1 KiB and more are now written with `pwritev`, which saves a copy, and closing the store no longer starts a thread. Neither was
+measured by itself. With all changes, alternately on a 32-core machine with a load average of 6 to 18; medians in milliseconds:
+
+| Case | Now | 76973b8 | HTTP |
+|---|---|---|---|
+| 1 kB | 11.7 | 12.9 | |
+| 100,000 files | 1,030 | 1,239 | |
+| 0.43 GB in runs of 5.8 kB, on one core | 668 | 702 | |
+| 1 MiB from Python | 1.03 | 1.45 | 0.58 |
+| 16 MiB from Python | 11.0 | 13.3 | 13.1 |
+
+On a slower idle machine, 1.7 GB in runs took 4,794 against 4,815, the read of 1 MiB 1.7 to 2.2 against 0.85 to 1.16 for HTTP,
+and that of 16 MiB 18 to 20 against 10 to 13.
