@@ -74,10 +74,10 @@ Microseconds of the leader per assignment in the metadata benchmark, on a loaded
 |---|---|---|
 | mixed, 2 seeds | 112, 97 | 96, 89 |
 | 1.16 million files, 2 seeds | 138, 115 | 103, 97 |
-| 50 million irregular ranges | 150 | 119 |
+| 50 million irregular ranges, 2 seeds | 150, 145 | 119, 109 |
 
-The reassignment of the irregular case seemed to fall from 770-990 ms to 330-550 ms with this change. It did not: a control on the
-change's parent took 397 ms, so the cause is probably cff3800, which dispatches at every tick of an overloaded leader.
+The reassignment of the irregular case seemed to fall from 770-990 ms to 330-550 ms with this change. It did not: controls on the
+change's parent took 397 and 430 ms, so the cause is probably cff3800, which dispatches at every tick of an overloaded leader.
 
 With all changes, seeds 1 and 2, six cases at a time at a load average of 10 to 40. The machine was less loaded than for the first table of this file,
 which explains part of the difference.

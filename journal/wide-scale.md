@@ -131,5 +131,9 @@ A worker now has exactly one thread for the disk, which never exits. A permanent
 just after another can add a second thread, and 6,000 workers with four threads and the nodes' 8,700 would reach the limit. Name lookups used the same pool, and
 now have threads of their own, so that a slow resolver delays no sync.
 
-In those two runs 410 and 316 workers also reported ranges as `unreachable`, although no holder was down. In the second run none exited for that reason.
+With that change the reproduction completes. In one further run at full size, 5,517 outputs existed at 230 s, against 4,021 before, and 2,891 of
+them had appeared in the last 10 s. The run was then ended by the time limit of its machine, so neither its completion nor its outputs were checked. It still reached
+32,686 threads during the pause, from 24,061. Which processes start those was not recorded. A node's blocking pool can also be empty, and would then panic in the same way.
+
+In the first two runs 410 and 316 workers also reported ranges as `unreachable`, although no holder was down. In the second run none exited for that reason.
 The same workload with 420 workers on 2 cores had no report.
