@@ -46,7 +46,7 @@ alternating runs of 2 GiB, the median fell from 1.98 to 1.45 s with one holder a
 On the AVX2 machine the profile is BLAKE3 20%, AES-GCM 15%, and copies in user space 13%: from the
 read buffer to rustls, from there to its plaintext queue, and from there to the frame. Decrypting
 straight into the frame would remove those copies, but needs our own TLS record layer, key updates
-included. It was built later: see `data-plane-cost.md`.
+included. It was built later, and rejected: see `data-plane-cost.md`.
 
 ## A wrong guess
 

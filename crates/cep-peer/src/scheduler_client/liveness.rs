@@ -99,6 +99,10 @@ impl ReplicaAddresses {
                 }
                 message = reader.read() => {
                     if let FromScheduler::Clock(time) = message? {
+                        // A heartbeat without a time is no evidence, so the first is repeated.
+                        if clock.is_none() {
+                            ticks.reset_immediately();
+                        }
                         // An answer that was delayed, or read late, would understate the clock.
                         let estimate = clock.map(|(time, received_at)| time + received_at.elapsed().mul_f64(MIN_CLOCK_RATE));
                         clock = Some((time.max(estimate.unwrap_or_default()), Instant::now()));
