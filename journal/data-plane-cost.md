@@ -85,8 +85,9 @@ Two workers of commit 5868407 on `hotspot`: allocating and clearing pages took 1
 A profile of all workers of `hotspot` at scale `small` had 22% in interrupts, which forward the testbed's packets, 19% in clearing new
 pages, 6% in the final check of the output, and no function of cep above 2%. Three things in it were waste:
 
-- rustls copied each received byte four times and each sent byte once. It now does only the handshake and the key schedule. cep decrypts
-  in its read buffer and copies once, and it encrypts straight from the payload. Tests run both sides against rustls, key updates included.
+- rustls copied each received byte four times and each sent byte once. With rustls doing only the handshake and the key schedule, cep
+  could decrypt in its read buffer and encrypt straight from the payload. **That was rejected**, and is in `experiments/`: 630 lines of own
+  record handling, nonces and key updates are a poor price for a part of 11%. The figures from here to the end of this file include it.
 - One block that spanned a gap made every lookup in the block index scan its segment. Entries are now grouped by length.
   A set of one range no longer allocates.
 - Each source's socket had kept the pacing timer of BBR. See `pull-window.md`.
