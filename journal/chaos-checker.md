@@ -284,3 +284,33 @@ two causes below were reproduced; the others come from timelines and the code.
 | A credential that was issued after a revocation was refused | The revocation had the time of a leader whose clock had jumped. The list of promises had denied that dependence |
 | A Python read answered `retry` just after its report | Not diagnosed |
 | Two Python downloads were silent for 31.6 and 34.0 s | The first had received bytes at 6.6 s, and the second probably read from a slow cache. The check cannot see either, and was left strict |
+
+Those were seeds 913 to 917 (27,832 faults), and 918 with `relay-only` alone (5,183 faults, no violation). On a0d1c72, the simulator's
+100,000 seeds from 1,000,000 had 2 violations, the same with streams 2, and the 1,400 overload seeds 4.
+
+## Findings on 8ba0948
+
+Seeds 7,313 to 7,317 gave 3 violations in 27,024 faults. The half-open connection, the false exits with 3 and the late Python exceptions did not
+recur, and the script for the half-open connection completed 4 s after the recovery. 130 power losses gave no violation. 17 pinned copies went to the holder
+that never lost power. The causes below come from timelines, traces and the code; none was tested by a change.
+
+| Finding | Cause |
+|---|---|
+| Starved schedulers: 0 bytes shown for 34.3 s, then status 4 with all 10 kB durable | Direct pulls before the acknowledgement reset the stall timer, but progress is emitted only after it |
+| Starved schedulers and a blocked disk: reports after 25.7, 28.5 and 30.5 s | Further ranges are confirmed in rounds of 2 to 3 s. One block needed a third round, probably because a pull had it during the second. The starved worker's 30.8 s had the same pattern |
+| A Python read was silent for 32.0 s, and completed 11.3 s after its path had recovered | Probably it had bytes by 25 s, since it logged no stall. The check was left strict |
+| `holder-link` seeds 5,000,145 and 5,000,174: a removed version stays cached | The leader orders the removal when a holder has attached again and listed its cache, and those messages wait in the link's queue |
+| Seed 2,111,689: a report is open 10 s after a holder's return | The next probe came 7.7 s after the return, and its pull was queued. The reply to a further probe came at 9.85 s, and the report was still open 0.15 s later |
+| Seed 1,194,217 with streams: a new report of intact leaves, not a late withdrawal | Both probes failed their proofs. The second has a fixed time, so the shorter spacing after a failed proof begins only with the third, after the report |
+| Seed 1,102,378 with streams: no report 30 s after an isolation | Heartbeats that were sent 14.5 s into the isolation arrived at its end, after the holder's crash. Their replica had started during the isolation, so a real holder would have had no connection to it; probably a defect of the model |
+
+### The test of a paused holder
+
+aa2c7f9 gives the replica one heartbeat before the pause in `only_a_replica_confirms_the_report_of_a_paused_holder`, and adds a test for a
+replica without one. A model that had not written the change reviewed it. The old assertions are unchanged for all 24 scenarios. The new test still requires the
+report within 28 s, and limits the confirmation to between 59 and 64 s. The pair is therefore as strict for the report, but not for its confirmation in the
+original case, which took at most 28 s. That is a change of behavior, not the repair of a wrong test. The new test has one scenario, and none restarts a replica.
+
+With real processes and a paused holder, a restart of all schedulers moved status 3 and the exception of a Python download from 20 to 22 s to 61 or 62 s. An in-memory
+read raised `RetryError` instead of `UnavailableError`. The reports came after 20 to 23 s in both cases. The 60 s are a replica's time without a late tick, so
+replicas that all restart or pause more often never confirm such a holder. The chaos checker still expects a confirmation 30 s after the return of a quorum.
