@@ -99,6 +99,7 @@ as likely, 77 such faults after the first change gave no silence and no exit wit
 | A worker waited without end for a healthy holder | Its 5 probes were acknowledged but unanswered, and the holder's kernel then dropped the connection | Probes go on, one per 8 s |
 | 5 of 64 workers of a starved holder exited with 3 after all schedulers had restarted | Probably the holder's new handshakes took over 12 s, and a replica confirmed that silence | A replica that has never heard a holder needs 60 s. That also hit a node that was paused in its first second, so the first dated heartbeat now follows the undated one at once |
 | Python raised 5 s after its report | The transfer waited for a leader to record the outcome | That outcome waits 1 s |
+| 34 s without an event, while starved schedulers did not acknowledge | Direct pulls reset the stall timer, but their progress is announced only after the acknowledgement | Until then the stall counts from the start |
 | `scheduler-cpu` seeds 1,000,066 and 1,000,165 made no progress | Indexing had strict priority over dispatch, and idle workers repeat their snapshots faster than a starved leader indexes them | Each tick also dispatches |
 
 Left: in 3 of 200 `holder-link` seeds, no worker progresses for 120 s. About 100 workers queue two pulls each on a link of 12 kB/s, which the

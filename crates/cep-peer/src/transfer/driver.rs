@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, Worker};
+use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, StallReason, Worker};
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_store::worker::{StoreError, WorkerStore};
@@ -61,6 +61,7 @@ struct Driver {
     is_registered: bool,
     /// Whether a leader has acknowledged the request in an earlier run.
     was_acknowledged: bool,
+    started_at: Instant,
     waits: Waits,
     /// Whether the unavailable ranges have changed since `announced_at`.
     has_announcement: bool,
@@ -129,6 +130,9 @@ pub(super) async fn run_transfer(
                     is_request_synced: false,
                     is_registered: false,
                     was_acknowledged: started.was_acknowledged,
+                    // The verification of a large existing output is no stall.
+                    started_at: Instant::from(prior_wait.started_at)
+                        .max(Instant::now() - ACKNOWLEDGEMENT_TIMEOUT),
                     waits: Waits::new(request.peer.wait_limits),
                     has_announcement: false,
                     announced_at: None,
@@ -318,13 +322,22 @@ impl Driver {
     /// Announces a stall, and fails at the stall timeout.
     fn check_stall(&mut self) -> Result<(), Error> {
         let (receiver, holders) = (&self.attachment.receiver, &self.attachment.holders);
-        let duration = receiver.inspect(Worker::get_idle_time);
+        // Bytes of direct pulls are not announced before the registration, and cannot end the request.
+        let duration = if self.is_registered {
+            receiver.inspect(Worker::get_idle_time)
+        } else {
+            self.started_at.elapsed()
+        };
         let Some(action) = self.waits.check_stall(Instant::now(), duration) else {
             return Ok(());
         };
         let cause = receiver.inspect(Worker::describe_stall);
         let stall = Stall {
-            reason: cause.reason,
+            reason: if self.is_registered {
+                cause.reason
+            } else {
+                StallReason::NoLeader
+            },
             nodes: cause
                 .nodes
                 .iter()
