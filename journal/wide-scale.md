@@ -137,3 +137,8 @@ them had appeared in the last 10 s. The run was then ended by the time limit of 
 
 In the first two runs 410 and 316 workers also reported ranges as `unreachable`, although no holder was down. In the second run none exited for that reason.
 The same workload with 420 workers on 2 cores had no report.
+
+### Three complete runs
+
+`basins-scheduler-pause` with `--slowdown 4` on commit 8ba0948, seeds 861 to 863, on an idle 32-core virtual machine: all three runs completed, each with
+6,000 correct outputs. They took 237, 281 and 278 s, which is 2.72, 3.22 and 3.24 times the bound. The cores were 85 to 90% busy.
