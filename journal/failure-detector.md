@@ -98,6 +98,7 @@ as likely, 77 such faults after the first change gave no silence and no exit wit
 | 31.7 s with all replicas truncated | An earlier node ID at a live address had evidence from that address, but nobody asked it for bytes until 8 s after the last leader | A response counts for every holder with that address |
 | A worker waited without end for a healthy holder | Its 5 probes were acknowledged but unanswered, and the holder's kernel then dropped the connection | Probes go on, one per 8 s |
 | 5 of 64 workers of a starved holder exited with 3 after all schedulers had restarted | Probably the holder's new handshakes took over 12 s, and a replica confirmed that silence | A replica that has never heard a holder needs 60 s. That also hit a node that was paused in its first second, so the first dated heartbeat now follows the undated one at once |
+| A holder that was paused just after the cluster's start was reported, but not confirmed, in 24 of 40 runs | Its first heartbeat connection was refused and then waited for up to 1 s, while its session retried after 20 ms. Sending the dated heartbeat sooner had addressed the smaller part of that gap | A replica's announcement also ends the heartbeats' reconnection delay: 0 of 40. Counting an attachment as a heartbeat was rejected, because it has no date |
 | Python raised 5 s after its report | The transfer waited for a leader to record the outcome | That outcome waits 1 s |
 | 34 s without an event, while starved schedulers did not acknowledge | Direct pulls reset the stall timer, but their progress is announced only after the acknowledgement | Until then the stall counts from the start |
 | `scheduler-cpu` seeds 1,000,066 and 1,000,165 made no progress | Indexing had strict priority over dispatch, and idle workers repeat their snapshots faster than a starved leader indexes them | Each tick also dispatches |

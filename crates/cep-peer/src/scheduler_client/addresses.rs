@@ -9,7 +9,7 @@ use cep_messages::session::Leadership;
 use cep_transport::{Connection, Endpoint, Error, SchedulerAddress};
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
-use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::link::connect_replica;
 
@@ -21,7 +21,7 @@ pub(crate) struct ReplicaAddresses {
     endpoint: Endpoint,
     configured: Vec<SchedulerAddress>,
     /// The announcement of the highest term, and within that term of its leader.
-    announcement: Mutex<Leadership>,
+    announcement: watch::Sender<Leadership>,
 }
 
 impl ReplicaAddresses {
@@ -29,7 +29,7 @@ impl ReplicaAddresses {
         Self {
             endpoint,
             configured,
-            announcement: Mutex::default(),
+            announcement: watch::Sender::default(),
         }
     }
 
@@ -43,16 +43,22 @@ impl ReplicaAddresses {
 
     /// Adopts the addresses in `leadership`, unless its sender may lag behind an earlier one.
     pub fn handle_leadership(&self, leadership: &Leadership) {
-        let mut known = self.announcement.lock();
-        if (leadership.term, leadership.is_serving) >= (known.term, known.is_serving) {
-            known.clone_from(leadership);
-        }
+        self.announcement.send_modify(|known| {
+            if (leadership.term, leadership.is_serving) >= (known.term, known.is_serving) {
+                known.clone_from(leadership);
+            }
+        });
+    }
+
+    /// Returns a receiver that changes with each later announcement of any replica.
+    pub fn watch_announcements(&self) -> watch::Receiver<Leadership> {
+        self.announcement.subscribe()
     }
 
     /// Connects to the replica `index` at whichever of its addresses answers first.
     pub async fn connect(&self, index: usize) -> Result<Connection, Error> {
         let SchedulerAddress { name, address } = &self.configured[index];
-        let announced = self.announcement.lock().addresses.get(name).cloned();
+        let announced = self.announcement.borrow().addresses.get(name).cloned();
         let Some(announced) = announced.filter(|announced| announced != address) else {
             return connect_replica(&self.endpoint, address).await;
         };

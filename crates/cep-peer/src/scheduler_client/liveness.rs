@@ -10,7 +10,7 @@ use cep_messages::liveness::{
 use cep_messages::session::{FromScheduler, ToScheduler};
 use cep_transport::{Connection, Error};
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::SchedulerClient;
 use super::addresses::ReplicaAddresses;
@@ -72,10 +72,14 @@ impl ReplicaAddresses {
         get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
     ) -> Infallible {
         loop {
+            let mut announcements = self.watch_announcements();
             let Err(error) = self.run_heartbeat_connection(index, get_heartbeat).await;
             let scheduler = &self.configured()[index];
             tracing::debug!("cannot send heartbeats to scheduler {scheduler}: {error}");
-            sleep(NODE_HEARTBEAT_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
+            // The node registers after an announcement. A replica that has had no heartbeat of it
+            // would be slow to confirm its loss, so an announcement ends the delay.
+            let delay = NODE_HEARTBEAT_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
+            let _ = timeout(delay, announcements.changed()).await;
         }
     }
 
