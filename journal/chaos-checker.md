@@ -314,3 +314,16 @@ original case, which took at most 28 s. That is a change of behavior, not the re
 With real processes and a paused holder, a restart of all schedulers moved status 3 and the exception of a Python download from 20 to 22 s to 61 or 62 s. An in-memory
 read raised `RetryError` instead of `UnavailableError`. The reports came after 20 to 23 s in both cases. The 60 s are a replica's time without a late tick, so
 replicas that all restart or pause more often never confirm such a holder. The chaos checker still expects a confirmation 30 s after the return of a quorum.
+
+## Findings on 8602250
+
+This commit adds the stall before an acknowledgement, and the earlier reconnection of heartbeats. The checker is unchanged, and the author of those two changes ran it:
+seed 8,101, 28 clusters for 9 minutes on 32 cores. Power loss and the simulator's 100,000 seeds were not repeated.
+
+The first run is invalid from its fourth minute. Its shell exited, and the kernel sent SIGHUP to the orphaned process group, which had paused members. That killed holders and
+schedulers without the checker's knowledge, and it counted 4,678 violations. Of those, 100 false reports were listed, all about one holder that had been killed in this way.
+Two violations precede the signal, and count: a report after 30.8 s, and a Python download that logged a stall at 25 s and completed at 33.4 s, without a report of a range that had had
+no holder for 30 s. One later stream had reports after 30.3 and 31.6 s, which the signal may not explain. None of these was traced.
+
+The second run had 24,814 faults, no report later than 26.2 s, and one violation. A stream received all of its bytes by direct pulls while five starved schedulers had no leader, and exited with 4
+after 48.5 s, when a majority had been reachable for 14.3 s. It announced no stall, so it probably failed at the acknowledgement timeout, and its consumer, which blocked for 34 s, delayed the exit.

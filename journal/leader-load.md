@@ -96,7 +96,8 @@ that at which the tables of peers double.
 
 ## Short requests
 
-`cargo xtask bench requests` offers 10,000 downloads of 4 KiB per second. It has not been run on an idle machine, and other load decides its result.
+`cargo xtask bench requests` offers 10,000 downloads of 4 KiB per second. On an idle 32-core machine, three runs of 8602250 reached 9,993, 9,882 and 9,994 per second, with
+a p50 of 11, 61 and 15 ms and a p99 of 129, 343 and 197 ms. Other load decides its result.
 On 32 cores with a load average of 28 to 44, nine alternating pairs of runs of 8 s gave:
 
 | Commit | Runs with at least 9,850 per second | Their p99, ms | The slowest run, per second | Client's and leader's CPU per request, microseconds |
