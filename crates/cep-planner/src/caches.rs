@@ -26,13 +26,9 @@ impl Caches {
         }
     }
 
-    pub fn has_version(&self, version: VersionId) -> bool {
-        self.counts.get(&version).is_some_and(|&count| count > 0)
-    }
-
     /// Returns the number of nodes that cache the version of `key`, if it is a cache.
     pub fn count_siblings(&self, key: PeerKey) -> Option<usize> {
-        Some(self.counts[&self.caches.get(&key)?.1])
+        Some(self.count_caches(self.caches.get(&key)?.1))
     }
 
     /// Returns the number of nodes that cache `version`.

@@ -114,7 +114,7 @@ impl State {
             .add_peer(self.now, key, holder.unwrap_or(key), peer.node.is_some());
         self.assignments.add_peer(self.now, key);
         if let Some(mut request) = request {
-            request.prefers_caches = self.caches.has_version(request.version);
+            request.prefers_caches = self.caches.count_caches(request.version) > 0;
             self.index.add_request(key, request);
             self.histories.insert(key, History::default());
         }

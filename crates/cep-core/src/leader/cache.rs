@@ -196,8 +196,9 @@ impl Caches {
         match report {
             CacheReport::Demand { sent, repeated } => {
                 let was_idle = std::mem::replace(&mut node.busy_until, now + BUSY_DURATION) <= now;
-                self.idle_nodes
-                    .take_if(|(_, expires_at)| was_idle || *expires_at <= now);
+                if was_idle {
+                    self.idle_nodes = None;
+                }
                 let idle_nodes = self.list_idle_nodes(now);
                 if was_idle {
                     // The load may have turned out to be even.
@@ -307,6 +308,8 @@ impl Caches {
 
     /// Returns the idle nodes that have a cache in ascending order, unless they are too few.
     fn list_idle_nodes(&mut self, now: Duration) -> Arc<[NodeId]> {
+        self.idle_nodes
+            .take_if(|(_, expires_at)| *expires_at <= now);
         let (idle_nodes, _) = self.idle_nodes.get_or_insert_with(|| {
             let times = self.nodes.values().map(|node| node.busy_until);
             let busy_times = times.filter(|&time| time > now);

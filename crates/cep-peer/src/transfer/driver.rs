@@ -183,7 +183,7 @@ impl Driver {
             Some(_) => return self.summary,
         };
         let commit = tokio::spawn(self.attachment.session.finish(outcome));
-        if outcome == Outcome::Complete && stop_reason.is_none() {
+        if outcome == Outcome::Complete {
             self.relay(stop).await;
         }
         let limit = match outcome {
