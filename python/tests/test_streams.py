@@ -2,6 +2,7 @@
 
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -79,22 +80,29 @@ def test_blocks_concatenate_to_the_selection(cluster: LocalCluster, tmp_path: Pa
     xr.testing.assert_equal(xr.concat(unordered, "y"), original[["b"]].isel(y=[7, 1, 30]))
 
 
+def wait_for_text(expected: str, get_text: Callable[[], str]) -> None:
+    """Fails unless the result of `get_text` contains `expected` within 30 s."""
+    deadline = time.monotonic() + 30
+    while expected not in (text := get_text()):
+        assert time.monotonic() < deadline, text
+        time.sleep(0.1)
+
+
 def test_finished_blocks_leave_no_failed_request(own_cluster: LocalCluster, tmp_path: Path) -> None:
     xr.Dataset({"a": ("x", np.ones(500_000))}).to_netcdf(tmp_path / "a.nc")
     url = f"{own_cluster.publish_path(tmp_path / 'a.nc')}/a.nc"
 
-    def wait_for_request(state: str) -> None:
-        while state not in (
-            output := run_command("requests", "--config", own_cluster.config).stdout
-        ):
-            assert "failed" not in output
+    def list_requests() -> str:
+        output = run_command("requests", "--config", own_cluster.config).stdout
+        assert "failed" not in output
+        return output
 
     with cep.DatasetReader(url, config=own_cluster.config) as reader:
         blocks = reader.iter_blocks("a", "x", 100_000)
         next(blocks)
-        wait_for_request("active")
+        wait_for_text("active", list_requests)
         assert len(list(blocks)) == 4
-        wait_for_request("cancelled")
+        wait_for_text("cancelled", list_requests)
 
 
 def test_blocks_before_a_loss_are_yielded(own_cluster: LocalCluster, tmp_path: Path) -> None:
@@ -139,10 +147,7 @@ def test_loss_far_ahead_is_logged_while_the_consumer_blocks(
         blocks = reader.iter_blocks("a", "time", 1)
         next(blocks)
         own_cluster.send_signal("node-1", signal.SIGKILL)
-        deadline = time.monotonic() + 30
-        while expected_warning not in caplog.text:
-            assert time.monotonic() < deadline, caplog.text
-            time.sleep(0.1)
+        wait_for_text(expected_warning, lambda: caplog.text)
         for step in range(1, 9):
             xr.testing.assert_equal(next(blocks), original.isel(time=[step]))
         with pytest.raises(cep.UnavailableError):
