@@ -1,11 +1,11 @@
-//! The scheduler, node and worker state that commit 76973b8 wrote, opened by this build.
+//! The scheduler, node and worker state that each release wrote, opened by this build.
 //!
-//! `tests/fixtures/generate_state.sh` describes the archive. A change to a stored format must keep
-//! these tests passing with the same archive.
+//! `tests/fixtures/generate_state.sh` describes the archives. A change to a stored format must keep
+//! these tests passing with the same archives.
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use cep_store::checksummed_record::{append_record, parse_record};
@@ -20,18 +20,26 @@ const ORIGINAL_ROOT: &str = "/tmp/cep-state-fixture";
 /// The datasets that are in the Raft snapshot, and only in the Raft log.
 const DATASETS: [&str; 2] = ["snapshot", "log"];
 
-fn start_archived_cluster() -> Cluster {
+fn start_archived_cluster(commit: &str) -> Cluster {
     let root = TempDir::new().unwrap();
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/state-76973b8.tar.gz");
+    let archive =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/state-{commit}.tar.gz"));
     let mut command = Command::new("tar");
     command.arg("-xzf").arg(archive).current_dir(&root);
     Invocation::new(command).expect_success();
     let directory = root.path().join("cluster");
     replace_addresses(&directory);
-    for node_index in 0..3 {
-        relocate_sources(&directory.join(format!("node-{node_index}/versions")));
-    }
+    (0..)
+        .map(|node_index| directory.join(format!("node-{node_index}/versions")))
+        .take_while(|path| path.exists())
+        .for_each(|path| relocate_sources(&path));
     Cluster::start_in(root, "")
+}
+
+fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
 }
 
 /// Moves the cluster to free ports of a random loopback address, so that tests can run concurrently.
@@ -44,8 +52,7 @@ fn replace_addresses(directory: &Path) {
         .filter(|text| text.starts_with("127.") && text.contains(':'))
         .map(|address| (address, TcpListener::bind((host, 0)).unwrap()))
         .collect();
-    for name in ["topology", "cluster", "scheduler", "node"] {
-        let path = directory.join(format!("{name}.toml"));
+    for path in list_paths(directory).filter(|path| path.extension() == Some("toml".as_ref())) {
         let mut text = fs::read_to_string(&path).unwrap();
         for (address, listener) in &listeners {
             text = text.replace(address, &listener.local_addr().unwrap().to_string());
@@ -58,11 +65,6 @@ fn replace_addresses(directory: &Path) {
 /// has the same length, so the records stay valid without being decoded.
 fn relocate_sources(versions_directory: &Path) {
     let replacement = format!("{:/<1$}", "/proc/self/cwd", ORIGINAL_ROOT.len());
-    let list_paths = |path: &Path| {
-        fs::read_dir(path)
-            .unwrap()
-            .map(|entry| entry.unwrap().path())
-    };
     for path in list_paths(versions_directory).flat_map(|version| list_paths(&version)) {
         let Some(mut body) = parse_record(&fs::read(&path).unwrap()).map(<[u8]>::to_vec) else {
             continue;
@@ -130,9 +132,8 @@ fn resume_download(cluster: &Cluster, output: &str, arguments: &str) {
     assert_ne!(summary["received_bytes"], 0);
 }
 
-#[test]
-fn schedulers_keep_versions_requests_and_removed_digests() {
-    let cluster = start_archived_cluster();
+fn schedulers_keep_versions_requests_and_removed_digests(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     assert_catalog_and_requests(&cluster);
 
     cluster.cep("cluster down cluster").expect_success();
@@ -148,9 +149,8 @@ fn schedulers_keep_versions_requests_and_removed_digests() {
     }
 }
 
-#[test]
-fn scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot() {
-    let cluster = start_archived_cluster();
+fn scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     cluster.kill("scheduler-0");
     fs::remove_dir_all(cluster.get_path("cluster/scheduler-0")).unwrap();
 
@@ -164,9 +164,8 @@ fn scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot() {
     assert!(!snapshot_path.with_extension("corrupt").exists());
 }
 
-#[test]
-fn open_versions_are_sealed_with_their_publications() {
-    let cluster = start_archived_cluster();
+fn open_versions_are_sealed_with_their_publications(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     let versions = read_last_json_line(&cluster, "versions.json");
     let mut versions = versions.as_array().unwrap().iter();
     let sealed = versions.find(|version| version["name"] == "log@sealed");
@@ -185,9 +184,8 @@ fn open_versions_are_sealed_with_their_publications() {
     }
 }
 
-#[test]
-fn partial_downloads_resume_and_complete_outputs_verify() {
-    let cluster = start_archived_cluster();
+fn partial_downloads_resume_and_complete_outputs_verify(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     let field = fs::read(cluster.get_path("data/field.bin")).unwrap();
     let rows = field.chunks(1000).take(190).map(|row| &row[10..710]);
     let packed = rows.collect::<Vec<_>>().concat();
@@ -214,9 +212,8 @@ fn partial_downloads_resume_and_complete_outputs_verify() {
     }
 }
 
-#[test]
-fn fragment_and_damaged_copy_serve_their_intact_bytes() {
-    let cluster = start_archived_cluster();
+fn fragment_and_damaged_copy_serve_their_intact_bytes(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     cluster.kill("node-0");
     cluster.kill("node-1");
     let field = fs::read(cluster.get_path("data/field.bin")).unwrap();
@@ -233,4 +230,90 @@ fn fragment_and_damaged_copy_serve_their_intact_bytes() {
             assert_content(&cluster.get_path("output"), expected);
         }
     }
+}
+
+/// Runs each of the named functions on the archive of each release.
+macro_rules! test_each_release {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            #[test]
+            fn commit_76973b8() {
+                super::$name("76973b8");
+            }
+
+            #[test]
+            fn commit_e2b03d5() {
+                super::$name("e2b03d5");
+            }
+        }
+    )*};
+}
+
+test_each_release!(
+    schedulers_keep_versions_requests_and_removed_digests,
+    scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot,
+    open_versions_are_sealed_with_their_publications,
+    partial_downloads_resume_and_complete_outputs_verify,
+    fragment_and_damaged_copy_serve_their_intact_bytes,
+);
+
+#[test]
+fn pinned_copies_are_served_and_drains_continue() {
+    let cluster = start_archived_cluster("e2b03d5");
+    let status = cluster.get_status();
+    let nodes = status["nodes"].as_array().unwrap().iter();
+    assert_eq!(nodes.filter(|node| node["is_draining"] == true).count(), 2);
+
+    for (tag, publishers) in [
+        ("drained", ["node-3", "node-4"]),
+        ("replicated", ["node-0", "node-1"]),
+    ] {
+        cluster.restart_missing();
+        for dataset in DATASETS {
+            cluster
+                .cep(&format!("scrub {dataset}@{tag}"))
+                .expect_success();
+        }
+        publishers.iter().for_each(|name| cluster.kill(name));
+        for dataset in DATASETS {
+            let output = format!("{dataset}-{tag}");
+            cluster
+                .cep(&format!("get {dataset}@{tag} --output {output}"))
+                .expect_success();
+            assert_tree(&cluster, &output);
+        }
+    }
+}
+
+#[test]
+fn revocations_and_partial_outputs_are_kept() {
+    let cluster = start_archived_cluster("e2b03d5");
+    let field = fs::read(cluster.get_path("data/field.bin")).unwrap();
+
+    for dataset in DATASETS {
+        cluster
+            .cep(&format!("ls --config cluster/{dataset}-revoked.toml"))
+            .expect_failure(1, &["credential has been revoked"]);
+
+        let output = format!("{dataset}-partial");
+        resume_download(
+            &cluster,
+            &output,
+            &format!("{dataset}@sealed field.bin --overwrite"),
+        );
+        assert_content(&cluster.get_path(output), &field);
+    }
+}
+
+#[test]
+fn caches_serve_their_lines() {
+    let cluster = start_archived_cluster("e2b03d5");
+    cluster.kill("node-0");
+
+    cluster
+        .cep("get cached@v1 --output cached")
+        .expect_success();
+
+    let expected = fs::read(cluster.get_path("cached.bin")).unwrap();
+    assert_content(&cluster.get_path("cached"), &expected);
 }
