@@ -1,0 +1,52 @@
+"""The documented recovery of `orphaned/` deletes the only copies if `versions/ID` exists.
+
+Trigger: the schedulers lose a drained version, and a new version on the same node takes its ID. The
+operator follows docs/recovery.md: restore the schedulers, stop the node, and
+`mv orphaned/ID.RANDOM versions/ID`. The new version has created `versions/ID`, so `mv` moves the
+directory into it, and exits with 0. In the control, the new version is published on another node.
+Expected: the pinned copies are served again, or at least kept.
+Failure: the restarted node deletes `versions/ID` recursively, including the pinned copies.
+"""
+
+import subprocess
+import time
+
+from replication_harness import IS_CONTROL, MIB, exit_with_verdict, generate_bytes, start_cluster, wait_until
+
+cluster = start_cluster("source", "target")
+data = generate_bytes(4 * MIB)
+cluster.back_up_schedulers("older")
+# A version's ID is its log index. These entries leave room for those of the later election.
+for _ in range(20):
+    cluster.run_command("drain", "source", "--cancel")
+[path] = cluster.publish_file("ocean@v1", data, "source")
+assert cluster.run_json("drain", "source")[0] == 0, "the drain failed"
+path.unlink()
+[version_directory] = (cluster.directory / "target" / "versions").iterdir()
+time.sleep(1)
+cluster.back_up_schedulers("newer")
+
+cluster.restore_schedulers("older")
+wait_until(lambda: cluster.is_node_alive("target") and cluster.is_node_alive("source"), "attachment")
+cluster.publish_file("probe@v1", b"probe", "source")
+probe_id = min(int(x.name) for x in (cluster.directory / "source" / "versions").iterdir())
+ENTRIES_PER_VERSION = 4
+assert int(version_directory.name) < 1000, "a version ID is no longer its log index, so this script needs a replacement"
+for _ in range(int(version_directory.name) - probe_id - ENTRIES_PER_VERSION):
+    cluster.run_command("drain", "source", "--cancel")
+cluster.publish_file("other@v1", generate_bytes(MIB, 1), "source" if IS_CONTROL else "target")
+assert IS_CONTROL or list(version_directory.parent.iterdir()) == [version_directory], "the IDs have not collided"
+time.sleep(3)
+
+cluster.stop_node("target")
+cluster.restore_schedulers("newer")
+orphans = list((cluster.directory / "target").glob("orphaned/*"))
+print("orphaned:", [x.name for x in orphans], "versions/ID exists:", version_directory.exists())
+for orphan in orphans:
+    subprocess.run(["mv", orphan, version_directory], check=True)
+cluster.start_node("target")
+time.sleep(3)
+status = cluster.download_file("ocean@v1", data)
+exit_with_verdict(
+    not cluster.list_node_files("target", "*.data"), f"the pinned copies were deleted; get status {status}"
+)

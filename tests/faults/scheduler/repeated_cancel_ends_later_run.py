@@ -1,0 +1,41 @@
+"""One `cep cancel` cancels two runs of a request.
+
+Trigger: the reply to a committed `cep cancel` is lost in a short partition of the operator's host, and
+the leader crashes. Meanwhile the worker has exited as cancelled, and its user has run it again.
+The followers pause for 0.4 s, only to delay the reply. CONTROL=1 leaves out the partition.
+Expected: the rerun completes. "A late message never ends a later run" (docs/sessions.md).
+Failure: the command repeats its call on the next leader, and the rerun exits with 1, `cancelled`.
+"""
+
+import signal
+import time
+
+from recorder import MIB, Host, enter_namespaces, generate_bytes, run_shell
+from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict, wait_for_acknowledgement
+
+enter_namespaces()
+cluster, operator_host, data = SchedulerCluster(), Host(), generate_bytes(3 * MIB)
+cluster.add_holder("holder")
+cluster.publish_file("ocean@v1", data, "holder")
+leader = cluster.get_leader()
+followers = [name for name in cluster.schedulers if name != leader]
+first_run = cluster.start_get("ocean@v1", "output", data, "--download-limit=200kB")
+request_id = wait_for_acknowledgement(first_run)
+cluster.send_signals(followers, signal.SIGSTOP)
+command = cluster.start_command("cancel", request_id, prefix=operator_host.prefix)
+time.sleep(0.4)
+if not IS_CONTROL:
+    table = "table ip faults { chain input { type filter hook input priority 0; policy drop; }; }"
+    run_shell(f"nft '{table}'", operator_host.prefix)
+cluster.send_signals(followers, signal.SIGCONT)
+assert first_run.process.wait(20) == 1, "the first run was not cancelled"
+second_run = cluster.start_get("ocean@v1", "output", data, "--download-limit=200kB")
+wait_for_acknowledgement(second_run)
+cluster.kill_server(leader)
+# A crashed host retransmits nothing, but the kernel does so for a killed process.
+leader_port = cluster.addresses[leader].split(":")[1]
+table = f"table ip faults {{ chain input {{ type filter hook input priority 0; tcp sport {leader_port} drop; }}; }}"
+run_shell(f"nft 'flush ruleset; {table}'", operator_host.prefix)
+status = second_run.process.wait(90)
+output = command.communicate(timeout=60)[0].strip()
+exit_with_verdict(status != 0, f"the rerun exits with {status}; cancel status {command.returncode} {output!r}")

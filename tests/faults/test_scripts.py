@@ -1,0 +1,51 @@
+"""Runs each script of `index.tsv`. `README.md` has their conventions."""
+
+import csv
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).resolve().parent
+BINARY = Path(os.environ.get("CEP_BINARY", DIRECTORY / "../../target/release/cep")).resolve()
+TIMEOUT_S = 600
+
+
+class PromiseViolatedError(AssertionError):
+    """A script has exited with 1. Any other failure is an error of the test."""
+
+
+def build_parameter(row: dict[str, str]) -> object:
+    is_strict = {"fixed": None, "open": True, "intermittent": False}[row["state"]]
+    reason = f"bug {row['bug']} is a known issue"
+    marks = [] if is_strict is None else [pytest.mark.xfail(raises=PromiseViolatedError, strict=is_strict, reason=reason)]
+    return pytest.param(DIRECTORY / row["script"], id=Path(row["script"]).stem, marks=marks)
+
+
+def list_parameters() -> list[object]:
+    with open(DIRECTORY / "index.tsv") as file:
+        return list(map(build_parameter, csv.DictReader(file, delimiter="\t")))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for namespaces and mounts")
+@pytest.mark.timeout(TIMEOUT_S + 60)
+@pytest.mark.parametrize("script", list_parameters())
+def test_script(script: Path) -> None:
+    # A background job inherits an ignored SIGINT, which would disable the triggers that send it.
+    command = ["env", "--default-signal"]
+    # Its own PID and mount namespaces keep a script from leaving processes or mounts.
+    command += ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    # The shell is process 1, which ignores signals and reaps orphans.
+    command += ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-B", str(script)]
+    with tempfile.TemporaryDirectory(prefix="cep-fault-") as directory:
+        os.chmod(directory, 0o755)
+        variables = {"CEP_BINARY": str(BINARY), "CEP_PYTHON": sys.executable, "PYTHONPATH": str(DIRECTORY), "TMPDIR": directory}
+        status = subprocess.run(
+            command, env=os.environ | variables, stdin=subprocess.DEVNULL, timeout=TIMEOUT_S, start_new_session=True
+        ).returncode
+    if status == 1:
+        raise PromiseViolatedError(f"{script.name} has observed its failure")
+    assert status == 0, f"{script.name} could not arrange its trigger"
