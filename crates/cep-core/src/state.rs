@@ -1,6 +1,7 @@
 //! The replicated state machine: every replica applies the same commands in log order.
 
 mod format_1;
+mod format_2;
 
 use cep_layout::PeerId;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
@@ -13,6 +14,7 @@ use crate::catalog::Catalog;
 use crate::nodes::NodeTable;
 use crate::requests::RequestTable;
 pub use format_1::ClusterStateV1;
+pub use format_2::ClusterStateV2;
 
 /// Everything that survives a scheduler failure. Its serialization is the Raft snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 mod assembly;
 mod batches;
 mod format_1;
+mod format_2;
 mod listing;
 mod open;
 mod pinned;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use assembly::{Assembly, Inventory};
 pub(crate) use format_1::CatalogV1;
+pub(crate) use format_2::CatalogV2;
 pub use open::{OpenVersion, RecordedPublication, SealedContent};
 use pinned::PinnedSegments;
 pub use seal_error::SealError;

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use cep_core::state::{ClusterStateV1, ClusterStateV2};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,8 @@ pub(in crate::raft) fn parse_snapshot(
         return Err(FormatError::Corrupt);
     }
     let state = match version {
-        1 => cep_messages::encode(&AppliedState::decode_format_1(bytes)?).into(),
+        1 => AppliedState::convert_encoding::<ClusterStateV1>(bytes)?.into(),
+        2 => AppliedState::convert_encoding::<ClusterStateV2>(bytes)?.into(),
         _ => bytes.into(),
     };
     Ok((summary.meta, state))

@@ -10,10 +10,7 @@ use std::{
     },
 };
 
-use cep_core::{
-    catalog::SealedContent,
-    state::{ClusterState, ClusterStateV1},
-};
+use cep_core::{catalog::SealedContent, state::ClusterState};
 use cep_messages::{
     DecodeError,
     catalog::CatalogCommand,
@@ -27,7 +24,7 @@ use openraft::{
     type_config::alias::{SnapshotOf, StoredMembershipOf},
 };
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     identity::IdentityFile,
@@ -56,13 +53,17 @@ impl AppliedState {
         Ok(Self { meta, ..state })
     }
 
-    pub(super) fn decode_format_1(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (metadata, cluster): (_, ClusterStateV1) = cep_messages::decode(bytes)?;
-        Ok(Self {
-            meta: SnapshotMeta::default(),
+    /// Returns the current encoding of `bytes`, whose cluster state has the earlier format `T`.
+    pub(super) fn convert_encoding<T>(bytes: &[u8]) -> Result<Vec<u8>, FormatError>
+    where
+        T: DeserializeOwned + Into<ClusterState>,
+    {
+        let (metadata, cluster): (_, T) = cep_messages::decode(bytes)?;
+        Ok(cep_messages::encode(&Self {
             metadata,
             cluster: cluster.into(),
-        })
+            ..Self::default()
+        }))
     }
 
     /// `command` is the result of [`decode_command`] for `entry`.

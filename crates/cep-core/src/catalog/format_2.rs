@@ -1,0 +1,37 @@
+//! The catalog as snapshots of format version 2 encode it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cep_layout::{Hash, NodeId, VersionId, VersionName};
+use cep_messages::replication::DrainId;
+use serde::Deserialize;
+
+use super::{Catalog, OpenVersion, PinnedSegments, SealedVersion};
+
+#[derive(Deserialize)]
+pub(crate) struct CatalogV2 {
+    ids: BTreeMap<VersionName, VersionId>,
+    open: BTreeMap<VersionId, Arc<OpenVersion>>,
+    sealed: BTreeMap<VersionId, SealedVersion>,
+    removed_digests: BTreeMap<VersionName, Hash>,
+    recent_removals: VecDeque<u64>,
+    generation: u64,
+    pinned: BTreeMap<(VersionId, NodeId), PinnedSegments>,
+    drains: BTreeMap<NodeId, DrainId>,
+}
+
+impl From<CatalogV2> for Catalog {
+    fn from(catalog: CatalogV2) -> Self {
+        Self {
+            ids: catalog.ids,
+            open: catalog.open,
+            sealed: catalog.sealed,
+            removed_digests: catalog.removed_digests,
+            recent_removals: catalog.recent_removals,
+            generation: catalog.generation,
+            pinned: catalog.pinned,
+            drains: catalog.drains,
+        }
+    }
+}
