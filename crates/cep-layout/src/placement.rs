@@ -1,6 +1,6 @@
 //! Which holders store each segment. Unlike the manifest, this can change after seal.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,19 @@ impl Placement {
     /// Returns every node that holds a segment.
     pub fn list_holders(&self) -> BTreeSet<NodeId> {
         self.classes.iter().flatten().copied().collect()
+    }
+
+    /// Returns the segments of each holder.
+    pub fn group_by_holder(&self) -> BTreeMap<NodeId, RangeSet> {
+        let (mut holders, mut start) = (BTreeMap::<_, RangeSet>::new(), 0);
+        for run in self.segment_classes.chunk_by(|left, right| left == right) {
+            let end = start + run.len() as u64;
+            for &node in &self.classes[run[0] as usize] {
+                holders.entry(node).or_default().push(start..end);
+            }
+            start = end;
+        }
+        holders
     }
 
     /// Returns the class of each segment.

@@ -148,7 +148,7 @@ impl Stages {
     /// Returns the hot cells with less than half of the staged copies that they should have, and the
     /// number of copies to add.
     fn find_hot_cells(&self, state: &State, id: VersionId) -> (Masks, u32) {
-        let (regions, storage) = (state.index.get_regions(id), &state.versions[&id].storage);
+        let (regions, version) = (state.index.get_regions(id), &state.versions[&id]);
         let scan_count = regions.len().min(32 * MAX_REGION_COUNT);
         let start = state.sampler.draw_index(regions.len());
         let mut copy_count = 0;
@@ -157,7 +157,7 @@ impl Stages {
                 let index = (start + offset) % regions.len();
                 let region = regions[index].as_deref()?;
                 let cells = region.waiters.counts.select_at_least(2)
-                    & storage.get_stored_cells(index as RegionId);
+                    & version.get_stored_cells(index as RegionId);
                 (cells != 0).then_some((index as RegionId, region, cells))
             })
             .take(MAX_REGION_COUNT)
@@ -195,7 +195,7 @@ impl Stages {
         let staged = cells::collect_cells(usable.flat_map(|stage| stage.cells.iter().copied()));
         let select_unreachable = |&index: &EntryIndex| {
             let entry = request.get_entry(index);
-            let mut cells = entry.get_needed() & version.storage.get_stored_cells(entry.region);
+            let mut cells = entry.get_needed() & version.get_stored_cells(entry.region);
             for replica in version.get_replicas(entry.region) {
                 cells &= !(replica.intact * CellMask::from(is_reachable(replica.holder)));
             }

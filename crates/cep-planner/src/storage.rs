@@ -44,6 +44,8 @@ struct RegionStorage {
     replica_counts: CellCounts,
     classes: OnceCell<SmallVec<[ClassCells; 2]>>,
     replicas: OnceCell<SmallVec<[Replica; 3]>>,
+    /// The union of the intact cells of `replicas`.
+    stored_cells: OnceCell<CellMask>,
 }
 
 #[derive(Debug)]
@@ -72,7 +74,7 @@ impl Storage {
         }
         self.placement = placement;
         for region in &mut self.regions {
-            (region.classes, region.replicas) = Default::default();
+            (region.classes, region.replicas, region.stored_cells) = Default::default();
         }
         true
     }
@@ -117,7 +119,7 @@ impl Storage {
         for (region, cells) in share.intact.iter().chain(damaged) {
             let region = &mut self.regions[region as usize];
             update_counts(&mut region.replica_counts, cells);
-            region.replicas.take();
+            (region.replicas, region.stored_cells) = Default::default();
         }
     }
 
@@ -139,11 +141,12 @@ impl Storage {
         Some(&self.shares.get(&holder)?.intact)
     }
 
-    /// Returns the cells of `region` of which some live holder has an intact copy.
-    pub fn get_stored_cells(&self, region: RegionId) -> CellMask {
-        self.regions[region as usize]
-            .replica_counts
-            .select_positive()
+    /// Returns the cells of `region` of which some live holder in the placement has an intact copy.
+    pub fn get_stored_cells(&self, layout: &Layout, region: RegionId) -> CellMask {
+        *self.regions[region as usize].stored_cells.get_or_init(|| {
+            let replicas = self.get_replicas(layout, region).iter();
+            replicas.fold(0, |cells, replica| cells | replica.intact)
+        })
     }
 
     /// Returns the least number of live holders of one of the non-empty `cells`.

@@ -31,6 +31,10 @@ impl Version {
         self.storage.get_replicas(&self.layout, region)
     }
 
+    pub fn get_stored_cells(&self, region: RegionId) -> CellMask {
+        self.storage.get_stored_cells(&self.layout, region)
+    }
+
     /// Returns those `cells` whose first copy the flow does not give to other holders only.
     pub fn select_planned(&self, holder: PeerKey, region: RegionId, cells: CellMask) -> CellMask {
         let parts = self.storage.iter_classes(&self.layout, region, cells);

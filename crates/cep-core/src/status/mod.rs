@@ -9,10 +9,10 @@ mod requests;
 mod tests;
 
 use std::cmp::Reverse;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cep_layout::{CellId, NodeId, RequestId, VersionId};
+use cep_layout::{CellId, NodeId, RangeSet, RequestId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
     MAX_OVERVIEW_VERSIONS, MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
@@ -155,13 +155,13 @@ impl OverviewDraft {
             if is_new_leader && iter_unannounced(sealed, &observation).next().is_some() {
                 continue;
             }
-            let holdings = iter_holdings(&observation, version.id);
+            let holdings = list_placed_holdings(sealed, &observation);
             let demand = observation.demand.get(&version.id).map(Vec::as_slice);
-            let (availability, map) = copies::count_copies(&sealed.manifest, holdings, demand);
+            let (availability, map) =
+                copies::count_copies(&sealed.manifest, holdings.values(), demand);
             (version.availability, version.map) = (Some(availability), map);
             if availability.unavailable_bytes > 0 {
-                let holdings = iter_holdings(&observation, version.id);
-                version.lost_ranges = copies::list_lost_ranges(&sealed.manifest, holdings);
+                version.lost_ranges = copies::list_lost_ranges(&sealed.manifest, holdings.values());
             }
         }
         overview
@@ -175,8 +175,8 @@ pub fn list_lost_cells(
     observation: &Observation,
     leader_age: Duration,
 ) -> LostCells {
-    let holdings = iter_holdings(observation, sealed.info.id);
-    let cells = copies::find_lost_cells(&sealed.manifest, holdings);
+    let holdings = list_placed_holdings(sealed, observation);
+    let cells = copies::find_lost_cells(&sealed.manifest, holdings.values());
     let page = cells.iter_within(start.into()..u64::MAX);
     let (live_holders, dead_holders): (Vec<_>, Vec<_>) = iter_unannounced(sealed, observation)
         .partition(|node| observation.holders.contains_key(node));
@@ -188,9 +188,27 @@ pub fn list_lost_cells(
     }
 }
 
-fn iter_holdings(observation: &Observation, version: VersionId) -> impl Iterator<Item = &Holdings> {
-    let holders = observation.holders.values();
-    holders.filter_map(move |holder| holder.holdings.get(&version).map(Arc::as_ref))
+/// Returns the announcements of `sealed`, each limited to the segments that are placed on its node.
+/// Readers ask only those nodes.
+fn list_placed_holdings(
+    sealed: &SealedVersion,
+    observation: &Observation,
+) -> BTreeMap<NodeId, Holdings> {
+    let restrict = |(node, placed): (NodeId, RangeSet)| {
+        let announced = observation
+            .holders
+            .get(&node)?
+            .holdings
+            .get(&sealed.info.id)?;
+        let holdings = Holdings {
+            version: announced.version,
+            segments: announced.segments.intersect(&placed),
+            damaged_cells: announced.damaged_cells.clone(),
+        };
+        Some((node, holdings))
+    };
+    let holders = sealed.placement.group_by_holder().into_iter();
+    holders.filter_map(restrict).collect()
 }
 
 /// Iterates in ascending order over the holders of `sealed` that have not announced it.

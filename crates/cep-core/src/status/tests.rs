@@ -1,6 +1,8 @@
 //! The overview of nodes, versions and requests.
 
-use cep_layout::{Extent, ManifestBuilder, RangeSet};
+use std::sync::Arc;
+
+use cep_layout::{Extent, ManifestBuilder};
 use cep_messages::admin::Availability;
 
 use super::*;
@@ -73,6 +75,31 @@ fn dead_node_makes_its_only_copies_unavailable() {
     assert_eq!(
         (last.live_replica_count, last.waiting_request_count),
         (1, 0)
+    );
+}
+
+#[test]
+fn announced_segments_outside_the_placement_are_not_copies() {
+    let live_holdings = vec![(2, create_holdings(1)), (3, create_holdings(1))];
+    let fixture = StateFixture::new();
+    let sealed = fixture.state.catalog.get_sealed(VERSION).unwrap();
+
+    let overview = create_overview(live_holdings.clone());
+    let lost = list_lost_cells(
+        sealed,
+        0,
+        &create_observation(live_holdings),
+        ATTACHMENT_PERIOD,
+    );
+
+    let expected = Availability {
+        single_copy_bytes: SEGMENT_BYTES,
+        unavailable_bytes: SEGMENT_BYTES,
+    };
+    assert_eq!(overview.versions[0].availability, Some(expected));
+    assert_eq!(
+        lost.cells,
+        (0..sealed.manifest.get_segment_cells(0).end.into()).into()
     );
 }
 

@@ -307,7 +307,7 @@ impl Dispatcher {
     pub fn assign_lost_cells(&mut self, state: &mut State, key: PeerKey) {
         let (mut work_count, max_work_count) = (0, search::get_max_work_count(state));
         for _ in 0..4 {
-            let (request, storage) = (&state.index[key], &state.get_version(key).storage);
+            let (request, version) = (&state.index[key], state.get_version(key));
             let mut router = Router::new(state, key);
             router.budget.rounds = router.budget.rounds.max(RECOVERY_BUDGET_ROUNDS);
             let is_full = state.assignments[key].assignments.len() >= MAX_ASSIGNMENT_COUNT;
@@ -320,7 +320,7 @@ impl Dispatcher {
                     let relays = &router.get_region(entry.region).relays;
                     let offered = relays.counts.select_positive();
                     let cells =
-                        entry.get_needed() & offered & !storage.get_stored_cells(entry.region);
+                        entry.get_needed() & offered & !version.get_stored_cells(entry.region);
                     (cells != 0).then(|| find_route(&router, index, cells, First::Any))?
                 });
             work_count += router.work_count.get();

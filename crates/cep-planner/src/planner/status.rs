@@ -22,7 +22,7 @@ impl Planner {
         let Some(key) = self.find_receiver(peer) else {
             return RangeSet::new();
         };
-        let storage = &self.state.get_version(key).storage;
+        let version = self.state.get_version(key);
         let entries = self.state.index[key]
             .entries
             .iter()
@@ -30,7 +30,7 @@ impl Planner {
         cells::collect_cells(entries.map(|entry| {
             (
                 entry.region,
-                entry.missing & !storage.get_stored_cells(entry.region),
+                entry.missing & !version.get_stored_cells(entry.region),
             )
         }))
     }
@@ -116,12 +116,7 @@ impl Planner {
             let entry = request.get_entry(index);
             let region = state.index.find_region(request.version, entry.region);
             let offered = region.map_or(0, |region| region.relays.counts.select_positive());
-            entry.get_needed()
-                & !offered
-                & !state
-                    .get_version(key)
-                    .storage
-                    .get_stored_cells(entry.region)
+            entry.get_needed() & !offered & !state.get_version(key).get_stored_cells(entry.region)
                 != 0
         };
         let link = self.find_limiting_link(key);

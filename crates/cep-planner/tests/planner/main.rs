@@ -418,6 +418,27 @@ fn a_request_beyond_its_window_of_entries_is_assigned_every_cell_once() {
 }
 
 #[test]
+fn cells_of_a_holder_outside_the_placement_are_lost() {
+    let mut cluster = Cluster::new(1, 2, &[vec![0]]);
+    cluster.remove_peer(PeerId(0));
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    cluster.run_tick();
+    let expected = cluster.planner.get_lost_cells(worker);
+    assert!(!expected.is_empty());
+
+    let holdings = Holdings {
+        version: VERSIONS[0],
+        segments: (0..1).into(),
+        damaged_cells: RangeSet::new(),
+    };
+    cluster
+        .planner
+        .handle_holdings(cluster.now, PeerId(1), &holdings);
+
+    assert_eq!(cluster.planner.get_lost_cells(worker), expected);
+}
+
+#[test]
 fn an_idle_planner_has_no_timeout() {
     let mut cluster = Cluster::new(1, 1, &[vec![0]]);
     add_worker(&mut cluster, FIRST_SEGMENT);
