@@ -164,7 +164,7 @@ pub enum CallError {
     /// The credential does not permit the call.
     #[error("permission denied: {0}")]
     Denied(String),
-    /// The version, file, request or incarnation does not exist.
+    /// The version, file or request does not exist.
     #[error("{0}")]
     NotFound(String),
     /// A temporary condition, such as an election or a limit. The call may have taken effect.
@@ -173,6 +173,9 @@ pub enum CallError {
     /// A node could not do its part of the call, for example because its disk is full.
     #[error("{0}")]
     Failed(String),
+    /// The incarnation was abandoned, or a later registration has replaced it.
+    #[error("{0}")]
+    IncarnationEnded(String),
 }
 
 /// A random number per session of a process. Registering twice with it yields one incarnation.

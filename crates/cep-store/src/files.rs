@@ -46,6 +46,26 @@ pub fn sync_file(file: &File) -> io::Result<()> {
     close_file(file.try_clone()?)
 }
 
+/// Makes later reads of `file` return what its disk has. Call it before writing to a file of an
+/// earlier process, since it discards the error of an earlier write.
+///
+/// After a failed writeback, Linux marks the unwritten pages as clean and keeps them in the page
+/// cache. They would verify, and every later fsync would succeed without writing them.
+pub fn evict_cached_pages(file: &File) -> io::Result<()> {
+    file.sync_data().or_else(|_| file.sync_data())?;
+    evict_clean_pages(file)
+}
+
+/// Drops the pages of the synced `file` from the page cache.
+pub(crate) fn evict_clean_pages(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(
+        file,
+        0,
+        None,
+        rustix::fs::Advice::DontNeed,
+    )?)
+}
+
 /// Writes all of `slices` from `offset` on.
 pub(crate) fn write_slices_at(file: &File, mut offset: u64, slices: &[&[u8]]) -> io::Result<()> {
     if let [data] = slices {
@@ -99,10 +119,14 @@ pub(crate) fn run_in_parallel<T: Sync, E: Send>(
         return run_chunk(items);
     }
     std::thread::scope(|scope| {
-        let chunks = items.chunks(chunk_length);
-        let threads: Vec<_> = chunks
-            .map(|chunk| scope.spawn(move || run_chunk(chunk)))
-            .collect();
+        let mut threads = Vec::new();
+        for chunk in items.chunks(chunk_length) {
+            match std::thread::Builder::new().spawn_scoped(scope, move || run_chunk(chunk)) {
+                Ok(thread) => threads.push(thread),
+                // The process is at its thread limit.
+                Err(_) => run_chunk(chunk)?,
+            }
+        }
         let mut threads = threads.into_iter();
         threads.try_for_each(|thread| thread.join().expect("a file operation does not panic"))
     })

@@ -131,6 +131,7 @@ impl Connection {
 #[derive(Clone)]
 pub struct Endpoint {
     identity: Arc<Identity>,
+    authority: Arc<[u8]>,
     client_config: Arc<ClientConfig>,
     server_config: Arc<ServerConfig>,
     /// Separate, so that a server's backlog does not delay its connections to the schedulers.
@@ -148,6 +149,7 @@ impl Endpoint {
         let (client_config, server_config) = tls::build_configs(config, &revocations)?;
         Ok(Self {
             identity: Arc::new(config.get_identity()?),
+            authority: config.parse_authority()?.as_ref().into(),
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
             outbound_handshakes: Arc::new(HandshakeLimit::new()),
@@ -160,6 +162,11 @@ impl Endpoint {
     /// Returns the identity of this end.
     pub fn identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// Returns the certificate of the cluster's authority, in DER.
+    pub fn get_authority(&self) -> &[u8] {
+        &self.authority
     }
 
     /// Refuses the credentials that `revocations` covers from now on, also on open connections.

@@ -135,7 +135,9 @@ impl Leader {
         let record = record
             .filter(|record| record.peer == peer && record.state != RequestState::Abandoned)
             .ok_or_else(|| {
-                CallError::NotFound(format!("incarnation {peer} of request {request} has ended"))
+                CallError::IncarnationEnded(format!(
+                    "incarnation {peer} of request {request} has ended"
+                ))
             })?;
         if record.state == RequestState::Cancelled {
             return Ok(Reply::Cancelled);
@@ -262,7 +264,7 @@ fn find_node<'a>(
         .get(node)
         .filter(|record| record.peer == peer)
         .ok_or_else(|| {
-            CallError::NotFound(format!("incarnation {peer} of node {node} has ended"))
+            CallError::IncarnationEnded(format!("incarnation {peer} of node {node} has ended"))
         })?;
     record.check_owner(node, caller)?;
     Ok(record)

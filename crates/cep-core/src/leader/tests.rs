@@ -255,7 +255,10 @@ fn attachment_requires_the_owner_and_the_current_incarnation() {
         let result = scenario.attach(SessionId(9), "bob", subject, peer);
         assert!(matches!(result, Err(CallError::Denied(_))), "{result:?}");
         let result = scenario.attach(SessionId(9), OWNER, subject, PeerId(peer.0 - 1));
-        assert!(matches!(result, Err(CallError::NotFound(_))), "{result:?}");
+        assert!(
+            matches!(result, Err(CallError::IncarnationEnded(_))),
+            "{result:?}"
+        );
     }
     scenario.run_for(STEP);
     assert_eq!(scenario.list_closures(), []);

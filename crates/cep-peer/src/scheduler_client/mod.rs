@@ -222,6 +222,7 @@ impl From<CallError> for Error {
             CallError::Invalid(_) => ErrorKind::Invalid,
             CallError::Denied(_) | CallError::Failed(_) => ErrorKind::Other,
             CallError::NotFound(_) => ErrorKind::NotFound,
+            CallError::IncarnationEnded(_) => ErrorKind::Retry,
             CallError::Retry(_) => ErrorKind::Retry,
         };
         Self::new(kind, error)

@@ -23,6 +23,9 @@ use crate::Error;
 /// The delay before a superseded session registers again. It limits the log writes of two
 /// processes that use copies of one state directory.
 const SUPERSEDED_DELAY: Duration = Duration::from_secs(1);
+/// Reruns of a complete output share its request, and only one of them is a relay at a time. Their
+/// delay doubles up to this limit.
+const MAX_SUPERSEDED_DELAY: Duration = Duration::from_secs(60);
 
 /// What happens in a session.
 #[derive(Debug)]
@@ -82,6 +85,7 @@ impl Session {
             instance: InstanceId(rand::random()),
             registration,
             can_reattach: false,
+            superseded_delay: SUPERSEDED_DELAY,
             incarnation: incarnation.clone(),
             events: sender,
             attached: None,
@@ -182,6 +186,7 @@ struct SessionTask {
     registration: Registration,
     /// Whether the incarnation is believed to be in the log.
     can_reattach: bool,
+    superseded_delay: Duration,
     incarnation: watch::Sender<Incarnation>,
     events: mpsc::UnboundedSender<(SessionEvent, Attached)>,
     attached: Attached,
@@ -231,10 +236,14 @@ impl SessionTask {
                 }
                 (SessionInput::AttachReply(Err(error)), false) => {
                     match error {
-                        CallError::Retry(_) => {
+                        CallError::NotFound(_) | CallError::IncarnationEnded(_)
+                            if self.can_reattach =>
+                        {
+                            self.can_reattach = false
+                        }
+                        CallError::Retry(_) | CallError::IncarnationEnded(_) => {
                             self.client.back_off(leader, &mut retry_delay).await;
                         }
-                        CallError::NotFound(_) if self.can_reattach => self.can_reattach = false,
                         CallError::NotFound(_) => return Err(SessionEnd::VersionRemoved),
                         error => return Err(SessionEnd::Rejected(error.into())),
                     }
@@ -318,6 +327,13 @@ impl SessionTask {
             CloseReason::Cancelled => return Err(SessionEnd::Cancelled),
             CloseReason::VersionRemoved => return Err(SessionEnd::VersionRemoved),
             CloseReason::LeaseExpired => self.detach(),
+            CloseReason::Superseded
+                if self.incarnation.borrow().outcome == Some(Outcome::Complete) =>
+            {
+                self.detach();
+                self.superseded_delay = (self.superseded_delay * 2).min(MAX_SUPERSEDED_DELAY);
+                tokio::time::sleep(self.superseded_delay).await;
+            }
             CloseReason::Superseded => {
                 tracing::warn!(
                     "the session of {} was superseded; registering again. If this repeats, \

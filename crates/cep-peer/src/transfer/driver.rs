@@ -425,19 +425,7 @@ impl Driver {
         }
         self.join_disk_tasks().await?;
         let store = self.store.clone();
-        let has_index = matches!(
-            self.destination,
-            Destination::Path {
-                has_index: true,
-                ..
-            }
-        );
-        let finish = move || {
-            // `finish` removes the index of the output that it replaces, so it comes first.
-            store.finish()?;
-            has_index.then(|| store.write_index()).transpose().map(drop)
-        };
-        match run_blocking(finish).await {
+        match run_blocking(move || store.finish()).await {
             Ok(()) => {
                 self.summary.durable_bytes = self.summary.requested_bytes;
                 self.summary.unavailable = UnavailableRanges::default();

@@ -148,7 +148,10 @@ async fn open_store(
     };
     let (output, overwrite) = (path.clone(), *overwrite);
     let lock = run_blocking(move || OutputLock::acquire(&output, overwrite)).await?;
-    let key = *blake3::hash(&cep_messages::encode(&request.query)).as_bytes();
+    let lock = lock.with_index(*has_index);
+    // Only within one cluster does a version's name determine its bytes.
+    let authority = client.endpoint().get_authority();
+    let key = *blake3::hash(&cep_messages::encode(&(authority, &request.query))).as_bytes();
     let previous = lock
         .get_finished_request()
         .filter(|stored| stored.key == key)
@@ -172,10 +175,6 @@ async fn open_store(
     let query = match (result, previous) {
         (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
             let started = verify_offline(lock, previous, error).await?;
-            if *has_index {
-                let store = started.store.clone();
-                run_blocking(move || store.write_index()).await?;
-            }
             return Ok(Opened::VerifiedOffline(Box::new(started)));
         }
         (Err(error), None) if error.kind() == ErrorKind::Retry => acknowledged.ok_or(error)?,

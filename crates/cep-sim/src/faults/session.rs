@@ -137,10 +137,14 @@ impl World {
             }
             Ok(Reply::Finished) => self.handle_outcome_confirmed(process),
             Ok(Reply::Cancelled) => self.handle_cancellation(process),
-            Err(CallError::Retry(_)) => self.reconnect_later(process),
-            Err(CallError::NotFound(_)) if session.can_reattach => {
+            Err(CallError::NotFound(_) | CallError::IncarnationEnded(_))
+                if session.can_reattach =>
+            {
                 session.can_reattach = false;
                 self.request_attachment(process);
+            }
+            Err(CallError::Retry(_) | CallError::IncarnationEnded(_)) => {
+                self.reconnect_later(process)
             }
             Err(CallError::NotFound(_)) => self.handle_version_removal(process),
             result => panic!("the leader has answered process {process} with {result:?}"),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::{Anchors, Block, ProofError, Tree, VerifiedBlock, compute_hashes};
+use parking_lot::RwLockReadGuard;
 
 use super::WorkerStore;
 use super::block_index::Entry;
@@ -66,10 +67,7 @@ impl WorkerStore {
         let Some(bounds) = served.bounds() else {
             return Ok(0);
         };
-        let is_closed = self.write_gate.read();
-        if *is_closed {
-            return Err(StoreError::Unsupported("the store is closed").into());
-        }
+        let _gate = self.lock_for_writing()?;
         let pieces = split_pieces(&self.layout, segment, block.offsets());
         let record = Record {
             leaves: served.clone(),
@@ -91,6 +89,15 @@ impl WorkerStore {
             self.sync()?;
         }
         Ok(requested_bytes as u64)
+    }
+
+    /// Returns the guard that a writer of the payload holds.
+    pub(super) fn lock_for_writing(&self) -> Result<RwLockReadGuard<'_, bool>, StoreError> {
+        let is_closed = self.write_gate.read();
+        if *is_closed {
+            return Err(StoreError::Unsupported("the store is closed"));
+        }
+        Ok(is_closed)
     }
 
     pub(super) fn get_spans(&self, segment: SegmentId) -> Spans<'_> {
@@ -133,7 +140,7 @@ impl WorkerStore {
 
     /// Writes the requested pieces of `data` with one call per contiguous packed range, and returns
     /// the edge bytes.
-    fn write_pieces(
+    pub(super) fn write_pieces(
         &self,
         segment: &SegmentRecord,
         pieces: &[Piece],

@@ -15,6 +15,16 @@ const OVERWRITE_ADVICE: &str =
 pub enum StoreError {
     #[error("cannot use {path:?} as the output: {reason}")]
     InvalidOutput { path: PathBuf, reason: &'static str },
+    #[error(
+        "the name of the output {path:?} has {length} bytes; the limit for an output name is \
+         {limit} bytes, because {suffix:?} is appended to it"
+    )]
+    OutputNameTooLong {
+        path: PathBuf,
+        length: usize,
+        limit: usize,
+        suffix: &'static str,
+    },
     #[error("{path:?} already exists; {OVERWRITE_ADVICE}")]
     OutputExists { path: PathBuf },
     #[error("{path:?} holds the state of another request; use --overwrite to discard it")]
@@ -39,6 +49,11 @@ pub enum StoreError {
     StateChanged { path: PathBuf },
     #[error("an earlier fsync in {path:?} failed, so written data may be lost; run again")]
     SyncFailed { path: PathBuf },
+    #[error(
+        "{path:?} was not replaced by a partial output, because it has {byte_count} bytes that this \
+         run could neither fetch nor verify; move it away, or run again when their holders are back"
+    )]
+    OutputKept { path: PathBuf, byte_count: u64 },
     #[error("only {held_bytes} of {requested_bytes} requested bytes are verified")]
     Incomplete {
         held_bytes: u64,
@@ -60,6 +75,7 @@ impl StoreError {
     pub fn kind(&self) -> StoreErrorKind {
         match self {
             Self::InvalidOutput { .. }
+            | Self::OutputNameTooLong { .. }
             | Self::OutputExists { .. }
             | Self::OtherRequest { .. }
             | Self::OutputMismatch { .. }
@@ -70,6 +86,7 @@ impl StoreError {
             Self::Io(_)
             | Self::StateChanged { .. }
             | Self::SyncFailed { .. }
+            | Self::OutputKept { .. }
             | Self::Incomplete { .. } => StoreErrorKind::Other,
         }
     }

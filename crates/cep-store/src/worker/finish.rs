@@ -5,6 +5,7 @@ use std::path::Path;
 
 use super::WorkerStore;
 use super::error::StoreError;
+use super::existing_output::Comparison;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata, remove_path};
 use crate::files::{get_parent_directory, sync_directory, sync_file};
@@ -64,8 +65,12 @@ impl WorkerStore {
             }
             self.check_all_if_cheap();
             self.check_complete()?;
+            if !output.overwrite && matches!(self.compare_output()?, Some(Comparison::Different)) {
+                let path = output.paths.output.clone();
+                return Err(StoreError::OutputExists { path });
+            }
             output.install_output(&output.paths.payload, None)?;
-            output.complete()?;
+            self.complete_output(output)?;
         }
         durability.is_finished = true;
         Ok(())
@@ -93,9 +98,21 @@ impl WorkerStore {
     pub(super) fn confirm_finished(mut self) -> Result<Self, StoreError> {
         let output = self.get_output()?;
         output.sync_directories()?;
-        output.complete()?;
+        self.complete_output(output)?;
         self.durability.get_mut().is_finished = true;
         Ok(self)
+    }
+
+    /// Writes the index, removes what only an incomplete request needs, and releases the lock.
+    fn complete_output(&self, output: &OutputLock) -> Result<(), StoreError> {
+        if output.has_index {
+            self.write_index()?;
+        }
+        remove_path(&output.paths.directory.join("replaced"))?;
+        output.paths.remove_previous_state()?;
+        output.remove_partial_state()?;
+        output.release();
+        Ok(())
     }
 
     fn sync_files(
@@ -142,7 +159,8 @@ impl OutputLock {
         .try_for_each(|directory| sync_directory(directory).context("fsync", directory))?)
     }
 
-    /// Durably renames `source` to the output, and `index` to its index.
+    /// Durably renames `source` to the output, and `index` to its index. The caller has checked that
+    /// the content of an existing output may be replaced.
     ///
     /// Only its index reveals that a packed output is partial, so the index changes only while there
     /// is no output.
@@ -153,12 +171,9 @@ impl OutputLock {
     ) -> Result<(), StoreError> {
         let output = &self.paths.output;
         let replaced_path = self.paths.directory.join("replaced");
+        self.check_output_type(&self.get_open_request().form)?;
         let existing = get_metadata(output)?;
-        if existing.is_some() && !self.may_replace_output()? {
-            let path = output.clone();
-            return Err(StoreError::OutputExists { path });
-        }
-        let changes_index = index.is_some() || self.has_output_index();
+        let changes_index = index.is_some() || self.has_output_index()?;
         // Only a file can replace another one in a single rename.
         if existing.is_some_and(|metadata| changes_index || metadata.is_dir() || source.is_dir()) {
             remove_path(&replaced_path)?;
@@ -170,14 +185,7 @@ impl OutputLock {
         }
         fs::rename(source, output).context("create", output)?;
         self.sync_directories()?;
+        self.paths.remove_previous_state()?;
         remove_path(&replaced_path)
-    }
-
-    /// Removes what only an incomplete request needs, and releases the lock.
-    fn complete(&self) -> Result<(), StoreError> {
-        remove_path(&self.paths.directory.join("replaced"))?;
-        self.remove_partial_state()?;
-        self.release();
-        Ok(())
     }
 }

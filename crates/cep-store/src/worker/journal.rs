@@ -13,8 +13,6 @@ use crate::checksummed_record::{RECORD_HEADER_BYTES, parse_record, scan_records}
 use crate::files::sync_file;
 use crate::io_error::IoContext;
 
-/// Appended records are written to the file once this many bytes are buffered.
-const WRITE_THRESHOLD_BYTES: usize = 128 << 10;
 /// Exceeds the record of the largest block: 65,536 isolated leaves with their edges and hashes.
 const MAX_RECORD_BYTES: usize = 64 << 20;
 
@@ -30,7 +28,7 @@ pub(super) struct Journal {
     tail: Mutex<Tail>,
 }
 
-/// The records that are not in the file yet.
+/// The records that are not in the file, because it is closed or a write has failed.
 #[derive(Default)]
 struct Tail {
     offset: u64,
@@ -73,7 +71,7 @@ impl Journal {
         })
     }
 
-    /// Appends `record`, which includes its header.
+    /// Appends `record`, which includes its header. It survives this process at once.
     pub fn append(&self, record: &[u8]) -> Result<Location, StoreError> {
         let mut tail = self.tail.lock();
         let location = Location {
@@ -87,9 +85,7 @@ impl Journal {
             return Ok(location);
         }
         tail.bytes.extend_from_slice(record);
-        if tail.bytes.len() >= WRITE_THRESHOLD_BYTES {
-            self.write_tail(&mut tail)?;
-        }
+        self.write_tail(&mut tail)?;
         Ok(location)
     }
 
@@ -138,8 +134,7 @@ impl Journal {
         self.tail.lock().records.remove(&location.offset);
     }
 
-    /// Hands the appended records to the operating system, so that they survive this process.
-    /// Returns their end offset.
+    /// Repeats a failed write, and returns the end offset of the records.
     pub fn flush(&self) -> Result<u64, StoreError> {
         let mut tail = self.tail.lock();
         self.write_tail(&mut tail)?;
@@ -165,8 +160,7 @@ impl Journal {
 
     /// Removes the records since the last `sync` from the file, and keeps later ones out of it.
     ///
-    /// After a failed fsync, Linux marks the unwritten pages as clean and keeps them in the page
-    /// cache. A rerun would verify those pages, and its fsync would succeed without writing them.
+    /// A rerun then does not depend on the eviction of their unwritten pages, which is only advice.
     pub fn discard_unsynced(&self) {
         let mut tail = self.tail.lock();
         tail.is_closed = true;

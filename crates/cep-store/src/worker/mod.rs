@@ -8,10 +8,11 @@
 //! | `request` | The [`StoredRequest`] |
 //! | `payload` | The future output, a file or a directory |
 //! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
-//! | `partial` | Identifies the partial outputs that a later run may replace |
+//! | `request.previous`, `journal.previous` | Those of an output that is being overwritten |
 //!
 //! **Integrity** does not depend on the order of writes: each journal record has its own path to
-//! the sealed root, and a later run trusts a record only after hashing the payload again.
+//! the sealed root, and a later run trusts a record only after hashing the payload again, as
+//! the disk has it.
 //!
 //! **Durability:** [`WorkerStore::sync_request`] fsyncs the request file and all directory entries.
 //! [`WorkerStore::sync`] counts a block once the payload and the journal are fsynced too.
@@ -21,6 +22,7 @@
 mod block_index;
 mod blocks;
 mod error;
+mod existing_output;
 mod extraction;
 mod finish;
 mod huge_pages;
@@ -31,6 +33,7 @@ mod output_index;
 mod packed_payload;
 mod partial;
 mod payload;
+mod previous_state;
 mod record;
 mod reverify;
 mod state;

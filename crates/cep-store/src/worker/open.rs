@@ -1,19 +1,20 @@
 //! Decides what an existing output and state mean for a request: resume, accept, replace or refuse.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 
 use cep_layout::VersionInfo;
 
 use super::WorkerStore;
 use super::error::StoreError;
+use super::existing_output::ExistingOutput;
 use super::journal::Journal;
 use super::payload::Payload;
-use super::reverify::Unverified;
+use super::reverify::{Damage, Unverified};
 use super::state::{
     OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata, open_for_update, remove_path,
 };
-use crate::files::ignore_not_found;
+use crate::files::{evict_cached_pages, ignore_not_found};
 use crate::io_error::IoContext;
 
 /// What [`verify_output`] has checked an output against.
@@ -31,15 +32,37 @@ pub fn verify_output(output: &Path) -> Result<VerifiedOutput, StoreError> {
         let (path, reason) = (paths.output, "it does not exist");
         return Err(StoreError::InvalidOutput { path, reason });
     }
+    match verify_against_state(&paths) {
+        Err(_) if paths.has_previous_state()? => verify_against_state(&paths.get_previous_paths()),
+        result => result,
+    }
+}
+
+fn verify_against_state(paths: &StatePaths) -> Result<VerifiedOutput, StoreError> {
     let Some(request) = StoredRequest::load(&paths.request)? else {
-        let path = paths.request;
+        let path = paths.request.clone();
         return Err(StoreError::NoState { path });
     };
-    WorkerStore::open_complete(&paths, &request)?;
+    let payload = Payload::open_for_reading(&paths.output, &request)?;
+    check_no_defect(paths, payload.find_defect()?)?;
+    let store = WorkerStore::open_read_only(paths, &request, payload)?;
+    store.verify_recorded_bytes(paths)?;
+    if store.check_complete().is_err() {
+        let path = paths.journal.clone();
+        return Err(StoreError::NoState { path });
+    }
     Ok(VerifiedOutput {
         version: request.layout.version().clone(),
         requested_bytes: request.layout.requested_bytes(),
     })
+}
+
+/// What the journal tells about an existing output.
+enum Inspection {
+    /// Every requested byte verifies. The store reads the output.
+    Complete(Box<WorkerStore>),
+    /// The request needs a payload, and takes the bytes that verify from the output, if that opens.
+    Replaceable(Option<Payload>),
 }
 
 impl WorkerStore {
@@ -57,60 +80,121 @@ impl WorkerStore {
                 reason: "it ends with a slash, and the request yields a single file",
             });
         }
-        let stored_request = lock.stored_request.take();
+        if lock.has_index {
+            lock.check_index_path(&request.form)?;
+        }
         let paths = lock.paths.clone();
-        let is_stored = stored_request
-            .as_ref()
-            .map(|stored| stored.is_equivalent(&request));
-        let mut is_saved = false;
-        match stored_request {
-            Some(stored) if is_stored == Some(true) => {
-                is_saved = stored.is_same_registration(&request);
-                if is_saved {
-                    request.id = stored.id;
-                }
-            }
-            Some(_) if !lock.overwrite => {
-                let path = paths.directory;
-                return Err(StoreError::OtherRequest { path });
-            }
-            Some(_) => {}
-            None => check_not_user_directory(&lock, &request)?,
+        let is_other = |stored: &StoredRequest| !stored.is_equivalent(&request);
+        let has_other_request = lock.stored_request.as_ref().is_some_and(is_other);
+        if has_other_request && !lock.overwrite {
+            let path = paths.directory;
+            return Err(StoreError::OtherRequest { path });
         }
-        let has_output = get_metadata(&paths.output)?.is_some();
-        let has_payload = get_metadata(&paths.payload)?.is_some();
+        lock.check_output_type(&request.form)?;
+        if has_other_request {
+            lock.stored_request = paths
+                .load_previous_request()?
+                .filter(|stored| !is_other(stored));
+            match lock.stored_request {
+                Some(_) => paths.restore_previous_state()?,
+                None => paths.discard_request()?,
+            }
+        }
+        let stored = lock.stored_request.as_ref();
+        let registered = stored.filter(|stored| stored.is_same_registration(&request));
+        request.id = registered.map_or(request.id, |stored| stored.id);
+        let is_saved = registered.is_some_and(|stored| stored.key == request.key);
+
         // A damaged request file does not prevent reuse: only data that verifies is kept.
-        let is_reusable = is_stored != Some(false);
-        if is_reusable && has_output && !has_payload {
-            match Self::open_complete(&paths, &request) {
-                Ok(store) => {
-                    if !is_saved {
-                        request.save(&paths.request)?;
-                    }
-                    return store.attach(lock, &request).confirm_finished();
+        let has_payload = get_metadata(&paths.payload)?.is_some();
+        let inspection = Self::inspect_output(&lock, &request, has_payload)?;
+        let has_output = inspection.is_some();
+        let output = match inspection {
+            Some(Inspection::Complete(store)) => {
+                if !is_saved {
+                    request.save(&paths.request)?;
                 }
-                Err(_) if lock.may_replace_output()? => {}
-                Err(error) => return Err(error),
+                return store.attach(lock, request).confirm_finished();
             }
+            Some(Inspection::Replaceable(output)) => output,
+            None => None,
+        };
+        if has_output && stored.is_none() && lock.overwrite {
+            paths.mark_unknown_output()?;
         }
-        if has_output && !lock.may_replace_output()? {
-            return Err(StoreError::OutputExists { path: paths.output });
-        }
-        if !is_reusable || !has_payload {
+        if !has_output && !has_payload {
             // Unlinking, unlike truncating, does not disturb a finished run that still relays.
-            remove_path(&paths.payload)?;
             remove_path(&paths.journal)?;
         }
-        if !is_saved {
+        if !is_saved || !is_request_on_disk(&paths.request)? {
             request.save(&paths.request)?;
         }
-        let payload = Payload::open_for_update(&paths.payload, &request)?;
-        let journal_file = open_for_update(&paths.journal)?;
-        Ok(Self::replay(&paths, &request, payload, journal_file)?.attach(lock, &request))
+        Ok(Self::open_payload(&paths, &request, output)?.attach(lock, request))
     }
 
-    fn attach(mut self, lock: OutputLock, request: &StoredRequest) -> Self {
+    /// Hashes the recorded bytes of the output, if it exists. Without `overwrite`, fails if it is
+    /// modified or unreadable. Bytes without a record are compared when the output is replaced.
+    fn inspect_output(
+        lock: &OutputLock,
+        request: &StoredRequest,
+        has_payload: bool,
+    ) -> Result<Option<Inspection>, StoreError> {
+        let paths = &lock.paths;
+        let existing = match ExistingOutput::open(paths, request) {
+            Ok(Some(existing)) => existing,
+            Ok(None) => return Ok(None),
+            Err(StoreError::Io(_)) if lock.overwrite => {
+                return Ok(Some(Inspection::Replaceable(None)));
+            }
+            Err(error) => return Err(error),
+        };
+        if has_payload && lock.overwrite {
+            return Ok(Some(Inspection::Replaceable(Some(existing.payload))));
+        }
+        let store = Self::open_read_only(paths, request, existing.payload)?;
+        let recorded_bytes = store.unverified.lock().count_bytes(&request.layout);
+        let was_finished = !has_payload && recorded_bytes == request.layout.requested_bytes();
+        let defect = match existing.defect {
+            None if was_finished => store.payload.find_defect()?,
+            defect => defect,
+        };
+        match check_no_defect(paths, defect).and_then(|()| store.verify_recorded_bytes(paths)) {
+            Ok(()) if was_finished && store.check_complete().is_ok() => {
+                Ok(Some(Inspection::Complete(Box::new(store))))
+            }
+            Err(StoreError::OutputMismatch { path, .. }) if has_payload => {
+                Err(StoreError::OutputExists { path })
+            }
+            Err(error) if !lock.overwrite => Err(error),
+            _ => Ok(Some(Inspection::Replaceable(Some(store.payload)))),
+        }
+    }
+
+    /// Opens or creates the payload and the journal.
+    fn open_payload(
+        paths: &StatePaths,
+        request: &StoredRequest,
+        output: Option<Payload>,
+    ) -> Result<Self, StoreError> {
+        let payload = Payload::open_for_update(&paths.payload, request)?;
+        let journal_file = open_for_update(&paths.journal)?;
+        let metadata = journal_file.metadata().context("stat", &paths.journal)?;
+        if metadata.len() > 0 {
+            evict_cached_pages(&journal_file).context("fsync", &paths.journal)?;
+        }
+        let mut store = Self::replay(paths, request, payload, journal_file)?;
+        let unverified = store.unverified.get_mut();
+        let files = unverified.list_files(&request.layout);
+        if !files.is_empty() {
+            store.payload.evict_cached_pages(&files)?;
+            unverified.output = output;
+        }
+        Ok(store)
+    }
+
+    fn attach(mut self, mut lock: OutputLock, request: StoredRequest) -> Self {
         self.request_id = request.id;
+        lock.stored_request = Some(request);
         self.output = Some(lock);
         self
     }
@@ -130,27 +214,54 @@ impl WorkerStore {
         Ok(store)
     }
 
-    /// Opens the output read-only, and fails unless every byte of it verifies.
-    fn open_complete(paths: &StatePaths, request: &StoredRequest) -> Result<Self, StoreError> {
-        let mismatch = |reason| StoreError::OutputMismatch {
-            path: paths.output.clone(),
-            reason,
-        };
-        let payload = Payload::open_for_reading(&paths.output, request)?;
-        if let Some(defect) = payload.find_defect()? {
-            return Err(mismatch(defect));
-        }
+    /// Returns a store that has the records of the journal, and reads their bytes from `output`.
+    fn open_read_only(
+        paths: &StatePaths,
+        request: &StoredRequest,
+        output: Payload,
+    ) -> Result<Self, StoreError> {
         let journal_file = ignore_not_found(File::open(&paths.journal));
-        let Some(journal_file) = journal_file.context("open", &paths.journal)? else {
-            return Err(mismatch("its journal is missing".to_owned()));
-        };
-        let store = Self::replay(paths, request, payload, journal_file)?;
-        while store.verify_next()?.is_some() {}
-        store
-            .check_complete()
-            .map_err(|error| mismatch(error.to_string()))?;
-        Ok(store)
+        match journal_file.context("open", &paths.journal)? {
+            Some(file) => Self::replay(paths, request, output, file),
+            None => Ok(Self::new(
+                request.layout.clone(),
+                output,
+                Journal::in_memory(),
+            )),
+        }
     }
+
+    /// Fails if the output has a recorded byte that is wrong or unreadable.
+    fn verify_recorded_bytes(&self, paths: &StatePaths) -> Result<(), StoreError> {
+        while let Some((step, damage)) = self.verify_next_record()? {
+            match damage.filter(|_| !step.damaged.is_empty()) {
+                None => {}
+                Some(Damage::Unreadable(error)) => Err(error).context("read", &paths.output)?,
+                Some(Damage::Mismatch) => {
+                    let segment = self.layout.get_segment(step.segment);
+                    let file = segment.and_then(|segment| self.layout.get_file(segment.file));
+                    let name = file.map_or("", |file| &file.name);
+                    let reason = format!("bytes of {name:?} differ from their checksums");
+                    return check_no_defect(paths, Some(reason));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_no_defect(paths: &StatePaths, defect: Option<String>) -> Result<(), StoreError> {
+    defect.map_or(Ok(()), |reason| {
+        let path = paths.output.clone();
+        Err(StoreError::OutputMismatch { path, reason })
+    })
+}
+
+/// Returns whether the request file is intact on the disk, and not only in the page cache.
+fn is_request_on_disk(path: &Path) -> Result<bool, StoreError> {
+    let result = File::open(path).and_then(|file| evict_cached_pages(&file));
+    result.context("fsync", path)?;
+    Ok(StoredRequest::load(path)?.is_some())
 }
 
 fn check_form(request: &StoredRequest) -> Result<(), StoreError> {
@@ -174,18 +285,4 @@ fn check_form(request: &StoredRequest) -> Result<(), StoreError> {
             "a file is outside the requested directory",
         ))
     }
-}
-
-/// Refuses to replace a directory that no request created by a single file: the user most likely
-/// meant a file inside it.
-fn check_not_user_directory(lock: &OutputLock, request: &StoredRequest) -> Result<(), StoreError> {
-    let path = &lock.paths.output;
-    let has_entries = fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
-    if request.form == OutputForm::Packed && has_entries {
-        return Err(StoreError::InvalidOutput {
-            path: path.clone(),
-            reason: "it is a directory with files in it, and the request yields a single file",
-        });
-    }
-    Ok(())
 }

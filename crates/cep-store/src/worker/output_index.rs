@@ -4,19 +4,18 @@
 //! `stride` apart, and follow each other in the output from `output_offset`.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cep_layout::{FileId, FileRecord, LEAF_BYTES, RangeSet, SegmentRecord};
+use cep_layout::{FileId, FileRecord, LEAF_BYTES, RangeSet, RequestLayout, SegmentRecord};
 use cep_proof::get_leaf_bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::WorkerStore;
 use super::error::StoreError;
-use super::payload::Payload;
-use super::state::{OutputLock, get_metadata};
-use crate::files::{append_suffix, get_parent_directory, sync_directory, sync_file};
+use super::state::{INDEX_SUFFIX, OutputForm, OutputLock, check_name_length, get_metadata};
+use crate::files::{get_parent_directory, sync_directory, sync_file};
 use crate::io_error::IoContext;
 
 /// The start of every index, with its format version.
@@ -24,9 +23,15 @@ const HEADER: &str = r#"{"cep_index": 1,"#;
 /// The file offsets whose runs are listed at a time, which bounds the memory.
 const WINDOW_BYTES: u64 = 4 << 20;
 
-#[derive(Serialize)]
-struct IndexEntry<'a> {
-    file: &'a str,
+#[derive(Deserialize)]
+struct Index {
+    digest: String,
+    ranges: Vec<IndexEntry<String>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct IndexEntry<Name> {
+    file: Name,
     offset: u64,
     length: u64,
     stride: u64,
@@ -39,7 +44,7 @@ struct EntryWriter<'a, W> {
     writer: W,
     /// The last run, which the next one may extend.
     run: Option<(&'a str, Range<u64>)>,
-    entry: Option<IndexEntry<'a>>,
+    entry: Option<IndexEntry<&'a str>>,
     output_offset: u64,
 }
 
@@ -105,44 +110,106 @@ impl<'a, W: Write> EntryWriter<'a, W> {
     }
 }
 
+/// Returns the packed offsets that the index at `path` lists, if it describes an output with
+/// `output_length` of the bytes of `layout`.
+pub(super) fn read_index(
+    path: &Path,
+    layout: &RequestLayout,
+    output_length: u64,
+) -> Result<Option<RangeSet>, StoreError> {
+    if !is_index(path)? {
+        return Ok(None);
+    }
+    let file = File::open(path).context("open", path)?;
+    match serde_json::from_reader::<_, Index>(BufReader::new(file)) {
+        Ok(index) => Ok(index.list_packed_offsets(layout, output_length)),
+        Err(error) if error.is_io() => Ok(Err(error).context("read", path)?),
+        Err(_) => Ok(None),
+    }
+}
+
+impl Index {
+    fn list_packed_offsets(&self, layout: &RequestLayout, output_length: u64) -> Option<RangeSet> {
+        let (mut offsets, mut remaining_bytes) = (RangeSet::new(), output_length);
+        let files = layout.files();
+        for entry in &self.ranges {
+            let file = &files[files
+                .binary_search_by(|file| file.name.cmp(&entry.file))
+                .ok()?];
+            for index in 0..entry.count {
+                let start = entry.offset.checked_add(index.checked_mul(entry.stride)?)?;
+                let end = start.checked_add(entry.length)?;
+                let [start, end] =
+                    [start, end].map(|offset| layout.get_packed_offset(file.id, offset));
+                let previous_end = offsets.bounds().unwrap_or_default().end;
+                if entry.length == 0 || end - start != entry.length || start < previous_end {
+                    return None;
+                }
+                remaining_bytes = remaining_bytes.checked_sub(entry.length)?;
+                offsets.push(start..end);
+            }
+        }
+        (remaining_bytes == 0 && self.digest == layout.version().format_digest()).then_some(offsets)
+    }
+}
+
+/// Returns whether `path` is an index, as opposed to nothing or a file of the user.
+fn is_index(path: &Path) -> Result<bool, StoreError> {
+    let mut header = Vec::new();
+    if path.is_file() {
+        File::open(path)
+            .and_then(|file| file.take(HEADER.len() as u64).read_to_end(&mut header))
+            .context("read", path)?;
+    }
+    Ok(header == HEADER.as_bytes())
+}
+
 impl WorkerStore {
-    /// Atomically writes the index of a finished packed output.
-    pub fn write_index(&self) -> Result<(), StoreError> {
-        self.get_output()?
-            .replace_index(Some(&self.prepare_index()?))
+    /// Atomically writes the index of the complete output, unless it exists already.
+    pub(super) fn write_index(&self) -> Result<(), StoreError> {
+        let output = self.get_output()?;
+        let path = output.paths.get_index_path();
+        if output.has_output_index()? {
+            let (mut actual, mut expected) = (blake3::Hasher::new(), blake3::Hasher::new());
+            let result = File::open(&path).and_then(|file| actual.update_reader(file));
+            result.context("read", &path)?;
+            self.encode_index(&mut expected, &path)?;
+            if actual.finalize() == expected.finalize() {
+                return Ok(());
+            }
+        }
+        output.replace_index(Some(&self.prepare_index()?))
     }
 
     /// Writes and syncs the index of the held bytes in the state directory, and returns its path.
     pub(super) fn prepare_index(&self) -> Result<PathBuf, StoreError> {
         let output = self.get_output()?;
-        if !matches!(self.payload, Payload::Packed(_)) {
-            return Err(StoreError::Unsupported("only a packed output has an index"));
-        }
-        let path = output.get_index_path();
-        if !output.overwrite && get_metadata(&path)?.is_some() && !output.has_output_index() {
-            return Err(StoreError::OutputExists { path });
-        }
+        output.check_index_path(&output.get_open_request().form)?;
+        let path = output.paths.get_index_path();
         let temporary_path = output.paths.directory.join("index");
         let file = File::create(&temporary_path).context("create", &temporary_path)?;
+        self.encode_index(&file, &path)?;
+        sync_file(&file).context("write", &path)?;
+        Ok(temporary_path)
+    }
+
+    /// Writes the index of the held bytes to `writer`. Errors name `path`.
+    fn encode_index(&self, writer: impl Write, path: &Path) -> Result<(), StoreError> {
         let mut entries = EntryWriter {
-            writer: BufWriter::new(&file),
+            writer: BufWriter::new(writer),
             run: None,
             entry: None,
             output_offset: 0,
         };
         self.write_index_header(&mut entries.writer)
-            .context("write", &path)?;
+            .context("write", path)?;
         self.visit_held_bytes(|file, offsets| {
             let result = offsets
                 .iter()
                 .try_for_each(|run| entries.add_run(&file.name, run));
-            Ok(result.context("write", &path)?)
+            Ok(result.context("write", path)?)
         })?;
-        entries
-            .finish()
-            .and_then(|()| sync_file(&file))
-            .context("write", &path)?;
-        Ok(temporary_path)
+        Ok(entries.finish().context("write", path)?)
     }
 
     fn write_index_header(&self, writer: &mut impl Write) -> io::Result<()> {
@@ -201,20 +268,26 @@ impl WorkerStore {
 }
 
 impl OutputLock {
-    fn get_index_path(&self) -> PathBuf {
-        append_suffix(&self.paths.output, ".index.json")
+    /// Fails if an output of `form` could not get an index.
+    pub fn check_index_path(&self, form: &OutputForm) -> Result<(), StoreError> {
+        if *form != OutputForm::Packed {
+            return Err(StoreError::Unsupported("only a packed output has an index"));
+        }
+        check_name_length(&self.paths.output, INDEX_SUFFIX)?;
+        let path = self.paths.get_index_path();
+        if !self.overwrite && get_metadata(&path)?.is_some() && !self.has_output_index()? {
+            return Err(StoreError::OutputExists { path });
+        }
+        Ok(())
     }
 
-    pub(super) fn has_output_index(&self) -> bool {
-        let mut header = [0; HEADER.len()];
-        let result =
-            File::open(self.get_index_path()).and_then(|mut file| file.read_exact(&mut header));
-        result.is_ok() && header == HEADER.as_bytes()
+    pub(super) fn has_output_index(&self) -> Result<bool, StoreError> {
+        is_index(&self.paths.get_index_path())
     }
 
     /// Durably renames `source` to the index. Without a source, it removes the index.
     pub(super) fn replace_index(&self, source: Option<&Path>) -> Result<(), StoreError> {
-        let path = self.get_index_path();
+        let path = self.paths.get_index_path();
         source
             .map_or_else(
                 || fs::remove_file(&path),

@@ -2,14 +2,17 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use cep_layout::RangeSet;
 
 use super::error::StoreError;
 use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
 use super::write_hints::{prepare_file, write_and_start_writeback};
-use crate::files::sync_file;
+use crate::files::{evict_cached_pages, sync_file};
 use crate::io_error::IoContext;
 
 pub(super) struct PackedPayload {
@@ -53,6 +56,16 @@ impl PackedPayload {
         self.file.read_exact_at(buffer, offset)
     }
 
+    pub fn evict_cached_pages(&self) -> Result<(), StoreError> {
+        Ok(evict_cached_pages(&self.file).context("fsync", &self.path)?)
+    }
+
+    /// Returns the length on the disk, or `None` unless this is a regular file.
+    pub fn get_file_length(&self) -> Result<Option<u64>, StoreError> {
+        let metadata = self.file.metadata().context("stat", &self.path)?;
+        Ok(metadata.is_file().then_some(metadata.len()))
+    }
+
     pub fn sync(&self) -> Result<(), StoreError> {
         // Later writes would hide a truncation behind a hole of zeros.
         if self.find_defect()?.is_some() {
@@ -70,5 +83,35 @@ impl PackedPayload {
         }
         let (actual, expected) = (metadata.len(), self.length);
         Ok((actual != expected).then(|| format!("it has {actual} bytes; expected {expected}")))
+    }
+}
+
+/// A partial packed output, read by the packed offsets of the complete one.
+pub(super) struct PartialPayload {
+    file: PackedPayload,
+    /// Each run of packed offsets, and its position in `file`.
+    runs: Vec<(Range<u64>, u64)>,
+}
+
+impl PartialPayload {
+    pub fn new(file: PackedPayload, packed_offsets: &RangeSet) -> Self {
+        let runs = packed_offsets.iter().scan(0, |end, run| {
+            let position = *end;
+            *end += run.end - run.start;
+            Some((run, position))
+        });
+        let runs = runs.collect();
+        Self { file, runs }
+    }
+
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let index = self.runs.partition_point(|(run, _)| run.end <= offset);
+        let end = offset + buffer.len() as u64;
+        match self.runs.get(index) {
+            Some((run, position)) if run.start <= offset && end <= run.end => {
+                self.file.read(position + (offset - run.start), buffer)
+            }
+            _ => Err(io::ErrorKind::NotFound.into()),
+        }
     }
 }

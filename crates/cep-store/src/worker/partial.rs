@@ -3,20 +3,19 @@
 //! Missing bytes are left out, never filled in. A packed output has only the held ranges, and comes
 //! with an index. A directory tree has only the complete files.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use cep_layout::{FileRecord, RangeSet};
-use walkdir::WalkDir;
+use cep_layout::{FileId, FileRecord, RangeSet};
 
 use super::WorkerStore;
 use super::error::StoreError;
+use super::existing_output::Comparison;
 use super::payload::Payload;
 use super::state::{OutputLock, remove_path};
 use super::tree_payload::TreePayload;
-use crate::files::{ignore_not_found, sync_file, write_atomically};
+use crate::files::sync_file;
 use crate::io_error::IoContext;
 
 const COPY_BUFFER_BYTES: u64 = 1 << 20;
@@ -24,8 +23,12 @@ const COPY_BUFFER_BYTES: u64 = 1 << 20;
 impl WorkerStore {
     /// Makes an output of the held data appear atomically, and returns its number of bytes. A later
     /// run resumes the request and replaces that output.
+    ///
+    /// An output of this request with bytes that are not held is kept: it may be their last copy.
     pub fn finish_partial(&self) -> Result<u64, StoreError> {
         let output = self.get_output()?;
+        let is_different =
+            self.unverified.lock().is_output_modified || output.paths.has_previous_state()?;
         // The copy and its index must describe the same bytes.
         let _gate = self.write_gate.write();
         self.sync()?;
@@ -34,38 +37,82 @@ impl WorkerStore {
         let (byte_count, index_path) = match &self.payload {
             Payload::Tree(tree) => (self.copy_complete_files(tree, &copy_path)?, None),
             _ => (
-                self.copy_held_bytes(output, &copy_path)?,
+                self.copy_held_bytes(&copy_path)?,
                 Some(self.prepare_index()?),
             ),
         };
-        output.record_partial_output(&copy_path)?;
-        output.install_output(&copy_path, index_path.as_deref())?;
+        let path = output.paths.output.clone();
+        let comparison = if output.overwrite && is_different {
+            Some(Comparison::Different)
+        } else {
+            self.compare_output()?
+        };
+        let result = match comparison {
+            Some(Comparison::Different) if !output.overwrite => {
+                Err(StoreError::OutputExists { path })
+            }
+            Some(Comparison::Consistent {
+                common_bytes,
+                unheld_bytes,
+            }) if unheld_bytes > 0 => {
+                // With `overwrite`, the caller may know that the unverified bytes are wrong.
+                if common_bytes == self.get_held_bytes() && !output.overwrite {
+                    Ok(byte_count)
+                } else {
+                    let byte_count = unheld_bytes;
+                    Err(StoreError::OutputKept { path, byte_count })
+                }
+            }
+            _ => {
+                output.install_output(&copy_path, index_path.as_deref())?;
+                return Ok(byte_count);
+            }
+        };
+        remove_path(&copy_path)?;
+        index_path.iter().try_for_each(|path| remove_path(path))?;
+        result
+    }
+
+    fn copy_held_bytes(&self, path: &Path) -> Result<u64, StoreError> {
+        let mut copy = File::create(path).context("create", path)?;
+        let mut byte_count = 0;
+        self.read_held_bytes(&(0..u64::MAX).into(), |_, _, bytes| {
+            byte_count += bytes.len() as u64;
+            Ok(copy.write_all(bytes).context("write", path)?)
+        })?;
+        sync_file(&copy).context("fsync", path)?;
         Ok(byte_count)
     }
 
-    fn copy_held_bytes(&self, output: &OutputLock, path: &Path) -> Result<u64, StoreError> {
-        let mut copy = File::create(path).context("create", path)?;
+    /// Calls `visit` with the file, packed offset and content of the held bytes among
+    /// `packed_offsets`, in ascending order.
+    pub(super) fn read_held_bytes(
+        &self,
+        packed_offsets: &RangeSet,
+        mut visit: impl FnMut(FileId, u64, &[u8]) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let path = &self.get_output()?.paths.payload;
         let mut buffer = vec![0; COPY_BUFFER_BYTES as usize];
-        let mut byte_count = 0;
         self.visit_held_bytes(|file, offsets| {
             let pack = |offset| self.layout.get_packed_offset(file.id, offset);
             let packed: RangeSet = offsets
                 .iter()
                 .map(|run| pack(run.start)..pack(run.end))
                 .collect();
-            for run in &packed {
+            for run in packed
+                .iter()
+                .flat_map(|run| packed_offsets.iter_within(run))
+            {
                 for start in run.clone().step_by(buffer.len()) {
                     let chunk = &mut buffer[..COPY_BUFFER_BYTES.min(run.end - start) as usize];
-                    let result = self.payload.read(file.id, start, chunk);
-                    result.context("read", &output.paths.payload)?;
-                    copy.write_all(chunk).context("write", path)?;
+                    self.payload
+                        .read(file.id, start, chunk)
+                        .context("read", path)?;
+                    visit(file.id, start, chunk)?;
                 }
             }
-            byte_count += packed.count();
             Ok(())
-        })?;
-        sync_file(&copy).context("fsync", path)?;
-        Ok(byte_count)
+        })
     }
 
     /// A hard link would let a later run write into a file that the user has moved and edited.
@@ -99,57 +146,9 @@ impl OutputLock {
         self.paths.directory.join("copy")
     }
 
-    /// The file with one line per partial output. Earlier lines stay, since a crash may leave the
-    /// previous output in place.
-    fn get_marker_path(&self) -> PathBuf {
-        self.paths.directory.join("partial")
-    }
-
-    fn read_markers(&self) -> Result<String, StoreError> {
-        let path = self.get_marker_path();
-        let bytes = ignore_not_found(fs::read(&path)).context("read", &path)?;
-        Ok(String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned())
-    }
-
-    fn record_partial_output(&self, copy_path: &Path) -> Result<(), StoreError> {
-        let markers = self.read_markers()? + &compute_marker(copy_path)? + "\n";
-        let path = self.get_marker_path();
-        Ok(write_atomically(&path, markers.as_bytes()).context("write", &path)?)
-    }
-
-    /// Returns whether `overwrite` is set, or the output is an unmodified partial one.
-    pub(super) fn may_replace_output(&self) -> Result<bool, StoreError> {
-        if self.overwrite {
-            return Ok(true);
-        }
-        let markers = self.read_markers()?;
-        if markers.is_empty() {
-            return Ok(false);
-        }
-        let marker = compute_marker(&self.paths.output)?;
-        Ok(markers.lines().any(|line| line == marker))
-    }
-
     pub(super) fn remove_partial_state(&self) -> Result<(), StoreError> {
         remove_path(&self.get_copy_path())?;
-        remove_path(&self.get_marker_path())
+        // Earlier releases listed the attributes of their partial outputs in this file.
+        remove_path(&self.paths.directory.join("partial"))
     }
-}
-
-/// Identifies a file or a directory tree by attributes that a rename keeps and a modification
-/// changes. The attributes of a directory alone do not reveal changes below it.
-fn compute_marker(root: &Path) -> Result<String, StoreError> {
-    let mut hasher = blake3::Hasher::new();
-    for entry in WalkDir::new(root).sort_by_file_name() {
-        let metadata = entry
-            .and_then(|entry| entry.metadata())
-            .context("list", root)?;
-        let modification_time = (metadata.mtime(), metadata.mtime_nsec());
-        hasher.update(&cep_messages::encode(&(
-            metadata.ino(),
-            metadata.len(),
-            modification_time,
-        )));
-    }
-    Ok(hasher.finalize().to_string())
 }

@@ -9,7 +9,7 @@ use cep_layout::FileId;
 use parking_lot::RwLock;
 
 use super::error::StoreError;
-use super::packed_payload::PackedPayload;
+use super::packed_payload::{PackedPayload, PartialPayload};
 use super::state::{OutputForm, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
 use super::window::WindowPayload;
@@ -24,6 +24,8 @@ pub(super) enum Payload {
     Memory(RwLock<Arc<Vec<u8>>>),
     Window(WindowPayload),
     Packed(PackedPayload),
+    /// Read-only.
+    Partial(PartialPayload),
     Tree(TreePayload),
 }
 
@@ -84,6 +86,7 @@ impl Payload {
                 Ok(())
             }
             Self::Packed(packed) => packed.write(offset, &[data]),
+            Self::Partial(_) => Err(StoreError::Unsupported("a partial output is read-only")),
             Self::Tree(tree) => tree.write(file, offset, data),
         }
     }
@@ -116,6 +119,7 @@ impl Payload {
             }
             Self::Window(window) => window.read(offset, buffer),
             Self::Packed(packed) => packed.read(offset, buffer),
+            Self::Partial(partial) => partial.read(offset, buffer),
             Self::Tree(tree) => tree.read(file, offset, buffer),
         }
     }
@@ -127,10 +131,19 @@ impl Payload {
         }
     }
 
+    /// Makes later reads of `files`, which an earlier run has written, return what the disk has.
+    pub fn evict_cached_pages(&self, files: &[FileId]) -> Result<(), StoreError> {
+        match self {
+            Self::Memory(_) | Self::Window(_) | Self::Partial(_) => Ok(()),
+            Self::Packed(packed) => packed.evict_cached_pages(),
+            Self::Tree(tree) => tree.evict_cached_pages(files),
+        }
+    }
+
     /// Makes all completed writes durable.
     pub fn sync(&self) -> Result<(), StoreError> {
         match self {
-            Self::Memory(_) | Self::Window(_) => Ok(()),
+            Self::Memory(_) | Self::Window(_) | Self::Partial(_) => Ok(()),
             Self::Packed(packed) => packed.sync(),
             Self::Tree(tree) => tree.sync(),
         }
@@ -142,6 +155,7 @@ impl Payload {
         match self {
             Self::Memory(_) | Self::Window(_) => Ok(None),
             Self::Packed(packed) => packed.find_defect(),
+            Self::Partial(_) => Ok(Some("it is a partial output".to_owned())),
             Self::Tree(tree) => tree.find_defect(),
         }
     }

@@ -1,10 +1,11 @@
 //! Hashes stored blocks again: those of an earlier run, and those that a receiver has rejected.
 
 use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord};
+use cep_layout::{FileId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_proof::{Tree, TreeSource};
 
 use super::WorkerStore;
@@ -12,7 +13,8 @@ use super::block_index::Entry;
 use super::error::StoreError;
 use super::journal::Location;
 use super::leaf_spans::Spans;
-use super::record::Record;
+use super::payload::Payload;
+use super::record::{Record, split_pieces};
 use super::view::View;
 
 /// The estimated cost of hashing stored blocks again.
@@ -45,9 +47,42 @@ pub(super) struct Unverified {
     /// In journal order. The newest is verified first, as it supersedes a damaged older one.
     records: Vec<(SegmentId, Location)>,
     spans: BTreeMap<SegmentId, RangeSet>,
+    /// The existing output, which may have recorded bytes that the payload lacks.
+    pub output: Option<Payload>,
+    /// Whether bytes of `output` have differed from their checksums.
+    pub is_output_modified: bool,
+}
+
+/// Why the bytes of a record, which are present, are not intact.
+pub(super) enum Damage {
+    Mismatch,
+    Unreadable(io::Error),
+}
+
+/// The bytes of a record, as one payload has them.
+#[derive(Default)]
+struct HashedBlock {
+    offsets: RangeSet,
+    data: Vec<u8>,
+    intact_leaves: RangeSet,
+    damage: Option<Damage>,
 }
 
 impl Unverified {
+    /// Returns the number of requested bytes that the records cover.
+    pub fn count_bytes(&self, layout: &RequestLayout) -> u64 {
+        let count = |(&segment, spans)| Spans { layout, segment }.count_bytes(spans);
+        self.spans.iter().map(count).sum()
+    }
+
+    /// Returns the files that have records.
+    pub fn list_files(&self, layout: &RequestLayout) -> Vec<FileId> {
+        let segments = self.spans.keys().filter_map(|&id| layout.get_segment(id));
+        let mut files = Vec::from_iter(segments.map(|segment| segment.file));
+        files.dedup();
+        files
+    }
+
     /// Adds a replayed record, unless it cannot belong to `layout`.
     pub fn add_record(&mut self, layout: &RequestLayout, location: Location, body: &[u8]) {
         if let Some((segment, leaves, _)) = Record::decode_head(layout, body) {
@@ -69,8 +104,16 @@ impl WorkerStore {
 
     /// Hashes one block of an earlier run again. Returns `None` when none is left.
     ///
-    /// Unreadable data is reported as damaged, not as an error.
+    /// Bytes that are intact only in the existing output are copied from there. Unreadable data is
+    /// reported as damaged, not as an error.
     pub fn verify_next(&self) -> Result<Option<Reverified>, StoreError> {
+        Ok(self.verify_next_record()?.map(|(step, _)| step))
+    }
+
+    /// Like [`Self::verify_next`], and also returns what is wrong with the block in the payload.
+    pub(super) fn verify_next_record(
+        &self,
+    ) -> Result<Option<(Reverified, Option<Damage>)>, StoreError> {
         let mut unverified = self.unverified.lock();
         while let Some((id, location)) = unverified.records.pop() {
             let (Some(segment), Some(record)) =
@@ -85,31 +128,69 @@ impl WorkerStore {
                 continue;
             }
             *pending = pending.subtract(&reported);
-            let intact_leaves = self.find_intact_leaves(segment, &record);
+            let HashedBlock {
+                mut intact_leaves,
+                damage,
+                ..
+            } = hash_block(&self.payload, segment, &record);
+            if let Some(output) = &unverified.output
+                && intact_leaves != record.leaves
+            {
+                let block = hash_block(output, segment, &record);
+                let leaves = block.intact_leaves.subtract(&intact_leaves);
+                self.restore_leaves(segment, &block, &leaves)?;
+                intact_leaves = intact_leaves.union(&leaves);
+                unverified.is_output_modified |= matches!(block.damage, Some(Damage::Mismatch));
+            }
             let intact_spans = spans.widen(&intact_leaves);
             if let Some(entry) = create_entry(location, &record, intact_leaves) {
                 self.payload.mark_unsynced(segment.file);
                 self.index.lock().insert(id, entry, &intact_spans);
             }
             let intact = reported.intersect(&intact_spans);
-            return Ok(Some(Reverified {
+            let step = Reverified {
                 segment: id,
                 damaged: reported.subtract(&intact),
                 requested_bytes: spans.count_bytes(&intact),
                 intact,
-            }));
+            };
+            return Ok(Some((step, damage)));
         }
+        unverified.output = None;
         // What remains belongs to records that could not be decoded.
         unverified.spans.retain(|_, spans| !spans.is_empty());
-        Ok(unverified
-            .spans
-            .pop_first()
-            .map(|(segment, damaged)| Reverified {
+        Ok(unverified.spans.pop_first().map(|(segment, damaged)| {
+            let step = Reverified {
                 segment,
                 intact: RangeSet::new(),
                 damaged,
                 requested_bytes: 0,
-            }))
+            };
+            (step, None)
+        }))
+    }
+
+    /// Writes `leaves`, which are intact in `block`, to the payload.
+    fn restore_leaves(
+        &self,
+        segment: &SegmentRecord,
+        block: &HashedBlock,
+        leaves: &RangeSet,
+    ) -> Result<(), StoreError> {
+        let offsets = Tree::new(&segment.extent).get_offsets(leaves);
+        let (mut data, mut remaining) = (Vec::new(), &block.data[..]);
+        for run in &block.offsets {
+            let bytes;
+            (bytes, remaining) = remaining.split_at((run.end - run.start) as usize);
+            for part in offsets.iter_within(run.clone()) {
+                let [start, end] =
+                    [part.start, part.end].map(|offset| (offset - run.start) as usize);
+                data.extend_from_slice(&bytes[start..end]);
+            }
+        }
+        let _gate = self.lock_for_writing()?;
+        let pieces = split_pieces(&self.layout, segment, &offsets);
+        self.write_pieces(segment, &pieces, &data).map(drop)
     }
 
     /// Returns the leaves that were held until a check found them damaged, and forgets them. They
@@ -147,7 +228,8 @@ impl WorkerStore {
             let (damaged_leaves, new_entry) = match self.load_record(entry.location) {
                 Some(record) => {
                     let held = entry.intact_leaves.as_deref().unwrap_or(&record.leaves);
-                    let intact = held.intersect(&self.find_intact_leaves(segment, &record));
+                    let block = hash_block(&self.payload, segment, &record);
+                    let intact = held.intersect(&block.intact_leaves);
                     (
                         held.subtract(&intact),
                         create_entry(entry.location, &record, intact),
@@ -179,17 +261,27 @@ impl WorkerStore {
         let entries = self.index.lock().find_entries(segment.id, &leaves);
         leaves.subtract(&View::load(self, segment, &entries).held_leaves)
     }
+}
 
-    fn find_intact_leaves(&self, segment: &SegmentRecord, record: &Arc<Record>) -> RangeSet {
-        let tree = Tree::new(&segment.extent);
-        let offsets = tree.get_offsets(&record.leaves);
-        let mut data = Vec::new();
-        match View::of_record(self, segment, record.clone()).read_bytes(&offsets, &mut data) {
-            Ok(()) => record
-                .hashes
-                .find_intact_leaves(&tree, &segment.root, &offsets, &data),
-            Err(_) => RangeSet::new(),
-        }
+fn hash_block(payload: &Payload, segment: &SegmentRecord, record: &Arc<Record>) -> HashedBlock {
+    let tree = Tree::new(&segment.extent);
+    let offsets = tree.get_offsets(&record.leaves);
+    let mut data = Vec::new();
+    let mut view = View::of_record(payload, segment, record.clone());
+    if let Err(error) = view.read_bytes(&offsets, &mut data) {
+        let is_absent = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof);
+        return HashedBlock {
+            damage: (!is_absent).then_some(Damage::Unreadable(error)),
+            ..HashedBlock::default()
+        };
+    }
+    let hashes = &record.hashes;
+    let intact_leaves = hashes.find_intact_leaves(&tree, &segment.root, &offsets, &data);
+    HashedBlock {
+        damage: (intact_leaves != record.leaves).then_some(Damage::Mismatch),
+        offsets,
+        data,
+        intact_leaves,
     }
 }
 

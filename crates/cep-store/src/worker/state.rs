@@ -15,7 +15,8 @@ use super::error::StoreError;
 use crate::checksummed_record::{append_record, parse_record};
 use crate::file_lock::{LockMode, try_lock_file, unlock_file};
 use crate::files::{
-    append_suffix, create_directories, get_parent_directory, ignore_not_found, write_file,
+    append_suffix, create_directories, get_parent_directory, ignore_not_found, write_atomically,
+    write_file,
 };
 use crate::io_error::IoContext;
 
@@ -24,6 +25,11 @@ const FORMAT_VERSION: u32 = 1;
 /// How long a lock is waited for. A cancelled or killed transfer keeps it until its I/O has ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The limit of a path component on Linux.
+const MAX_NAME_BYTES: usize = 255;
+const STATE_SUFFIX: &str = ".cep";
+pub(super) const INDEX_SUFFIX: &str = ".index.json";
 
 /// How the requested bytes are arranged in the output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +46,8 @@ pub struct StoredRequest {
     pub id: RequestId,
     /// The name in the credential that registers `id`.
     pub owner: String,
-    /// A hash of the request as the user spelled it. It lets a rerun recognize its `layout`
-    /// without a scheduler.
+    /// A hash of the cluster's authority and of the request as the user spelled it. It lets a rerun
+    /// recognize its `layout` without a scheduler.
     pub key: Hash,
     pub form: OutputForm,
     pub layout: Arc<RequestLayout>,
@@ -80,12 +86,16 @@ impl StoredRequest {
         }
     }
 
-    /// Writes the file without an fsync. A torn file reads as missing.
+    /// Replaces the file, or creates it without an fsync. A torn file reads as missing.
     pub(super) fn save(&self, path: &Path) -> Result<(), StoreError> {
         let mut bytes = Vec::new();
         let body = cep_messages::encode(self);
         append_record(&mut bytes, &[&FORMAT_VERSION.to_le_bytes(), &body]);
-        Ok(write_file(path, &bytes).context("write", path)?)
+        let result = match get_metadata(path)? {
+            Some(_) => write_atomically(path, &bytes),
+            None => write_file(path, &bytes),
+        };
+        Ok(result.context("write", path)?)
     }
 }
 
@@ -107,7 +117,8 @@ impl StatePaths {
         })?;
         // The working directory of an embedding process may change during the transfer.
         let output = std::path::absolute(output.with_file_name(name)).context("resolve", output)?;
-        let directory = append_suffix(&output, ".cep");
+        check_name_length(&output, STATE_SUFFIX)?;
+        let directory = append_suffix(&output, STATE_SUFFIX);
         Ok(Self {
             output,
             request: directory.join("request"),
@@ -120,6 +131,38 @@ impl StatePaths {
     fn get_lock_path(&self) -> PathBuf {
         self.directory.join("lock")
     }
+
+    pub fn get_index_path(&self) -> PathBuf {
+        append_suffix(&self.output, INDEX_SUFFIX)
+    }
+
+    /// Returns the metadata of the output if it exists. Fails unless it is a file or a directory.
+    pub fn get_output_metadata(&self) -> Result<Option<Metadata>, StoreError> {
+        match get_metadata(&self.output)? {
+            Some(metadata) if !metadata.is_file() && !metadata.is_dir() => {
+                Err(StoreError::InvalidOutput {
+                    path: self.output.clone(),
+                    reason: "it is a symbolic link or a special file",
+                })
+            }
+            metadata => Ok(metadata),
+        }
+    }
+}
+
+/// Fails if the name of `output` with `suffix` is too long for a file.
+pub(super) fn check_name_length(output: &Path, suffix: &'static str) -> Result<(), StoreError> {
+    let length = output.file_name().unwrap_or_default().len();
+    let limit = MAX_NAME_BYTES - suffix.len();
+    if length <= limit {
+        return Ok(());
+    }
+    Err(StoreError::OutputNameTooLong {
+        path: output.to_owned(),
+        length,
+        limit,
+        suffix,
+    })
 }
 
 /// Returns the absolute path of the directory that holds the state of `output`.
@@ -136,6 +179,8 @@ pub struct OutputLock {
     pub(super) overwrite: bool,
     /// Whether the user has spelled the output as a directory.
     pub(super) has_trailing_slash: bool,
+    /// Whether the complete output gets an index.
+    pub(super) has_index: bool,
     pub(super) stored_request: Option<StoredRequest>,
     /// `None` after [`Self::release`].
     file: Mutex<Option<File>>,
@@ -147,15 +192,11 @@ impl OutputLock {
     /// Without `overwrite`, an existing `output` that has no state is an error.
     pub fn acquire(output: &Path, overwrite: bool) -> Result<Self, StoreError> {
         let paths = StatePaths::new(output)?;
-        if let Some(metadata) = get_metadata(&paths.output)? {
-            let path = paths.output.clone();
-            if !metadata.is_file() && !metadata.is_dir() {
-                let reason = "it is a symbolic link or a special file";
-                return Err(StoreError::InvalidOutput { path, reason });
-            }
-            if !overwrite && get_metadata(&paths.directory)?.is_none() {
-                return Err(StoreError::OutputExists { path });
-            }
+        if paths.get_output_metadata()?.is_some()
+            && !overwrite
+            && get_metadata(&paths.directory)?.is_none()
+        {
+            return Err(StoreError::OutputExists { path: paths.output });
         }
         let parent = get_parent_directory(&paths.output);
         create_directories(parent).context("create", parent)?;
@@ -164,6 +205,7 @@ impl OutputLock {
             paths,
             overwrite,
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
+            has_index: false,
             stored_request: None,
         };
         lock.stored_request = match StoredRequest::load(&lock.paths.request) {
@@ -171,6 +213,18 @@ impl OutputLock {
             result => result?,
         };
         Ok(lock)
+    }
+
+    /// Sets whether the complete output gets an index, which is written before the lock is released.
+    pub fn with_index(mut self, has_index: bool) -> Self {
+        self.has_index = has_index;
+        self
+    }
+
+    /// Returns the request of the store that owns this lock.
+    pub(super) fn get_open_request(&self) -> &StoredRequest {
+        let request = self.get_request();
+        request.expect("opening a store sets the request of its lock")
     }
 
     /// Returns the request of an earlier run.

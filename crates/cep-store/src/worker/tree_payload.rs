@@ -3,22 +3,28 @@
 //! Files are opened per operation, relative to the root's descriptor. So the store needs few
 //! descriptors and keeps working after the root is renamed. `RequestLayout` has validated the names.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use cep_layout::{FileId, FileRecord, RequestLayout};
+use cep_layout::{FileId, FileRecord, RangeSet, RequestLayout};
 use parking_lot::{Mutex, RwLock};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
 use super::error::StoreError;
 use super::state::remove_path;
 use super::write_hints::write_and_start_writeback;
-use crate::files::{close_file, run_in_parallel, sync_filesystem};
+use crate::files::{
+    close_file, evict_cached_pages, evict_clean_pages, ignore_not_found, run_in_parallel,
+    sync_filesystem,
+};
 use crate::io_error::IoContext;
 
 /// With more unsynced files than this, one `syncfs` replaces the fsync of each where it can.
@@ -39,8 +45,9 @@ pub(super) struct TreePayload {
 /// The result of comparing a directory tree with the request.
 #[derive(Default)]
 struct Scan {
-    full_length_file_count: usize,
-    /// Entries that have an unknown name or the wrong type, or are too long.
+    full_length_files: Vec<FileId>,
+    short_file_count: usize,
+    /// The relative paths of entries that have an unknown name or the wrong type, or are too long.
     unexpected_paths: Vec<PathBuf>,
 }
 
@@ -138,9 +145,34 @@ impl TreePayload {
         })
     }
 
+    /// Calls `operation` with a directory and a path in it that lead to `name`. `PATH_MAX` includes
+    /// the terminating null byte, so the longest valid name takes two steps.
+    fn resolve_name<T>(
+        &self,
+        name: &Path,
+        operation: impl FnOnce(&File, &Path) -> rustix::io::Result<T>,
+    ) -> rustix::io::Result<T> {
+        if name.as_os_str().len() >= libc::PATH_MAX as usize
+            && let (Some(parent), Some(file_name)) = (name.parent(), name.file_name())
+        {
+            let directory = self.open_file(parent, OFlags::PATH | OFlags::DIRECTORY)?;
+            return operation(&directory, Path::new(file_name));
+        }
+        operation(&self.root, name)
+    }
+
+    fn get_status(&self, name: &Path) -> Result<Stat, StoreError> {
+        let result = self.resolve_name(name, |directory, name| {
+            rustix::fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW)
+        });
+        Ok(result.context("stat", &self.path.join(name))?)
+    }
+
     fn open_file(&self, name: &Path, flags: OFlags) -> rustix::io::Result<File> {
         let flags = flags | OFlags::CLOEXEC | OFlags::NOFOLLOW;
-        rustix::fs::openat(&self.root, name, flags, Mode::from(0o666)).map(File::from)
+        self.resolve_name(name, |directory, name| {
+            rustix::fs::openat(directory, name, flags, Mode::from(0o666)).map(File::from)
+        })
     }
 
     fn create_file(&self, name: &Path) -> io::Result<File> {
@@ -188,6 +220,22 @@ impl TreePayload {
         Ok(self.root.sync_all().context("fsync", &self.path)?)
     }
 
+    /// Makes later reads of `files` return what the disk has. They need not exist.
+    pub fn evict_cached_pages(&self, files: &[FileId]) -> Result<(), StoreError> {
+        let is_synced =
+            files.len() > MAX_FSYNC_FILE_COUNT && sync_filesystem(&self.root).unwrap_or(false);
+        let evict = if is_synced {
+            evict_clean_pages
+        } else {
+            evict_cached_pages
+        };
+        run_in_parallel(files, |&file| {
+            let name = self.find_relative_path(file);
+            ignore_not_found(self.use_file(name, evict)).context("fsync", &self.path.join(name))?;
+            Ok(())
+        })
+    }
+
     /// Returns an empty tree of the same files in the directory `path`.
     pub fn create_sibling(&self, path: &Path) -> Result<Self, StoreError> {
         let root = fs::create_dir(path).and_then(|()| File::open(path));
@@ -197,24 +245,52 @@ impl TreePayload {
     }
 
     pub fn remove_unexpected_entries(&self) -> Result<(), StoreError> {
-        let paths = self.scan_entries()?.unexpected_paths;
-        paths.iter().try_for_each(|path| remove_path(path))
+        // The absolute path of an entry may be too long, so it is moved first.
+        let moved_path = self.path.with_file_name("unexpected");
+        for name in self.scan_entries()?.unexpected_paths {
+            remove_path(&moved_path)?;
+            let result = self.resolve_name(&name, |directory, name| {
+                rustix::fs::renameat(directory, name, rustix::fs::CWD, &moved_path)
+            });
+            result.context("remove", &self.path.join(name))?;
+            remove_path(&moved_path)?;
+        }
+        Ok(())
     }
 
     /// Describes a difference between the tree's names and lengths and those of the request.
     pub fn find_defect(&self) -> Result<Option<String>, StoreError> {
+        let (files, defect) = self.list_complete_files()?;
+        let missing_count = self.layout.files().len() - files.len();
+        let describe_missing = || format!("{missing_count} files are missing");
+        Ok(defect.or_else(|| (missing_count > 0).then(describe_missing)))
+    }
+
+    /// Returns the packed offsets of the files that have their full length, and describes any other
+    /// entry.
+    pub fn find_complete_files(&self) -> Result<(RangeSet, Option<String>), StoreError> {
+        let (files, defect) = self.list_complete_files()?;
+        let pack = |file, offset| self.layout.get_packed_offset(file, offset);
+        let offsets = files
+            .into_iter()
+            .map(|file| pack(file, 0)..pack(file, u64::MAX));
+        Ok((offsets.collect(), defect))
+    }
+
+    fn list_complete_files(&self) -> Result<(Vec<FileId>, Option<String>), StoreError> {
         if !self.path.is_dir() {
-            return Ok(Some("it is not a directory".to_owned()));
+            return Ok((Vec::new(), Some("it is not a directory".to_owned())));
         }
         let scan = self.scan_entries()?;
-        let missing_count = self.layout.files().len() - scan.full_length_file_count;
-        Ok(match scan.unexpected_paths.first() {
-            Some(path) => Some(format!("{path:?} is not requested, or is too long")),
-            None if missing_count > 0 => {
-                Some(format!("{missing_count} files are missing or too short"))
+        let defect = match (scan.unexpected_paths.first(), scan.short_file_count) {
+            (Some(name), _) => {
+                let path = self.path.join(name);
+                Some(format!("{path:?} is not requested, or is too long"))
             }
-            None => None,
-        })
+            (None, 0) => None,
+            (None, count) => Some(format!("{count} files are too short")),
+        };
+        Ok((scan.full_length_files, defect))
     }
 
     fn scan_entries(&self) -> Result<Scan, StoreError> {
@@ -223,11 +299,11 @@ impl TreePayload {
         if listing.next().is_none() {
             return Ok(scan);
         }
-        // The expected length of each file, and `None` for each directory.
+        // The record of each file, and `None` for each directory.
         let mut expected = HashMap::with_capacity(self.layout.files().len());
         for file in self.layout.files() {
             let name = self.get_relative_path(file);
-            expected.insert(name.as_os_str(), Some(file.length));
+            expected.insert(name.as_os_str(), Some(file));
             for directory in list_directories(name) {
                 if expected.insert(directory.as_os_str(), None).is_some() {
                     break;
@@ -237,30 +313,42 @@ impl TreePayload {
         let (mut pending_directories, mut files) = (vec![Path::new("")], Vec::new());
         while let Some(directory) = pending_directories.pop() {
             let path = self.path.join(directory);
-            for entry in fs::read_dir(&path).context("list", &path)? {
+            let name = if directory.as_os_str().is_empty() {
+                Path::new(".")
+            } else {
+                directory
+            };
+            let entries = self.open_file(name, OFlags::DIRECTORY).and_then(Dir::new);
+            for entry in entries.context("list", &path)? {
                 let entry = entry.context("list", &path)?;
-                let file_type = entry.file_type().context("list", &path)?;
-                match expected.get_key_value(directory.join(entry.file_name()).as_os_str()) {
+                let name = match entry.file_name().to_bytes() {
+                    b"." | b".." => continue,
+                    name => directory.join(OsStr::from_bytes(name)),
+                };
+                let file_type = match entry.file_type() {
+                    FileType::Unknown => FileType::from_raw_mode(self.get_status(&name)?.st_mode),
+                    file_type => file_type,
+                };
+                match expected.get_key_value(name.as_os_str()) {
                     Some((&name, None)) if file_type.is_dir() => {
                         pending_directories.push(Path::new(name));
                     }
-                    Some((&name, &Some(length))) if file_type.is_file() => {
-                        files.push((name, length))
+                    Some((&name, &Some(file))) if file_type.is_file() => {
+                        files.push((Path::new(name), file))
                     }
-                    _ => scan.unexpected_paths.push(entry.path()),
+                    _ => scan.unexpected_paths.push(name),
                 }
             }
         }
         // On one thread, this takes a fifth of a transfer of small files.
-        scan.full_length_file_count = files.len();
         let scan = Mutex::new(scan);
-        run_in_parallel(&files, |&(name, expected_length)| {
-            let path = self.path.join(name);
-            let length = path.symlink_metadata().context("stat", &path)?.len();
-            if length != expected_length {
-                let mut scan = scan.lock();
-                scan.full_length_file_count -= 1;
-                (scan.unexpected_paths).extend((length > expected_length).then_some(path));
+        run_in_parallel(&files, |&(name, file)| {
+            let length = self.get_status(name)?.st_size as u64;
+            let mut scan = scan.lock();
+            match length.cmp(&file.length) {
+                Ordering::Less => scan.short_file_count += 1,
+                Ordering::Equal => scan.full_length_files.push(file.id),
+                Ordering::Greater => scan.unexpected_paths.push(name.to_owned()),
             }
             Ok::<_, StoreError>(())
         })?;

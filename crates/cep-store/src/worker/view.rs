@@ -11,13 +11,14 @@ use cep_proof::{GROUP_LEVEL, Node, TreeSource};
 use super::WorkerStore;
 use super::block_index::Entry;
 use super::journal::Location;
+use super::payload::Payload;
 use super::record::{Record, Storage};
 
 /// Payload ranges that are at most this far apart are read with one system call.
 const MAX_READ_GAP_BYTES: u64 = 4096;
 
 pub(super) struct View<'a> {
-    store: &'a WorkerStore,
+    payload: &'a Payload,
     segment: &'a SegmentRecord,
     /// Each record, with its intact leaves if some of its groups are damaged.
     records: Vec<(Arc<Record>, Option<Arc<RangeSet>>)>,
@@ -63,7 +64,7 @@ impl<'a> View<'a> {
             }
         }
         Self {
-            store,
+            payload: &store.payload,
             segment,
             is_damaged: records.len() < entries.len(),
             records,
@@ -72,12 +73,12 @@ impl<'a> View<'a> {
     }
 
     pub fn of_record(
-        store: &'a WorkerStore,
+        payload: &'a Payload,
         segment: &'a SegmentRecord,
         record: Arc<Record>,
     ) -> Self {
         Self {
-            store,
+            payload,
             segment,
             held_leaves: record.leaves.clone(),
             records: vec![(record, None)],
@@ -120,7 +121,7 @@ impl<'a> View<'a> {
 
     /// Performs `reads`, which are sorted and close to each other, with one system call.
     fn read_batch(&self, reads: &[PayloadRead], buffer: &mut [u8]) -> io::Result<()> {
-        let (payload, file) = (&self.store.payload, self.segment.file);
+        let (payload, file) = (self.payload, self.segment.file);
         let first = &reads[0];
         let end = reads.iter().map(PayloadRead::get_packed_end).max();
         let length = (end.unwrap_or_default() - first.packed_offset) as usize;

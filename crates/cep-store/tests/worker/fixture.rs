@@ -237,6 +237,24 @@ impl Output {
         layout: &Arc<RequestLayout>,
         overwrite: bool,
     ) -> Result<WorkerStore, StoreError> {
+        self.open_locked(layout, OutputLock::acquire(&self.path, overwrite)?)
+    }
+
+    pub fn try_open_with_index(
+        &self,
+        layout: &Arc<RequestLayout>,
+    ) -> Result<WorkerStore, StoreError> {
+        self.open_locked(
+            layout,
+            OutputLock::acquire(&self.path, false)?.with_index(true),
+        )
+    }
+
+    fn open_locked(
+        &self,
+        layout: &Arc<RequestLayout>,
+        lock: OutputLock,
+    ) -> Result<WorkerStore, StoreError> {
         let request = StoredRequest {
             id: RequestId(rand::random()),
             owner: "reader".to_owned(),
@@ -244,7 +262,7 @@ impl Output {
             form: self.form.clone(),
             layout: layout.clone(),
         };
-        WorkerStore::open(OutputLock::acquire(&self.path, overwrite)?, request)
+        WorkerStore::open(lock, request)
     }
 
     pub fn open(&self, layout: &Arc<RequestLayout>) -> WorkerStore {

@@ -1,5 +1,6 @@
 //! Tests of the worker store through its public interface.
 
+mod existing_outputs;
 mod fixture;
 mod outputs;
 mod relay;

@@ -10,7 +10,7 @@ use crate::fixture::*;
 
 const TREE_NAMES: [&str; 4] = ["a", "b/c/d", "b/empty", "e/empty"];
 
-fn generate_tree() -> (Version, Output) {
+pub fn generate_tree() -> (Version, Output) {
     let version = Version::generate(
         3,
         &[
@@ -27,7 +27,7 @@ fn generate_tree() -> (Version, Output) {
     (version, Output::new(OutputForm::Tree { strip_prefix }))
 }
 
-fn assert_tree_is_complete(version: &Version, output: &Output) {
+pub fn assert_tree_is_complete(version: &Version, output: &Output) {
     for (file, name) in TREE_NAMES.iter().enumerate() {
         assert_eq!(
             fs::read(output.path.join(name)).unwrap(),
@@ -282,7 +282,7 @@ fn partial_packed_output_has_the_held_ranges_and_a_later_run_completes_it() {
         gather_bytes(version.get_content(0), &offsets)
     );
     assert!(!output.path.with_file_name("out.index.json").exists());
-    store.write_index().unwrap();
+    output.try_open_with_index(&layout).unwrap();
     let expected_ranges = json!([
         {"file": "a", "offset": 89_900, "length": 300, "stride": 1000, "count": 4, "output_offset": 0},
     ]);

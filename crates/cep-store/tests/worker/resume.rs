@@ -193,9 +193,22 @@ fn full_disk_is_reported_as_such() {
     fs::remove_file(&journal_path).unwrap();
     std::os::unix::fs::symlink("/dev/full", &journal_path).unwrap();
     let store = run.open();
-    pull_missing(&store, &run.version);
-    for error in [store.sync().unwrap_err(), store.finish().unwrap_err()] {
-        assert!(error.to_string().contains("the disk is full"), "{error}");
-    }
+    let error = pull_block(&store, &run.version, 0, (0..1).into()).unwrap_err();
+    assert!(error.to_string().contains("the disk is full"), "{error}");
+    assert_eq!(store.sync().unwrap(), 0);
+    assert!(store.finish().is_err());
     assert!(!run.output.path.exists());
+}
+
+#[test]
+fn blocks_survive_a_kill_before_any_sync() {
+    let run = Interrupted::new();
+    let store = run.open();
+    pull_segment(&store, &run.version, 1);
+    let path = run.output.get_state_path("journal");
+    let journal_at_kill = fs::read(&path).unwrap();
+    drop(store);
+    fs::write(path, journal_at_kill).unwrap();
+
+    assert_eq!(run.complete(), run.offsets.count());
 }

@@ -18,6 +18,7 @@ mod outages;
 mod pinned_copies;
 mod publication;
 mod real_data;
+mod reruns;
 mod revocation;
 mod rust_client;
 mod scheduler_recovery;
