@@ -34,7 +34,7 @@ pub enum CutError {
 /// Cuts a file of `length` bytes into segments, ordered by their first byte.
 ///
 /// Strided parts stay symbolic, also where they overlap. No segment crosses a multiple of
-/// [`MAX_SEGMENT_BYTES`]. An empty file has no segment.
+/// [`MAX_SEGMENT_BYTES`]. An empty file has no segment. The order of `parts` affects no extent.
 pub fn cut_parts(length: u64, parts: &[Extent]) -> Result<Vec<SegmentCut>, CutError> {
     if let Some(part) = parts.iter().position(|part| part.bounds().end > length) {
         return Err(CutError::PastEnd {
@@ -47,7 +47,8 @@ pub fn cut_parts(length: u64, parts: &[Extent]) -> Result<Vec<SegmentCut>, CutEr
     crate::error::check_limit("segment count", min_segment_count, MAX_SEGMENT_COUNT as u64)?;
     let mut combiner = Combiner::new(MAX_CUT_STEPS);
     let mut indexes: Vec<_> = (0..parts.len()).collect();
-    indexes.sort_by_key(|&index| parts[index].bounds().start);
+    // The order shapes the tree, and with it the structure of the segments, which the digest covers.
+    indexes.sort_by_cached_key(|&index| (parts[index].bounds().start, parts[index].encode()));
     let tree = PartTree::build(&mut combiner, parts, &indexes)?;
     if tree.union.byte_count() < length {
         let gaps = combiner.combine(Operation::Difference, &(0..length).into(), &tree.union)?;

@@ -324,6 +324,26 @@ impl Extent {
         Combiner::new(MAX_COMBINE_STEPS).combine(Operation::Difference, self, other)
     }
 
+    /// Returns whether every byte of `other` is in this extent. The result is always exact, so it
+    /// takes time in proportion to the runs of `other` if their strides are unrelated.
+    pub fn covers(&self, other: &Self) -> bool {
+        if other.is_empty() || self == other {
+            return true;
+        }
+        let covers_run = |run: Range<u64>| self.count_bytes(run.clone()) == run.end - run.start;
+        let mut runs = other.iter_runs(other.bounds());
+        if other.start < self.start
+            || other.end() > self.end()
+            || !runs.next().is_some_and(covers_run)
+        {
+            return false;
+        }
+        self.is_contiguous()
+            || other
+                .subtract(self)
+                .map_or_else(|_| runs.all(covers_run), |rest| rest.is_empty())
+    }
+
     fn intersect_with_limit(&self, other: &Self, step_limit: u64) -> Result<Self, LayoutError> {
         match (self.is_contiguous(), other.is_contiguous()) {
             (_, true) => Ok(self.clip(other.bounds())),

@@ -40,6 +40,22 @@ fn segments_partition_the_file_by_part_set() {
 }
 
 #[test]
+fn order_of_the_parts_changes_no_segment() {
+    const LENGTH: u64 = 4000;
+    check_seeds(200, |rng| {
+        // Only parts with the same first byte have no natural order.
+        let mut parts = vec![Extent::from(0..LENGTH)];
+        parts.extend((0..3).map(|_| generate_extent(rng, LENGTH).0.with_start(0).unwrap()));
+        let [first, second] = [(); 2].map(|()| {
+            parts.shuffle(rng);
+            let segments = cut_parts(LENGTH, &parts).unwrap();
+            Vec::from_iter(segments.into_iter().map(|segment| segment.extent))
+        });
+        assert_eq!(first, second);
+    });
+}
+
+#[test]
 fn replicated_tiles_stay_symbolic() {
     // 24 x 12 tiles of 180 x 180 values, in 20 levels: 1 million runs.
     let (row_bytes, level_bytes) = (4320 * 4, 4320 * 4 * 2160);

@@ -87,6 +87,75 @@ fn queries_and_set_operations_match_bitmap() {
 }
 
 #[test]
+fn shortcuts_and_approximations_match_bitmap() {
+    check_seeds(1000, |rng| {
+        let (left, right) = (
+            generate_extent(rng, LENGTH).0,
+            generate_extent(rng, LENGTH).0,
+        );
+        let extents = [
+            left.intersect(&right).unwrap(),
+            left.union(&right).unwrap(),
+            left.clip(generate_window(rng, LENGTH)),
+            Extent::from(&left.expand(0..LENGTH)),
+            left.bounds().into(),
+            generate_window(rng, LENGTH).into(),
+            left,
+            right,
+        ];
+        let convert = |extent: &Extent| Bitmap::from_ranges(LENGTH, extent.expand(0..LENGTH));
+        let is_subset = |inner: &Bitmap, outer: &Bitmap| {
+            !inner.combine(outer, |i, o| i && !o).0.contains(&true)
+        };
+        for _ in 0..12 {
+            let [outer, inner] = [(); 2].map(|()| extents.choose(rng).unwrap());
+            let (outer_bitmap, inner_bitmap) = (convert(outer), convert(inner));
+            assert_eq!(
+                outer.covers(inner),
+                is_subset(&inner_bitmap, &outer_bitmap),
+                "{outer:?} {inner:?}"
+            );
+            assert_eq!(outer.is_contiguous(), outer_bitmap.get_ranges().len() < 2);
+            assert_eq!(
+                outer.overlaps(&inner.bounds()),
+                outer_bitmap.iter_offsets(inner.bounds()).next().is_some()
+            );
+            let common = outer_bitmap.combine(&inner_bitmap, |o, i| o && i);
+            assert_eq!(convert(&outer.intersect(inner).unwrap()), common);
+            assert_eq!(
+                outer.count_overlap(inner, 0..LENGTH),
+                common.iter_offsets(0..LENGTH).count() as u64
+            );
+            assert!(is_subset(
+                &common,
+                &convert(&outer.intersect_approximately(inner))
+            ));
+            let rest = outer_bitmap.combine(&inner_bitmap, |o, i| o && !i);
+            assert!(is_subset(
+                &rest,
+                &convert(&outer.subtract_approximately(inner))
+            ));
+        }
+    });
+}
+
+#[test]
+fn covers_is_exact_beyond_the_step_limit() {
+    let outer = parse_extent(&["0:1000000006:1000000007:1000000000"]);
+    // Each run lies 2 bytes further within its copy, until one meets the gap after that copy.
+    let [covered, uncovered] = [0, 1].map(|extra_count| {
+        let (offset, count) = (
+            1_000_000_006 - 2 * MAX_COMBINE_STEPS,
+            MAX_COMBINE_STEPS + extra_count,
+        );
+        parse_extent(&[&format!("{offset}:1:1000000009:{count}")])
+    });
+    assert!(covered.subtract(&outer).is_err());
+    assert!(outer.covers(&covered));
+    assert!(!outer.covers(&uncovered));
+}
+
+#[test]
 fn trillions_of_overlapping_runs_stay_symbolic() {
     let west = parse_extent(&["100:1000:14400:1000:34560000:1000000000"]);
     let east = parse_extent(&["600:1000:34560000:1000000000:14400:1000"]);

@@ -17,7 +17,8 @@ use super::error::HolderError;
 use super::fragment::Fragment;
 use super::groups::{hash_readable_groups, list_groups};
 use super::part_tree::PartTree;
-use super::parts::{PartEntry, PartTable, covers};
+use super::parts::{PartEntry, PartTable, find_window_parts};
+use super::progress::record_progress;
 use super::source_file::SourceFile;
 use super::stored_tree::StoredTree;
 use crate::files::sync_file;
@@ -28,6 +29,12 @@ pub(super) const TREES_EXTENSION: &str = "trees";
 /// The bytes of a binding of pinned copies, and the second copy of its index.
 pub(super) const DATA_EXTENSION: &str = "data";
 pub(super) const MIRROR_EXTENSION: &str = "mirror";
+
+/// The limit of the files from which a node serves one segment after a seal. Each takes a binding.
+const MAX_SOURCES_PER_SEGMENT: usize = 8;
+
+/// The segments of one binding, each with a part that covers it. Those of one part are adjacent.
+pub(super) type Assignments<'a> = Vec<(&'a PartEntry, &'a SegmentRecord)>;
 
 /// The catalog's records of some files of a sealed version, each list in ID order.
 pub struct SealedRecords<'a> {
@@ -67,41 +74,70 @@ impl SealedRecords<'_> {
         index.map_or("", |index| &self.files[index].name)
     }
 
-    /// Pairs each segment with the index of the newest part that covers it, sorted by that index.
-    pub(super) fn assign_segments(&self, table: &PartTable) -> Vec<(usize, &SegmentRecord)> {
-        let get_extent = |index: usize| &table.entries[index].part.summary.extent;
-        let assignments = self.segments.par_iter().filter_map(|segment| {
-            let mut parts = table.find_file(self.get_file_name(segment));
-            Some((
-                parts.find(|&index| covers(get_extent(index), &segment.extent))?,
-                segment,
-            ))
+    /// Pairs each segment with the parts that cover it. A binding has one copy of a segment, so
+    /// there are several results if the parts are in several files, and there is at least one.
+    pub(super) fn assign_segments<'a>(&'a self, table: &'a PartTable) -> Vec<Assignments<'a>> {
+        let sources = self.segments.par_iter().map(|segment| {
+            record_progress();
+            let mut entries = self.find_sources(&table.entries, segment);
+            if entries.is_empty() {
+                // A seal by an earlier release may have included a replaced part.
+                entries = self.find_sources(&table.replaced_entries, segment);
+            }
+            (entries, segment)
         });
-        let mut assignments: Vec<_> = assignments.collect();
-        assignments.sort_by_key(|assignment| assignment.0);
-        assignments
+        let mut bindings = vec![Assignments::new()];
+        for (entries, segment) in sources.collect::<Vec<_>>() {
+            bindings.resize(bindings.len().max(entries.len()), Vec::new());
+            for (assignments, entry) in bindings.iter_mut().zip(entries) {
+                assignments.push((entry, segment));
+            }
+        }
+        for assignments in &mut bindings {
+            assignments.sort_by_key(|&(entry, _)| std::ptr::from_ref(entry));
+        }
+        bindings
     }
 
-    /// Writes and syncs the trees of the segments that `table` covers, and returns their binding.
+    /// Returns the newest of `entries` that covers `segment`, for each file that has one.
+    fn find_sources<'a>(
+        &self,
+        entries: &'a [PartEntry],
+        segment: &SegmentRecord,
+    ) -> Vec<&'a PartEntry> {
+        let mut sources: Vec<&PartEntry> = Vec::new();
+        for entry in find_window_parts(entries, self.get_file_name(segment), &segment.extent) {
+            let part = &entry.part;
+            if sources.len() < MAX_SOURCES_PER_SEGMENT
+                && !sources
+                    .iter()
+                    .any(|newer| newer.part.source.has_same_location(&part.source))
+                && part.summary.extent.covers(&segment.extent)
+            {
+                sources.push(entry);
+            }
+        }
+        sources
+    }
+
+    /// Writes and syncs the trees of the segments in `assignments`, and returns their binding.
     pub(super) fn write_trees(
         &self,
-        table: &PartTable,
+        assignments: &Assignments,
         path: &Path,
     ) -> Result<Binding, HolderError> {
         let mut end_offset = 0;
-        let segments = self
-            .assign_segments(table)
-            .into_iter()
-            .map(|(index, record)| {
-                let segment = BoundSegment::new(record, &table.entries[index], end_offset);
-                end_offset = segment.locate_tree().get_end_offset();
-                (index, segment)
-            });
+        let segments = assignments.iter().map(|&(entry, record)| {
+            record_progress();
+            let segment = BoundSegment::new(record, entry, end_offset);
+            end_offset = segment.locate_tree().get_end_offset();
+            (entry, segment)
+        });
         let mut segments: Vec<_> = segments.collect();
         let file = File::create(path).context("create", path)?;
-        let parts = segments.par_chunk_by_mut(|left, right| left.0 == right.0);
+        let parts = segments.par_chunk_by_mut(|left, right| std::ptr::eq(left.0, right.0));
         let result = parts.try_for_each(|segments| {
-            let part_tree = PartTree::load(&table.entries[segments[0].0]);
+            let part_tree = PartTree::load(segments[0].0);
             let part_tree = part_tree
                 .inspect_err(|error| tracing::warn!("{error}"))
                 .ok();

@@ -2,9 +2,10 @@
 //!
 //! The sealed root is the one trusted value. If the stored hashes agree with it, they decide about
 //! each group. Otherwise the tree is rebuilt from the root down, from the stored hashes and the
-//! hashes of the bytes, whichever yield the trusted parent.
+//! hashes of the bytes, whichever yield the trusted parent. Only such confirmed hashes are written,
+//! because a hash that is unreadable now may be intact on the disk.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
 
@@ -70,7 +71,7 @@ impl HeldSegment {
     fn find_damaged_groups(&self, checked: RangeSet, known_damage: &RangeSet) -> RangeSet {
         let bound = &self.bound;
         let tree = self.get_tree();
-        let stored = tree.read_rows(File::open(&self.trees_path).ok().as_ref(), &bound.extent);
+        let (stored, _) = tree.read_rows(&self.trees_path, &bound.extent);
         let expected = match stored.first() {
             Some(groups) => groups.clone(),
             None => Row::new(GROUP_LEVEL, list_groups(&bound.extent), vec![bound.root]),
@@ -91,21 +92,25 @@ impl HeldSegment {
 
     /// Hashes the whole segment, stores every hash that the root confirms, and returns the groups
     /// that it does not confirm.
-    fn rebuild_tree(&self, tree: &StoredTree, stored: &[Row]) -> RangeSet {
+    pub(super) fn rebuild_tree(&self, tree: &StoredTree, stored: &[Row]) -> RangeSet {
         let bound = &self.bound;
         let groups = list_groups(&bound.extent);
         let (actual, _) = tree.fold_rows(self.hash_published_groups(&stored[0]));
         let (refolded, _) = tree.fold_rows(stored[0].clone());
         let top_index = groups.bounds().unwrap_or_default().start >> stored.len();
         let mut trusted = HashMap::from([(top_index, bound.root)]);
-        let mut rows = Vec::new();
+        let mut confirmed = BTreeMap::new();
         for level in (0..stored.len()).rev() {
             let candidates = [&actual[level], &stored[level], &refolded[level]];
-            let row;
-            (row, trusted) = select_trusted_hashes(candidates, &trusted);
-            rows.push(row);
+            trusted = select_trusted_hashes(&candidates, &trusted);
+            let level = stored[level].level();
+            confirmed.extend(
+                trusted
+                    .iter()
+                    .map(|(&index, &hash)| (Node { level, index }, hash)),
+            );
         }
-        if let Err(error) = self.write_rows(tree, &rows) {
+        if let Err(error) = self.write_hashes(tree, confirmed) {
             tracing::warn!(path = ?self.trees_path, "cannot repair hashes: {error}");
             return groups.subtract(bound.get_absent_groups());
         }
@@ -132,14 +137,15 @@ impl HeldSegment {
         Row::new(GROUP_LEVEL, stored.indexes().clone(), hashes.collect())
     }
 
-    fn write_rows(&self, tree: &StoredTree, rows: &[Row]) -> io::Result<()> {
+    fn write_hashes(&self, tree: &StoredTree, hashes: BTreeMap<Node, Hash>) -> io::Result<()> {
         let mut options = File::options();
         let file = options
             .write(true)
             .create(true)
             .truncate(false)
             .open(&self.trees_path)?;
-        tree.write_rows(&file, rows)?;
+        tree.extend_file(&file)?;
+        tree.write_hashes(&file, hashes.into_iter())?;
         crate::files::sync_file(&file)
     }
 
@@ -170,18 +176,17 @@ impl HeldSegment {
 
 /// Chooses, for the children of each trusted parent, the candidates that yield its hash.
 ///
-/// The candidates are rows of the same nodes. Returns the row to store, in which an unconfirmed
-/// node keeps its stored hash (the second candidate), and the confirmed hashes by index.
+/// The candidates are rows of the same nodes. Returns the confirmed hashes by index.
 fn select_trusted_hashes(
-    candidates: [&Row; 3],
+    candidates: &[&Row],
     trusted_parents: &HashMap<u64, Hash>,
-) -> (Row, HashMap<u64, Hash>) {
-    let stored = candidates[1];
-    let nodes: Vec<Node> = stored.iter().map(|(node, _)| node).collect();
-    let mut hashes = Vec::with_capacity(nodes.len());
+) -> HashMap<u64, Hash> {
+    let level = candidates[0].level();
+    let nodes: Vec<Node> = candidates[0].iter().map(|(node, _)| node).collect();
+    let mut positions = 0..0;
     let mut trusted = HashMap::new();
     for children in nodes.chunk_by(|left, right| left.get_parent() == right.get_parent()) {
-        let positions = hashes.len()..hashes.len() + children.len();
+        positions = positions.end..positions.end + children.len();
         let indexes = children[0].index..children[0].index + children.len() as u64;
         let mut choices = (0..candidates.len().pow(children.len() as u32)).map(|choice| {
             let rows = [
@@ -197,15 +202,11 @@ fn select_trusted_hashes(
             .get(&children[0].get_parent().index)
             .and_then(|parent| {
                 choices.find(|choice| {
-                    let row = Row::new(stored.level(), indexes.clone().into(), choice.clone());
-                    row.fold_to(stored.level() + 1).hashes() == [*parent]
+                    let row = Row::new(level, indexes.clone().into(), choice.clone());
+                    row.fold_to(level + 1).hashes() == [*parent]
                 })
             });
         trusted.extend(indexes.zip(confirmed.iter().flatten().copied()));
-        hashes.extend_from_slice(confirmed.as_deref().unwrap_or(&stored.hashes()[positions]));
     }
-    (
-        Row::new(stored.level(), stored.indexes().clone(), hashes),
-        trusted,
-    )
+    trusted
 }

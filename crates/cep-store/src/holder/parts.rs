@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cep_layout::Extent;
+use cep_layout::{Extent, MAX_SEGMENT_BYTES};
 use cep_messages::publication::{PartSummary, PublicationId};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ use super::error::HolderError;
 use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
+use super::progress::record_progress;
 use super::source_file::SourceFile;
 use crate::files::{
     copy_file, create_directories, get_parent_directory, sync_directory, sync_file,
@@ -38,28 +39,34 @@ pub(super) struct Part {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Publication {
     pub id: PublicationId,
+    /// One line for each path of the source: the canonical one, and the given one if it differs. A
+    /// later publication that has one of these lines supersedes this one.
     pub description: String,
     pub parts: Vec<Part>,
 }
 
-/// A current part, and the hash file of its publication.
+/// A part, and the hash file of its publication.
 pub(super) struct PartEntry {
     pub part: Part,
     pub hashes_path: Arc<Path>,
 }
 
 impl PartEntry {
-    fn get_name(&self) -> &str {
-        &self.part.summary.name
+    /// Only parts with equal keys can overlap.
+    fn get_key(&self) -> (&str, u64) {
+        let summary = &self.part.summary;
+        (&summary.name, get_window_index(&summary.extent))
     }
 }
 
-/// The parts that no later publication has replaced, by file name and then newest first.
+/// The parts of some publications, by file name, then by window, and then newest first.
 #[derive(Default)]
 pub(super) struct PartTable {
     /// The ID and the index file of each publication, also of those that have been replaced.
     pub publications: Vec<(PublicationId, PathBuf)>,
+    /// The parts that no later publication has replaced.
     pub entries: Vec<PartEntry>,
+    pub replaced_entries: Vec<PartEntry>,
 }
 
 impl PartTable {
@@ -67,32 +74,26 @@ impl PartTable {
     pub(super) fn load_version(directory: &Path) -> Result<Self, HolderError> {
         let mut table = Self::default();
         let mut descriptions = HashSet::new();
+        let mut entries = Vec::new();
         for (_, path) in list_numbered(directory, PARTS_EXTENSION)?.into_iter().rev() {
             let Some(publication) = read_optional_index::<Publication>(&path)? else {
                 continue;
             };
-            table.publications.push((publication.id, path.clone()));
-            if descriptions.insert(publication.description) {
-                table
-                    .entries
-                    .extend(create_entries(publication.parts, &path));
+            let lines = publication.description.lines();
+            let is_superseded = lines.clone().any(|line| descriptions.contains(line));
+            descriptions.extend(lines.map(str::to_owned));
+            let parts = create_entries(publication.parts, &path);
+            entries.extend(parts.map(|entry| (entry, is_superseded)));
+            table.publications.push((publication.id, path));
+        }
+        mark_replaced_parts(&mut entries);
+        for (entry, is_replaced) in entries {
+            if is_replaced {
+                table.replaced_entries.push(entry);
+            } else {
+                table.entries.push(entry);
             }
         }
-        table
-            .entries
-            .sort_by(|left, right| left.get_name().cmp(right.get_name()));
-        let files = table
-            .entries
-            .chunk_by(|left, right| left.get_name() == right.get_name());
-        let is_current = files.flat_map(|file| {
-            (0..file.len()).map(|index| {
-                !file[..index]
-                    .iter()
-                    .any(|newer| replaces(&newer.part, &file[index].part))
-            })
-        });
-        let mut is_current = is_current.collect::<Vec<_>>().into_iter();
-        table.entries.retain(|_| is_current.next() == Some(true));
         Ok(table)
     }
 
@@ -102,17 +103,20 @@ impl PartTable {
         Ok(Self {
             publications: vec![(id, path.to_owned())],
             entries: create_entries(parts, path).collect(),
+            replaced_entries: Vec::new(),
         })
     }
+}
 
-    /// Returns the indexes of the parts of the file `name`.
-    pub(super) fn find_file(&self, name: &str) -> std::ops::Range<usize> {
-        let start = self
-            .entries
-            .partition_point(|entry| entry.get_name() < name);
-        let parts = self.entries[start..].iter();
-        start..start + parts.take_while(|entry| entry.get_name() == name).count()
-    }
+/// Returns those of a table's `entries` that may overlap `segment` of the file `name`.
+pub(super) fn find_window_parts<'a>(
+    entries: &'a [PartEntry],
+    name: &str,
+    segment: &Extent,
+) -> &'a [PartEntry] {
+    let key = (name, get_window_index(segment));
+    let entries = &entries[entries.partition_point(|entry| entry.get_key() < key)..];
+    &entries[..entries.partition_point(|entry| entry.get_key() == key)]
 }
 
 /// Durably copies the publication at `incoming_path` into the version's `directory`.
@@ -165,19 +169,37 @@ pub(super) fn discard_publications(paths: &[PathBuf]) -> Result<(), HolderError>
     })
 }
 
-/// Returns whether every byte of `inner` is in `outer`.
-pub(super) fn covers(outer: &Extent, inner: &Extent) -> bool {
-    outer.count_bytes(inner.bounds()) >= inner.byte_count()
-        && (outer.is_contiguous()
-            || outer == inner
-            || (outer.find_next(inner.bounds().start) == Some(inner.bounds().start)
-                && inner.subtract(outer).is_ok_and(|rest| rest.is_empty())))
+/// Returns the index of the aligned window of the largest segment size that contains `extent`.
+fn get_window_index(extent: &Extent) -> u64 {
+    extent.bounds().start / MAX_SEGMENT_BYTES
 }
 
-/// A newer part of the same file replaces what it covers, and every part with another file size.
-fn replaces(newer: &Part, older: &Part) -> bool {
-    let (newer, older) = (&newer.summary, &older.summary);
-    newer.file_length != older.file_length || covers(&newer.extent, &older.extent)
+/// Sorts `entries`, which are newest first, for a [`PartTable`], and sets the flag of each replaced
+/// part. A newer part of the same file replaces what it covers, and every part with another file
+/// size. That lasts even if the newer part is replaced in turn.
+fn mark_replaced_parts(entries: &mut [(PartEntry, bool)]) {
+    entries.sort_by(|(left, _), (right, _)| left.get_key().0.cmp(right.get_key().0));
+    for file in entries.chunk_by_mut(|(left, _), (right, _)| left.get_key().0 == right.get_key().0)
+    {
+        let file_length = file[0].0.part.summary.file_length;
+        let resized = file
+            .iter_mut()
+            .skip_while(|(entry, _)| entry.part.summary.file_length == file_length);
+        resized.for_each(|(_, is_replaced)| *is_replaced = true);
+        file.sort_by_key(|(entry, _)| entry.get_key().1);
+    }
+    for window in entries.chunk_by_mut(|(left, _), (right, _)| left.get_key() == right.get_key()) {
+        let mut newer_extents: Vec<&Extent> = Vec::new();
+        for (entry, is_replaced) in window {
+            record_progress();
+            let extent = &entry.part.summary.extent;
+            if newer_extents.iter().any(|newer| newer.covers(extent)) {
+                *is_replaced = true;
+            } else {
+                newer_extents.push(extent);
+            }
+        }
+    }
 }
 
 fn create_entries(parts: Vec<Part>, index_path: &Path) -> impl Iterator<Item = PartEntry> {

@@ -11,7 +11,7 @@ use super::error::HolderError;
 use super::fragment::{FetchBlock, Fragment, FragmentError, Overlap};
 use super::groups::{format_groups, get_group_bytes, list_groups};
 use super::part_tree::PartTree;
-use super::parts::{PartEntry, PartTable, covers};
+use super::parts::{PartEntry, PartTable, find_window_parts};
 use crate::files::sync_file;
 use crate::io_error::IoContext;
 
@@ -66,8 +66,8 @@ pub(super) fn add_fragments(
     let mut unserved = UnservedBytes::default();
     for segment in records.segments {
         let name = records.get_file_name(segment);
-        let Some((entry, extent)) = find_overlap(&table.entries[table.find_file(name)], segment)?
-        else {
+        let entries = find_window_parts(&table.entries, name, &segment.extent);
+        let Some((entry, extent)) = find_overlap(entries, segment)? else {
             continue;
         };
         let groups = PartTree::load(entry)?.compute_groups(&extent)?;
@@ -117,7 +117,7 @@ fn find_overlap<'a>(
     let entry = entries
         .iter()
         .find(|entry| entry.part.summary.extent.overlaps(&bounds));
-    let Some(entry) = entry.filter(|entry| !covers(&entry.part.summary.extent, &segment.extent))
+    let Some(entry) = entry.filter(|entry| !entry.part.summary.extent.covers(&segment.extent))
     else {
         return Ok(None);
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::Metadata;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use cep_layout::{
     Extent, LayoutError, MAX_FILE_BYTES, MAX_FILE_COUNT, NamedPattern, Pattern, trim_path,
@@ -47,8 +47,10 @@ pub(super) struct ScannedFile {
 
 /// The files of a publication, in the order of their names.
 pub(super) struct Scan {
-    /// Equal for two publications of the same path with the same options.
+    /// Equal for two publications of the same canonical path with the same options.
     pub description: String,
+    /// The same for the given path, if that contains a symbolic link.
+    pub link_description: Option<String>,
     pub files: Vec<ScannedFile>,
 }
 
@@ -68,8 +70,15 @@ impl PublicationSource {
         };
         files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         let description = self.describe(&canonical_path, metadata.is_dir(), &files);
+        let given_path = resolve_parent_components(&path).map_err(describe_failure)?;
+        let link_description = (given_path != canonical_path)
+            .then(|| self.describe(&given_path, metadata.is_dir(), &files));
         wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
-        Ok(Scan { description, files })
+        Ok(Scan {
+            description,
+            link_description,
+            files,
+        })
     }
 
     fn scan_file(
@@ -256,6 +265,18 @@ fn resolve_links(entry: &DirEntry, parent: Option<&PathBuf>) -> Result<PathBuf, 
         Some(parent) if !entry.path_is_symlink() => Ok(parent.join(entry.file_name())),
         _ => entry.path().canonicalize().context("resolve", entry.path()),
     }
+}
+
+/// Removes `.` and `..` from the absolute `path`, and keeps the symbolic links after the last `..`.
+fn resolve_parent_components(path: &Path) -> std::io::Result<PathBuf> {
+    let mut resolved = PathBuf::new();
+    for component in path.components() {
+        resolved.push(component);
+        if component == Component::ParentDir {
+            resolved = resolved.canonicalize()?;
+        }
+    }
+    Ok(resolved)
 }
 
 fn describe_walk_error(error: walkdir::Error) -> HolderError {

@@ -20,7 +20,7 @@ use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
 
 /// Identifies a node's copy of a segment by the segment and the number of its binding. A node has
-/// several copies only if it has fragments.
+/// several copies if it has fragments, or the same bytes in several files.
 pub(super) type CopyKey = (SegmentId, u64);
 
 /// What the latest checks of a segment have found.

@@ -62,6 +62,11 @@ impl SourceFile {
         get_position(offsets.start)..get_position(offsets.end)
     }
 
+    /// Returns whether both read each byte of the version's file from the same path and position.
+    pub(super) fn has_same_location(&self, other: &Self) -> bool {
+        self.offset == other.offset && self.path == other.path
+    }
+
     /// Returns the current fingerprint, or `None` if the file is inaccessible.
     pub(super) fn read_fingerprint(&self) -> Option<Fingerprint> {
         self.path.metadata().ok().as_ref().map(Fingerprint::from)

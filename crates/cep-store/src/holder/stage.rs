@@ -47,7 +47,11 @@ impl StagedPublication {
         id: PublicationId,
         source: &PublicationSource,
     ) -> Result<Self, HolderError> {
-        let Scan { description, files } = source.scan(directory.root())?;
+        let Scan {
+            mut description,
+            link_description,
+            files,
+        } = source.scan(directory.root())?;
         let staged = Self {
             id,
             description: description.clone(),
@@ -63,6 +67,7 @@ impl StagedPublication {
             run_on_all_cores(|| hash_parts(&mut parts, &hashes_path))?;
             sync.join().expect("syncing files does not panic")
         })?;
+        description.extend(link_description.map(|line| format!("\n{line}")));
         write_index(
             &staged.path,
             &Publication {

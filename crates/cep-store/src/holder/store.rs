@@ -217,7 +217,8 @@ impl HolderStore {
         }
     }
 
-    /// Returns the copy that has the most of `block`, or why there is none.
+    /// Returns the newest copy that serves the most of `block`, or why there is none. A copy in a
+    /// blocked file is chosen only if no other serves any of it.
     fn find_best_copy(
         &self,
         version: VersionId,
@@ -229,15 +230,20 @@ impl HolderStore {
         } else {
             Absence::NotHeld
         };
-        let count_served = |copy: &HeldSegment| {
-            copy.select_intact_leaves(&block.leaves)
-                .get_served(block)
-                .count()
+        let get_rank = |copy: &HeldSegment| {
+            let outcome = copy.select_intact_leaves(&block.leaves);
+            let served_count = outcome.get_served(block).count();
+            (served_count > 0 && !self.is_blocked(copy), served_count)
         };
         let version = self.get_version(version).ok_or(reason)?;
         let copies = version.iter_copies(block.segment);
-        let copy = copies.max_by(|left, right| count_served(left).cmp(&count_served(right)));
+        let copy = copies.max_by(|left, right| get_rank(left).cmp(&get_rank(right)));
         copy.cloned().ok_or(reason)
+    }
+
+    fn is_blocked(&self, copy: &HeldSegment) -> bool {
+        let path = copy.bound.source.path.as_path();
+        self.blocked_files.lock().contains(path)
     }
 
     fn read_best_copy(
@@ -278,7 +284,10 @@ impl BlockSource for HolderStore {
             return;
         };
         let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
-        for copy in held.iter_copies(block.segment) {
+        for copy in held
+            .iter_copies(block.segment)
+            .filter(|copy| !self.is_blocked(copy))
+        {
             self.check_segment(version, copy, CheckScope::Groups(groups.clone()));
         }
     }

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use cep_layout::{Extent, Hash, RangeSet};
 use cep_proof::{GROUP_LEVEL, Node, Row, Tree, get_parents};
@@ -115,13 +116,11 @@ impl StoredTree {
         Ok(page.hashes[((offset - start) / HASH_BYTES) as usize])
     }
 
-    /// Reads the rows of the stored levels of `extent`. An unreadable hash becomes zeros.
-    pub(super) fn read_rows(&self, file: Option<&File>, extent: &Extent) -> Vec<Row> {
+    /// Reads the rows of the stored levels of `extent` from the file at `path`. Hashes that are
+    /// absent or unreadable become zeros, and the result includes the first error.
+    pub(super) fn read_rows(&self, path: &Path, extent: &Extent) -> (Vec<Row>, io::Result<()>) {
         let mut buffer = self.create_buffer();
-        if let Some(file) = file {
-            // The caller checks every hash, and keeps those that precede a failure.
-            let _ = file.read_exact_at(buffer.as_flattened_mut(), self.offsets.start);
-        }
+        let result = self.read_pages(path, buffer.as_flattened_mut());
         let rows = iter_levels(extent, self.get_levels()).map(|(level, indexes)| {
             let runs = indexes
                 .iter()
@@ -129,7 +128,33 @@ impl StoredTree {
             let hashes = runs.flatten().copied().collect();
             Row::new(level, indexes, hashes)
         });
-        rows.collect()
+        (rows.collect(), result)
+    }
+
+    /// Reads each page by itself after an error, so that a bad sector hides no other hashes.
+    fn read_pages(&self, path: &Path, buffer: &mut [u8]) -> io::Result<()> {
+        if buffer.is_empty() {
+            return Ok(());
+        }
+        let file = File::open(path)?;
+        let result = file.read_exact_at(buffer, self.offsets.start);
+        if result.is_err() {
+            let page_bytes = HASH_PAGE_BYTES as usize;
+            let offsets = self.offsets.clone().step_by(page_bytes);
+            for (page, offset) in buffer.chunks_mut(page_bytes).zip(offsets) {
+                let _ = file.read_exact_at(page, offset);
+            }
+        }
+        result
+    }
+
+    /// Extends a truncated `file` to the end of the tree, because proofs read whole pages. Unlike
+    /// `set_len`, this cannot cut off a later tree that another thread has just written.
+    pub(super) fn extend_file(&self, file: &File) -> io::Result<()> {
+        if file.metadata()?.len() < self.offsets.end {
+            file.write_all_at(&[0], self.offsets.end - 1)?;
+        }
+        Ok(())
     }
 
     /// Writes the rows of all stored levels.

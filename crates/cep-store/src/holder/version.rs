@@ -1,11 +1,13 @@
 //! The segments that a node holds of one sealed version, from all of its bindings.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::{CellGrid, RangeSet, SegmentId, VersionInfo};
 use cep_messages::dispatch::Holdings;
+use serde::de::DeserializeOwned;
 
 use super::binding::{
     Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION, TREES_EXTENSION,
@@ -25,6 +27,8 @@ type HealthRecords = Vec<(CopyKey, Health)>;
 pub(super) struct HeldVersion {
     pub info: VersionInfo,
     pub segments: BTreeMap<CopyKey, Arc<HeldSegment>>,
+    /// The bindings that were read or written. Nothing is known about the files of any other.
+    binding_numbers: BTreeSet<u64>,
     directory: PathBuf,
 }
 
@@ -33,6 +37,7 @@ impl HeldVersion {
         Self {
             info,
             segments: BTreeMap::new(),
+            binding_numbers: BTreeSet::new(),
             directory,
         }
     }
@@ -42,7 +47,7 @@ impl HeldVersion {
         let mut version = None;
         for number in list_bindings(directory)? {
             let read = |extension| {
-                read_optional_index::<Binding>(&directory.join(format!("{number}.{extension}")))
+                read_index_if_readable::<Binding>(&directory.join(format!("{number}.{extension}")))
                     .transpose()
             };
             if let Some(binding) = read(SEGMENTS_EXTENSION).or_else(|| read(MIRROR_EXTENSION)) {
@@ -56,13 +61,20 @@ impl HeldVersion {
         let Some(version) = version else {
             return Ok(None);
         };
-        let records = read_optional_index::<HealthRecords>(&version.get_health_path())?;
+        let health_path = version.get_health_path();
+        let records = read_index_if_readable::<HealthRecords>(&health_path)?;
+        if records.is_none() && !matches!(health_path.try_exists(), Ok(false)) {
+            // The record of the damage is lost, so the monitor has to hash every segment.
+            for segment in version.segments.values() {
+                segment.health.lock().fingerprint = None;
+            }
+        }
         for (key, health) in records.into_iter().flatten() {
             if let Some(segment) = version.segments.get(&key) {
                 *segment.health.lock() = health;
             }
         }
-        let keys = read_optional_index::<Vec<CopyKey>>(&version.get_missing_path())?;
+        let keys = read_index_if_readable::<Vec<CopyKey>>(&version.get_missing_path())?;
         for key in keys.into_iter().flatten() {
             if let Some(segment) = version.segments.get(&key) {
                 segment.health.lock().is_source_missing = true;
@@ -94,8 +106,9 @@ impl HeldVersion {
             .values()
             .map(|held| held.binding_number)
             .collect();
-        for other in list_bindings(&self.directory)? {
+        for other in self.binding_numbers.clone() {
             if other != number && !used.contains(&other) {
+                self.binding_numbers.remove(&other);
                 self.remove_binding_files(other);
             }
         }
@@ -182,8 +195,10 @@ impl HeldVersion {
     }
 
     /// A copy displaces the earlier ones that have no other groups, unless it failed its
-    /// verification. A published file, which its owner may delete, displaces no pinned copy.
+    /// verification. A published file, which its owner may delete, displaces only copies that are
+    /// read from the same file.
     fn add_binding(&mut self, number: u64, binding: Binding) {
+        self.binding_numbers.insert(number);
         let trees_path: Arc<Path> = self.get_binding_path(number, TREES_EXTENSION).into();
         for mut bound in binding.segments {
             let is_pinned = is_stored_as_pinned(&bound);
@@ -193,7 +208,9 @@ impl HeldVersion {
             }
             let is_displaced = |earlier: &&Arc<HeldSegment>| {
                 let absent_groups = earlier.bound.get_absent_groups();
-                (is_pinned || !earlier.is_pinned())
+                (is_pinned
+                    || !earlier.is_pinned()
+                        && earlier.bound.source.has_same_location(&bound.source))
                     && bound.get_absent_groups().subtract(absent_groups).is_empty()
             };
             let displaced = self.iter_copies(bound.id).filter(is_displaced);
@@ -218,6 +235,19 @@ impl HeldVersion {
 
     fn get_missing_path(&self) -> PathBuf {
         self.directory.join("missing")
+    }
+}
+
+/// Like [`read_optional_index`], and also ignores a read error, so that the node still serves the
+/// rest of its data. The file is kept.
+fn read_index_if_readable<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, HolderError> {
+    match read_optional_index(path) {
+        // Wrong permissions are a mistake of the operator, and affect more than one file.
+        Err(HolderError::Io(error)) if error.cause.kind() != ErrorKind::PermissionDenied => {
+            tracing::warn!("ignoring a file: {error}");
+            Ok(None)
+        }
+        result => result,
     }
 }
 

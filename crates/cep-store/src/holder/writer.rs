@@ -9,12 +9,12 @@ use cep_layout::{Extent, Hash, VersionId, VersionInfo};
 use cep_messages::publication::{PartIndex, PartPage, PublicationId, Replica};
 use rayon::prelude::*;
 
-use super::binding::{Binding, SealedRecords};
+use super::binding::{Assignments, Binding, SealedRecords};
 use super::error::HolderError;
 use super::fragment::FetchBlock;
 use super::part_tree::PartTree;
 use super::parts::{
-    PartEntry, PartTable, adopt_publication, covers, discard_publications, has_publications,
+    PartEntry, PartTable, adopt_publication, discard_publications, has_publications,
     remove_publications,
 };
 use super::pinned::StagedCopies;
@@ -124,7 +124,7 @@ impl HolderWriter {
                 let extent = &entry.part.summary.extent;
                 queries
                     .iter()
-                    .all(|(_, segment)| !segment.is_empty() && covers(extent, segment))
+                    .all(|(_, segment)| !segment.is_empty() && extent.covers(segment))
             };
             let entry = table
                 .entries
@@ -152,11 +152,21 @@ impl HolderWriter {
     /// Starts to serve the segments in `records`, which the seal has placed on this node.
     pub fn bind_parts(&mut self, records: &SealedRecords) -> Result<(), HolderError> {
         let version = records.version.id;
+        let result = self.add_part_bindings(records);
+        // After a failure, receivers must not wait for the segments, although the node tries again.
+        self.store.unbound_versions.lock().remove(&version);
+        result?;
+        remove_publications(&self.store.directory.get_version_directory(version))
+    }
+
+    fn add_part_bindings(&mut self, records: &SealedRecords) -> Result<(), HolderError> {
+        let version = records.version.id;
         self.get_table(version)?;
         let table = self.tables.remove(&version).unwrap_or_default();
-        self.add_binding(&table, records, |_, _| Ok(()))?;
-        self.store.unbound_versions.lock().remove(&version);
-        remove_publications(&self.store.directory.get_version_directory(version))
+        for assignments in run_on_all_cores(|| Ok(records.assign_segments(&table)))? {
+            self.add_binding(&assignments, records, |_, _| Ok(()))?;
+        }
+        Ok(())
     }
 
     /// Returns the names of the files of a staged publication.
@@ -181,7 +191,9 @@ impl HolderWriter {
     ) -> Result<Replica, HolderError> {
         let table = self.load_staged(publication)?;
         replica::check_files(&table, records)?;
-        self.add_binding(&table, records, |binding, trees_path| {
+        // One publication has each byte in one file.
+        let assignments = run_on_all_cores(|| Ok(records.assign_segments(&table).remove(0)))?;
+        self.add_binding(&assignments, records, |binding, trees_path| {
             replica::check_content(binding, records)?;
             let unserved =
                 replica::add_fragments(&table, records, fetch_block, binding, trees_path)?;
@@ -269,18 +281,18 @@ impl HolderWriter {
         Ok(&self.tables[&version])
     }
 
-    /// Binds the segments that `table` covers, if `complete` succeeds. That function gets the
+    /// Binds the segments of `assignments`, if `complete` succeeds. That function gets the
     /// binding and the path of its trees, and may add to both.
     fn add_binding<T>(
         &self,
-        table: &PartTable,
+        assignments: &Assignments,
         records: &SealedRecords,
         complete: impl FnOnce(&mut Binding, &Path) -> Result<T, HolderError>,
     ) -> Result<T, HolderError> {
         let id = records.version.id;
         let mut version = self.prepare_version(records.version)?;
         let (number, trees_path) = version.allocate_binding()?;
-        let (output, binding) = run_on_all_cores(|| records.write_trees(table, &trees_path))
+        let (output, binding) = run_on_all_cores(|| records.write_trees(assignments, &trees_path))
             .and_then(|mut binding| Ok((complete(&mut binding, &trees_path)?, binding)))
             .inspect_err(|_| drop(fs::remove_file(&trees_path)))?;
         version.commit_binding(number, binding)?;

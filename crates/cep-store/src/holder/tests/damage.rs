@@ -125,6 +125,74 @@ fn every_damaged_hash_is_rebuilt_with_or_without_damaged_data() {
 }
 
 #[test]
+fn rebuild_overwrites_no_hash_that_it_cannot_confirm() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    flip_byte(&fixture.path, 6 * GROUP_BYTES);
+    let segment = fixture.store.get_segment(VERSION, (0, 1)).unwrap();
+    let tree = segment.get_tree();
+    // Every read of a directory fails.
+    let (stored, result) = tree.read_rows(fixture.directory.path(), &segment.bound.extent);
+    assert!(result.is_err());
+
+    segment.rebuild_tree(tree, &stored);
+
+    assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(6..7));
+}
+
+#[test]
+fn unreadable_index_is_skipped_and_outlasts_the_next_binding() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    let [index_path, saved_path] =
+        ["1.segments", "saved"].map(|name| fixture.get_version_path(name));
+    fs::rename(&index_path, &saved_path).unwrap();
+    fs::create_dir(&index_path).unwrap();
+
+    let mut fixture = fixture.restart();
+
+    assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..41));
+    let staged = fixture.stage(&fixture.describe_source(&[])).unwrap();
+    fixture
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
+        .unwrap();
+    assert!(fixture.get_version_path("1.trees").exists());
+}
+
+#[test]
+fn lost_health_record_makes_the_monitor_hash_every_segment() {
+    let (fixture, _) = Fixture::create_sealed();
+    fs::write(fixture.get_version_path("health"), "damaged").unwrap();
+    let trees_path = fixture.get_version_path("1.trees");
+    fs::remove_file(&trees_path).unwrap();
+    let fixture = fixture.restart();
+
+    run_monitor(&fixture);
+
+    assert!(trees_path.exists());
+}
+
+#[test]
+fn failed_binding_is_a_definite_absence_until_a_later_one_succeeds() {
+    let mut fixture = Fixture::new();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    assert_eq!(
+        fixture.get_outcome(0..1),
+        BlockOutcome::absent(Absence::Unready)
+    );
+    std::os::unix::fs::symlink("/dev/full", fixture.get_version_path("1.trees")).unwrap();
+
+    assert_error(fixture.writer.bind_parts(&sealed.get_records()), "No space");
+    assert_eq!(
+        fixture.get_outcome(0..1),
+        BlockOutcome::absent(Absence::NotHeld)
+    );
+
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
 fn missing_hash_files_are_rebuilt_from_the_data() {
     let mut fixture = Fixture::new();
     fixture.publish(&fixture.describe_source(&[])).unwrap();

@@ -97,6 +97,17 @@ fn random_parts_of_contiguous_and_strided_segments_are_served_after_a_restart() 
 }
 
 #[test]
+fn contiguous_half_of_tiles_is_served() {
+    let mut parts = vec![Extent::from(0..FILE_BYTES)];
+    parts.extend((0..4).map(|index| parse_extent(&format!("{}:250:1000:600", index * 250))));
+    let mut pair = Pair::new(&parts);
+
+    pair.add_replica(&["0:300000"]).unwrap();
+
+    assert!(!pair.find_missing_bytes().overlaps(&(0..300_000)));
+}
+
+#[test]
 fn only_a_difference_within_the_part_refuses_it() {
     let mut pair = Pair::with_one_segment();
     for offset in [20_000, 50_000, 99_999] {

@@ -33,7 +33,7 @@ fn segments_cut_from_a_part_have_the_roots_of_their_own_bytes() {
             let covered = sealed
                 .segments
                 .iter()
-                .filter(|segment| parts::covers(&part.extent, &segment.extent));
+                .filter(|segment| part.extent.covers(&segment.extent));
             let (queries, expected): (Vec<_>, Vec<_>) = covered
                 .map(|segment| ((index as u32, segment.extent.clone()), segment.root))
                 .unzip();
@@ -118,6 +118,161 @@ fn later_publication_replaces_only_the_parts_that_it_covers() {
     assert_eq!(publish("50:100"), [50..150, 0..100]);
     assert_eq!(publish("0:100"), [0..100, 50..150]);
     assert_eq!(publish("10:140"), [10..150, 0..100]);
+}
+
+#[test]
+fn contiguous_part_neither_replaces_nor_serves_the_strided_part_around_it() {
+    let patterns = ["0:8:100000:4", "8:99992"];
+    let mut parts = patterns.map(parse_extent).to_vec();
+    let published = parts[0].union(&parts[1]).unwrap();
+    parts.push(Extent::from(0..FILE_BYTES).subtract(&published).unwrap());
+    let mut fixture = Fixture::new();
+    for pattern in patterns {
+        fixture
+            .publish(&fixture.describe_source(&[pattern]))
+            .unwrap();
+    }
+    assert_eq!(fixture.list_parts().unwrap().len(), 2);
+    let sealed = Sealed::new(&fixture.content, &parts);
+    // An interrupted binding leaves this file.
+    fs::write(fixture.get_version_path("1.trees"), "").unwrap();
+    let mut fixture = fixture.restart();
+
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+
+    assert_eq!(
+        fixture.find_missing_bytes(&sealed),
+        parts[2].expand(0..FILE_BYTES).ranges()
+    );
+}
+
+#[test]
+fn replacement_of_random_parts_matches_plain_byte_sets() {
+    let mut random = StdRng::seed_from_u64(3);
+    let mut fixture = Fixture::new();
+    let mut expected: Vec<(u64, RangeSet)> = Vec::new();
+    for _ in 0..60 {
+        let (offset, length) = (random.random_range(0..12), random.random_range(1..8));
+        let stride = length + random.random_range(0..2) * random.random_range(1..12);
+        let pattern = format!("{offset}:{length}:{stride}:{}", random.random_range(1..4));
+        let file_length = FILE_BYTES + u64::from(random.random_ratio(1, 20));
+        let mut source = fixture.describe_source(&[&pattern]);
+        source.file_size = Some(file_length);
+        fixture.publish(&source).unwrap();
+
+        let bytes = parse_extent(&pattern).expand(0..FILE_BYTES);
+        expected.retain(|older| older.0 == file_length && !older.1.subtract(&bytes).is_empty());
+        expected.insert(0, (file_length, bytes));
+        let parts = fixture.list_parts().unwrap().into_iter();
+        let actual = parts.map(|part| (part.file_length, part.extent.expand(0..FILE_BYTES)));
+        assert_eq!(actual.collect::<Vec<_>>(), expected, "{pattern}");
+    }
+}
+
+/// Publishes `path`, and returns the names of the current parts.
+fn publish_path(fixture: &mut Fixture, path: &Path) -> Vec<String> {
+    let source = PublicationSource {
+        path: path.to_owned(),
+        ..Default::default()
+    };
+    fixture.publish(&source).unwrap();
+    let parts = fixture.list_parts().unwrap();
+    parts.into_iter().map(|part| part.name).collect()
+}
+
+fn create_directory(fixture: &Fixture, name: &str, file_names: &[&str]) -> PathBuf {
+    let path = fixture.directory.path().join(name);
+    fs::create_dir(&path).unwrap();
+    for file_name in file_names {
+        fs::write(path.join(file_name), &fixture.content).unwrap();
+    }
+    path
+}
+
+#[test]
+fn replaced_file_does_not_return_but_is_bound_if_it_was_sealed() {
+    let mut fixture = Fixture::new();
+    let first = create_directory(&fixture, "first", &["a", "b"]);
+    let second = create_directory(&fixture, "second", &["a", "c"]);
+    publish_path(&mut fixture, &first);
+    assert_eq!(publish_path(&mut fixture, &second), ["a", "b", "c"]);
+    fs::remove_file(second.join("a")).unwrap();
+    assert_eq!(publish_path(&mut fixture, &second), ["b", "c"]);
+
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn publication_replaces_those_of_its_given_path_and_of_its_target() {
+    let mut fixture = Fixture::new();
+    let first = create_directory(&fixture, "first", &["a"]);
+    let second = create_directory(&fixture, "second", &["b", "c"]);
+    let link = first.with_file_name("latest");
+    std::os::unix::fs::symlink(&first, &link).unwrap();
+    assert_eq!(publish_path(&mut fixture, &link), ["a"]);
+
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&second, &link).unwrap();
+    assert_eq!(
+        publish_path(&mut fixture, &first.join("../latest/")),
+        ["b", "c"]
+    );
+
+    fs::remove_file(second.join("b")).unwrap();
+    assert_eq!(publish_path(&mut fixture, &second), ["c"]);
+}
+
+#[test]
+fn replica_in_another_file_leaves_the_original_served() {
+    let (mut fixture, sealed) = Fixture::create_sealed();
+    fixture.path = create_directory(&fixture, "replica", &["a"]).join("a");
+    let replica_path = fixture.path.clone();
+    let staged = fixture.stage(&fixture.describe_source(&[])).unwrap();
+    fixture
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
+        .unwrap();
+    let fixture = fixture.restart();
+
+    let block = BlockRequest {
+        segment: 0,
+        leaves: (0..1).into(),
+        anchors: Anchors::root(),
+    };
+    fixture
+        .store
+        .set_blocked_files([replica_path.as_path().into()].into());
+    assert_eq!(
+        *fixture.store.get_block_path(VERSION, &block).unwrap(),
+        *fixture.path
+    );
+    fixture.store.set_blocked_files([].into());
+
+    flip_byte(&replica_path, 0);
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+    fs::write(&replica_path, "").unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn overlapping_parts_in_two_files_of_one_node_are_both_served() {
+    let mut fixture = Fixture::new();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+    fixture.path = create_directory(&fixture, "piece", &["a"]).join("a");
+    fixture
+        .publish(&fixture.describe_source(&["0:50000"]))
+        .unwrap();
+    let sealed = Sealed::new(
+        &fixture.content,
+        &[(0..FILE_BYTES).into(), (0..50_000).into()],
+    );
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+
+    fs::remove_file(&fixture.path).unwrap();
+
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
 }
 
 #[test]
