@@ -11,10 +11,12 @@ use cep_layout::NodeId;
 use cep_messages::publication::{Task, TaskId, TaskResult};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
-/// A task fails when its node has not polled for this long.
+/// A task fails when its node has not polled during this much of the leader's running time.
 pub(super) const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The unit in which that time is counted. A pause of the leader counts as one interval.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The node has not polled for [`NODE_TIMEOUT`].
 #[derive(Debug, PartialEq, Eq)]
@@ -35,7 +37,7 @@ struct TaskQueue {
 #[derive(Default)]
 struct QueueState {
     pending: BTreeMap<TaskId, (Task, oneshot::Sender<TaskResult>)>,
-    last_poll: Option<Instant>,
+    poll_count: u64,
     processed_bytes: u64,
 }
 
@@ -55,16 +57,19 @@ impl TaskQueues {
             state.pending.insert(id, (task, sender));
         }
         queue.submitted.notify_waiters();
-        let mut last_contact = Instant::now();
-        loop {
-            if let Ok(result) = timeout_at(last_contact + NODE_TIMEOUT, &mut receiver).await {
+        let (mut silence, mut poll_count) = (Duration::ZERO, queue.state.lock().poll_count);
+        while silence < NODE_TIMEOUT {
+            if let Ok(result) = timeout(CHECK_INTERVAL, &mut receiver).await {
                 return result.map_err(|_| Unreachable);
             }
-            let last_poll = queue.state.lock().last_poll;
-            last_contact = last_poll
-                .filter(|time| *time > last_contact)
-                .ok_or(Unreachable)?;
+            let previous_count = std::mem::replace(&mut poll_count, queue.state.lock().poll_count);
+            silence = if poll_count == previous_count {
+                silence + CHECK_INTERVAL
+            } else {
+                Duration::ZERO
+            };
         }
+        Err(Unreachable)
     }
 
     /// Waits until `node` has tasks that are not in `running`, and returns them in order.
@@ -107,7 +112,7 @@ impl TaskQueues {
 impl TaskQueue {
     fn record_poll(&self, running: &[TaskId]) -> Vec<(TaskId, Task)> {
         let mut state = self.state.lock();
-        state.last_poll = Some(Instant::now());
+        state.poll_count += 1;
         state.pending.retain(|_, (_, sender)| !sender.is_closed());
         let new_tasks = state.pending.iter().filter(|(id, _)| !running.contains(id));
         new_tasks
@@ -141,6 +146,21 @@ mod tests {
             Unreachable
         );
         assert!(queues.get_queue(NODE).record_poll(&[]).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_of_the_leader_does_not_count_as_silence_of_the_node() {
+        let queues = TaskQueues::default();
+        let node = async {
+            queues.wait_for_tasks(NODE, &[]).await;
+            for _ in 0..3 {
+                tokio::time::advance(2 * NODE_TIMEOUT).await;
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
+            queues.complete_task(NODE, ID, Ok(TaskOutput::Done));
+        };
+        let (result, ()) = tokio::join!(queues.run_task(NODE, ID, TASK), node);
+        assert!(matches!(result, Ok(Ok(TaskOutput::Done))));
     }
 
     #[tokio::test(start_paused = true)]
