@@ -75,9 +75,9 @@ pub(in crate::raft) struct LogStore {
 
 impl LogStore {
     /// Writes `content` to `path` and opens it for appending.
-    pub(super) fn create(path: &Path, content: LogContent) -> io::Result<Self> {
+    pub(super) fn create(path: &Path, content: LogContent, is_only_copy: bool) -> io::Result<Self> {
         Ok(Self {
-            writer: log_file::start_writer(path, &content.to_operations())?,
+            writer: log_file::start_writer(path, &content.to_operations(), is_only_copy)?,
             content: Arc::new(Mutex::new(content)),
             election_pending_until: Arc::new(Mutex::new(Instant::now())),
         })

@@ -2,15 +2,22 @@
 //!
 //! Each record is one group commit: a list of [`LogOperation`]s, followed by one fdatasync. Only
 //! the last record can therefore be torn by a power loss. A request's callback runs after its sync.
+//!
+//! Damage to the end of the file looks like a torn record, so a header has the length that is known
+//! to be synced. The only replica of a cluster updates it before each callback. The others need not,
+//! because the recovery rule restores whatever their logs lose. The header is in this file, and at
+//! its start, so that a backup of a running replica copies it before the records that it covers.
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, Seek, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
 };
 
+use cep_store::{checksummed_record::RECORD_HEADER_BYTES, files::sync_file};
 use openraft::storage::IOFlushed;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +26,11 @@ use crate::raft::types::{Entry, LogId, TypeConfig, Vote, estimate_entry_bytes};
 
 /// A record is closed once its entries reach this size.
 const MAX_RECORD_BYTES: u64 = 64 << 20;
+/// The header's records, which are overwritten in turn. A torn write or copy leaves one intact.
+const LENGTH_SLOT_COUNT: usize = 2;
+const LENGTH_SLOT_BYTES: usize = RECORD_HEADER_BYTES + size_of::<u64>();
+/// The first format version whose log has the header.
+const MIN_HEADER_VERSION: u32 = 3;
 
 /// One change to the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,13 +47,13 @@ pub(super) enum LogOperation {
 #[derive(Default)]
 pub(super) struct ParsedLog {
     pub operations: Vec<LogOperation>,
-    /// Whether a record other than the last is damaged.
+    /// Whether a record is damaged that is known to have been synced.
     pub is_corrupt: bool,
 }
 
 pub(super) fn parse_log(file_content: &[u8]) -> Result<ParsedLog, FormatError> {
     let mut log = ParsedLog::default();
-    let mut bytes = match record::skip_version(file_content) {
+    let (synced_length, mut bytes) = match split_header(file_content) {
         Err(FormatError::Corrupt) => {
             log.is_corrupt = true;
             return Ok(log);
@@ -53,8 +65,40 @@ pub(super) fn parse_log(file_content: &[u8]) -> Result<ParsedLog, FormatError> {
             .extend(cep_messages::decode::<Vec<LogOperation>>(body)?);
         bytes = rest;
     }
-    log.is_corrupt = (1..bytes.len()).any(|start| record::split_record(&bytes[start..]).is_some());
+    let intact_length = (file_content.len() - bytes.len()) as u64;
+    if intact_length < synced_length {
+        tracing::warn!(intact_length, synced_length, "the log lacks synced records");
+        // `tar` and `rsync` fix a file's length before they read its header. Their copy of a
+        // growing log is an older log, which ends with a whole record.
+        log.is_corrupt = !bytes.is_empty() || log.operations.is_empty();
+    } else {
+        log.is_corrupt =
+            (1..bytes.len()).any(|start| record::split_record(&bytes[start..]).is_some());
+    }
     Ok(log)
+}
+
+/// Returns the synced length in the header of `file_content`, and the bytes after the header.
+fn split_header(file_content: &[u8]) -> Result<(u64, &[u8]), FormatError> {
+    let (version, bytes) = record::split_version(file_content)?;
+    if version < MIN_HEADER_VERSION {
+        return Ok((0, bytes));
+    }
+    let (slots, rest) = bytes
+        .split_at_checked(LENGTH_SLOT_COUNT * LENGTH_SLOT_BYTES)
+        .ok_or(FormatError::Corrupt)?;
+    let lengths = (slots.chunks(LENGTH_SLOT_BYTES))
+        .filter_map(|mut slot| record::take_record(&mut slot).ok())
+        .map(u64::from_le_bytes);
+    Ok((lengths.max().ok_or(FormatError::Corrupt)?, rest))
+}
+
+fn encode_length_slot(length: u64) -> Vec<u8> {
+    record::encode_record(&length.to_le_bytes())
+}
+
+fn get_length_slot_offset(slot: usize) -> u64 {
+    (record::encode_record(&record::FORMAT_VERSION).len() + slot * LENGTH_SLOT_BYTES) as u64
 }
 
 pub(super) struct WriteRequest {
@@ -71,10 +115,12 @@ pub(super) struct WriteRequest {
 pub(super) fn start_writer(
     path: &Path,
     operations: &[LogOperation],
+    is_only_copy: bool,
 ) -> io::Result<mpsc::Sender<WriteRequest>> {
     let writer = LogWriter {
         file: rewrite_log(path, operations)?,
         path: path.to_owned(),
+        next_length_slot: is_only_copy.then_some(0),
         failure: None,
     };
     let (sender, receiver) = mpsc::channel();
@@ -86,6 +132,8 @@ pub(super) fn start_writer(
 struct LogWriter {
     file: File,
     path: PathBuf,
+    /// `None` if appending does not update the header.
+    next_length_slot: Option<usize>,
     /// After a failed write or sync the content of the file is unknown, so nothing more is written.
     failure: Option<String>,
 }
@@ -123,18 +171,34 @@ impl LogWriter {
             self.file = rewrite_log(&self.path, operations)?;
             return Ok(());
         }
-        encode_records(operations).iter().try_for_each(|record| {
-            self.file.write_all(record)?;
-            cep_store::files::sync_file(&self.file)
-        })
+        for record in encode_records(operations) {
+            self.file.write_all(&record)?;
+            sync_file(&self.file)?;
+            self.save_synced_length()?;
+        }
+        Ok(())
+    }
+
+    /// Needs a sync of its own: with a shared one, a power loss could keep it and tear the record.
+    fn save_synced_length(&mut self) -> io::Result<()> {
+        let Some(slot) = self.next_length_slot else {
+            return Ok(());
+        };
+        self.next_length_slot = Some((slot + 1) % LENGTH_SLOT_COUNT);
+        let record = encode_length_slot(self.file.stream_position()?);
+        self.file
+            .write_all_at(&record, get_length_slot_offset(slot))?;
+        sync_file(&self.file)
     }
 }
 
-/// Replaces the file. A final empty record keeps damage to the others from looking like a torn write.
 fn rewrite_log(path: &Path, operations: &[LogOperation]) -> io::Result<File> {
-    let mut records = encode_records(operations);
-    records.push(record::encode_record(&Vec::<LogOperation>::new()));
-    record::replace_file(path, &records)
+    let records = encode_records(operations);
+    let record_bytes: usize = records.iter().map(Vec::len).sum();
+    let length = get_length_slot_offset(LENGTH_SLOT_COUNT) + record_bytes as u64;
+    let mut parts = vec![encode_length_slot(length); LENGTH_SLOT_COUNT];
+    parts.extend(records);
+    record::replace_file(path, &parts)
 }
 
 fn encode_records(operations: &[LogOperation]) -> Vec<Vec<u8>> {

@@ -22,7 +22,7 @@ use std::{
 };
 
 use cep_store::file_lock::{LockMode, try_lock_file};
-use cep_store::files::{create_directories, ignore_not_found, sync_directory};
+use cep_store::files::{create_directories, ignore_not_found, sync_directory, sync_file};
 use openraft::{EntryPayload, Membership};
 
 pub use self::record::FormatError;
@@ -37,7 +37,7 @@ use self::{
 };
 use super::{
     metadata::ClusterMetadata,
-    types::{Entry, LogId, decode_term},
+    types::{Entry, LogId, decode_term, encode_term, get_log_position},
 };
 
 const IDENTITY_FILE: &str = "identity";
@@ -96,7 +96,7 @@ impl Storage {
         let snapshot_meta = state.meta.last_log_id.map(|_| state.meta.clone());
         let snapshot_file = SnapshotFile::new(&path.join(SNAPSHOT_FILE), snapshot_meta);
         Ok(Self {
-            log: LogStore::create(&path.join(LOG_FILE), content)?,
+            log: LogStore::create(&path.join(LOG_FILE), content, directory.replica_count == 1)?,
             state_machine: StateMachine::new(
                 state,
                 snapshot_file,
@@ -141,6 +141,10 @@ impl Directory {
             let (meta, state) = parse_snapshot(content)?;
             Ok((AppliedState::decode(meta, &state)?, state.len() as u64))
         })?;
+        // The other files are rewritten at each start. This one may be a copy that was never synced.
+        if loaded.is_some() {
+            sync_file(&File::open(self.path.join(SNAPSHOT_FILE))?)?;
+        }
         Ok(loaded.unwrap_or_default())
     }
 
@@ -181,6 +185,11 @@ impl Directory {
         }
         if content.get_last_log_id().is_none() {
             content.apply(LogOperation::Append(create_first_entry(self.replica_count)));
+        }
+        // A backup can have a snapshot of a later term than its log's vote.
+        let term = get_log_position(content.get_last_log_id().as_ref()).term;
+        if content.vote.map_or(0, |vote| encode_term(&vote.leader_id)) < term {
+            content.vote = Some(decode_term(term));
         }
         Ok(())
     }

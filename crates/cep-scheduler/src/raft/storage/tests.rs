@@ -105,7 +105,11 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for EmptyStoreBui
     ) -> Result<(TempDir, LogStore, StateMachine), openraft::StorageError<TypeConfig>> {
         let directory = tempfile::tempdir().unwrap();
         let storage = Storage::open(directory.path(), create_owner(1)).unwrap();
-        let log = LogStore::create(&directory.path().join("empty-log"), LogContent::default());
+        let log = LogStore::create(
+            &directory.path().join("empty-log"),
+            LogContent::default(),
+            true,
+        );
         Ok((directory, log.unwrap(), storage.state_machine))
     }
 }
@@ -146,11 +150,64 @@ async fn votes_truncations_and_snapshots_survive_a_restart() {
 #[tokio::test]
 async fn a_torn_last_record_is_dropped_without_counting_as_corruption() {
     let fixture = Fixture::new(1).await;
-    let content = fixture.read_file(LOG_FILE);
-    for missing_length in 1..30 {
-        fixture.write_file(LOG_FILE, &content[..content.len() - missing_length]);
-        assert_eq!(fixture.get_last_index(), 4);
+    let mut storage = fixture.open().unwrap();
+    let synced = fixture.read_file(LOG_FILE);
+    let entries = [create_entry(1, 6)];
+    storage.log.blocking_append(entries).await.unwrap();
+    drop(storage);
+    let record = fixture.read_file(LOG_FILE).split_off(synced.len());
+    for written_length in 0..record.len() {
+        let mut torn = [&synced, &record[..written_length]].concat();
+        for file_length in [torn.len(), synced.len() + record.len()] {
+            torn.resize(file_length, 0);
+            fixture.write_file(LOG_FILE, &torn);
+            assert_eq!(fixture.get_last_index(), 5);
+        }
     }
+}
+
+#[tokio::test]
+async fn a_single_replica_never_drops_a_damaged_end_of_its_synced_log() {
+    let fixture = Fixture::new(1).await;
+    let content = fixture.read_file(LOG_FILE);
+    for offset in 0..content.len() {
+        let (mut zeroed, mut flipped) = (content.clone(), content.clone());
+        zeroed[offset..].fill(0);
+        flipped[offset] ^= 1;
+        let is_inside_record = record::split_record(&content[offset..]).is_none();
+        let truncated = is_inside_record.then(|| content[..offset].to_vec());
+        for damaged in [zeroed, flipped].into_iter().chain(truncated) {
+            fixture.write_file(LOG_FILE, &damaged);
+            match fixture.open() {
+                Ok(storage) => assert_eq!(storage.log.get_position().last_log.index, 5, "{offset}"),
+                Err(error) => assert!(matches!(error, StorageError::OnlyCopyDamaged(LOG_FILE))),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_copy_whose_length_is_older_than_its_header_is_a_valid_backup() {
+    let fixture = Fixture::new(1).await;
+    let mut storage = fixture.open().unwrap();
+    let length = fixture.read_file(LOG_FILE).len();
+    let entries = [create_entry(1, 6)];
+    storage.log.blocking_append(entries).await.unwrap();
+    drop(storage);
+    fixture.write_file(LOG_FILE, &fixture.read_file(LOG_FILE)[..length]);
+    assert_eq!(fixture.get_last_index(), 5);
+}
+
+#[tokio::test]
+async fn a_snapshot_of_a_later_term_than_the_log_raises_the_vote() {
+    let fixture = Fixture::new(1).await;
+    let mut storage = fixture.open().unwrap();
+    let entries = futures_util::stream::iter([Ok((create_entry(4, 9), None))]);
+    storage.state_machine.apply(entries).await.unwrap();
+    storage.state_machine.build_snapshot().await.unwrap();
+    drop(storage);
+    let vote = fixture.open().unwrap().log.read_vote().await.unwrap();
+    assert_eq!(vote, Some(Vote::new(4, 0)));
 }
 
 #[tokio::test]
