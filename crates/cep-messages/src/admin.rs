@@ -97,7 +97,24 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// While recovering: the replicas whose reply is still required.
     pub awaited_replicas: Vec<String>,
+    /// The awaited replicas that answer, but whose logs have diverged from this replica's.
+    pub diverged_replicas: Vec<String>,
     pub peers: Vec<PeerReplicaStatus>,
+}
+
+impl ReplicaStatus {
+    /// Returns what a recovering replica waits for.
+    pub fn describe_wait(&self) -> String {
+        let (awaited, diverged) = (&self.awaited_replicas, &self.diverged_replicas);
+        match (awaited.join(", "), diverged.join(", ")) {
+            (awaited, _) if awaited.is_empty() => "the leader's log".to_owned(),
+            (awaited, diverged) if diverged.is_empty() => awaited,
+            (awaited, diverged) => format!(
+                "{awaited}; its log has diverged from that of {diverged}, so empty the data \
+                 directories from before the last restore"
+            ),
+        }
+    }
 }
 
 /// Another replica, as one replica sees it.
@@ -115,7 +132,7 @@ pub struct PeerReplicaStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It neither votes nor accepts entries until it has a recovery bound.
+    /// It has no recovery bound, or its log has not caught up.
     Recovering,
     Follower,
     /// It is campaigning, or leads without a current quorum.

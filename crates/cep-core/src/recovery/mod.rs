@@ -15,12 +15,15 @@
 //! and only for a log that is at least the bound's. It need not hold that log itself.
 //! `cep-sim` checks this state machine exhaustively.
 
+mod history;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cep_messages::raft::{Incarnation, LogPosition, Probe, ProbeReply, ReplicaId, ReplicaPosition};
+
+pub use history::{History, TermMarker};
 
 /// An override would leave too few replicas to elect a leader.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -102,7 +102,11 @@ impl ReplicaAddresses {
                     }
                 }
                 message = reader.read() => {
-                    if let FromScheduler::Clock(time) = message? {
+                    let message = message?;
+                    if let FromScheduler::Revocations(revocations) = &message {
+                        self.endpoint().add_revocations(revocations);
+                    }
+                    if let FromScheduler::Clock(time) = message {
                         // A heartbeat without a time is no evidence, so the first is repeated.
                         if clock.is_none() {
                             ticks.reset_immediately();

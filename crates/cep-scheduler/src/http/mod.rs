@@ -100,7 +100,7 @@ fn respond_with_metrics(status: &SchedulerStatus) -> Response {
         .into_response()
 }
 
-/// A replica is ready when it has recovered and knows a leader. Only then is it safe to restart
+/// A replica is ready when it has caught up and knows a leader. Only then is it safe to restart
 /// the next replica.
 fn respond_with_readiness(status: &SchedulerStatus) -> Response {
     let replica = &status.replica;
@@ -109,10 +109,7 @@ fn respond_with_readiness(status: &SchedulerStatus) -> Response {
             return "ready\n".into_response();
         }
         (ReplicaState::Recovering, _) => {
-            format!(
-                "recovering; waiting for {}\n",
-                replica.awaited_replicas.join(", ")
-            )
+            format!("recovering; waiting for {}\n", replica.describe_wait())
         }
         _ => "no leader\n".to_owned(),
     };

@@ -73,7 +73,7 @@ fn render_banner(SchedulerStatus { replica, overview }: &SchedulerStatus) -> Mar
                 p.banner { "The planner has not answered in time, so load, demand and progress are missing." }
             },
             (ReplicaState::Recovering, _) => p.banner {
-                "This replica is recovering. It waits for " (replica.awaited_replicas.join(", ")) "."
+                "This replica is recovering. It waits for " (replica.describe_wait()) "."
             },
             (_, Some(leader)) => p.banner {
                 "Only the leader, " a href=[&leader.status_page] { (leader.name) } ", knows load, demand and progress."

@@ -53,6 +53,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
             leader: is_leader.then(|| "first".to_owned()),
             applied_index: 11,
             awaited_replicas: vec!["second".to_owned()],
+            diverged_replicas: Vec::new(),
         },
         overview: Overview {
             nodes: vec![node],

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::time::Instant;
 
-use cep_core::recovery::Recovery;
+use cep_core::recovery::{History, Recovery};
 use cep_messages::raft::{Incarnation, ReplicaId, ReplicaPosition};
 use cep_transport::{Endpoint, SchedulerAddress};
 use openraft::raft::VoteRequest;
@@ -24,9 +24,12 @@ pub(super) struct ReplicaContext {
     pub incarnation: Incarnation,
     /// This replica's name and configured address.
     pub own_address: SchedulerAddress,
+    pub endpoint: Endpoint,
     pub storage: Storage,
     pub peers: BTreeMap<ReplicaId, PeerClient>,
     pub recovery: watch::Sender<Recovery>,
+    /// The peers whose latest reply to a probe had a history that diverges from this replica's.
+    pub diverged_peers: Mutex<BTreeMap<ReplicaId, History>>,
     pub contacts: Mutex<ContactHistory>,
     /// Signals that the current snapshot is unusable and must be rebuilt.
     pub snapshot_request: Notify,
@@ -62,8 +65,10 @@ impl ReplicaContext {
             id,
             incarnation,
             own_address,
+            endpoint: endpoint.clone(),
             storage,
             peers,
+            diverged_peers: Mutex::default(),
             recovery: watch::Sender::new(recovery),
             contacts: Mutex::new(ContactHistory::new(Instant::now())),
             snapshot_request: Notify::new(),
@@ -112,6 +117,18 @@ impl ReplicaContext {
         };
         let is_allowed = self.recovery.borrow().allows_vote(candidate);
         is_allowed.then_some(()).ok_or(Refusal::Recovering)
+    }
+
+    /// Like [`Self::check_vote`], for another replica whose log has `history`.
+    pub fn check_candidate(
+        &self,
+        request: &VoteRequest<TypeConfig>,
+        history: &History,
+    ) -> Result<(), Refusal> {
+        if history.diverges_from(&self.storage.get_history()) {
+            return Err(Refusal::Diverged);
+        }
+        self.check_vote(request)
     }
 
     /// Applies the operator's override.

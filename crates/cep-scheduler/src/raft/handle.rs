@@ -133,25 +133,30 @@ impl RaftHandle {
             .get()
             .map(|raft| raft.metrics().borrow_watched().state);
         let recovery = context.recovery.borrow().clone();
-        let is_behind_bound = recovery.get_probe().is_some() && leadership.leader.is_none();
+        // Operators take `Follower` to mean that another replica's disk may be lost.
+        let has_leader = leadership.leader.is_some();
+        let is_behind = recovery.get_probe().is_some() || (has_leader && !self.is_current());
         let state = match server_state {
             _ if leadership.is_serving => ReplicaState::Leader,
             Some(ServerState::Leader | ServerState::Candidate) => ReplicaState::Candidate,
-            Some(_) if !is_behind_bound => ReplicaState::Follower,
+            Some(_) if !is_behind => ReplicaState::Follower,
             _ => ReplicaState::Recovering,
         };
-        let awaited_peers = recovery
-            .get_awaited_peers()
-            .filter(|_| state == ReplicaState::Recovering);
+        let awaited_peers = Vec::from_iter(
+            (recovery.get_awaited_peers())
+                .filter(|_| state == ReplicaState::Recovering && !has_leader),
+        );
+        let diverged_peers =
+            (awaited_peers.iter()).filter(|peer| context.diverged_peers.lock().contains_key(peer));
+        let get_name = |&peer: &_| context.get_name(peer);
         ReplicaStatus {
             name: context.own_address.name.clone(),
             state,
             term: leadership.term,
             leader: leadership.leader,
             applied_index: *self.0.applied_index.borrow(),
-            awaited_replicas: awaited_peers
-                .filter_map(|peer| context.get_name(peer))
-                .collect(),
+            awaited_replicas: awaited_peers.iter().filter_map(get_name).collect(),
+            diverged_replicas: diverged_peers.filter_map(get_name).collect(),
             peers: context.peers.values().map(PeerClient::get_status).collect(),
         }
     }
@@ -193,5 +198,40 @@ impl RaftHandle {
     fn create_not_leader_error(&self) -> CallError {
         let name = &self.0.context.own_address.name;
         CallError::Retry(format!("scheduler {name} is not the leader of a quorum"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use cep_messages::raft::{LogPosition, ProbeReply, ReplicaPosition};
+
+    use super::*;
+    use crate::raft::snapshot_install::tests::open_replica;
+
+    #[tokio::test]
+    async fn replica_that_knows_the_leader_is_recovering_until_it_has_the_log() {
+        let directory = tempfile::tempdir().unwrap();
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let node = open_replica(directory.path(), &listeners, 0, 0).await;
+        let last_log = LogPosition { term: 9, index: 50 };
+        let position = ReplicaPosition { term: 9, last_log };
+        node.replica.context.recovery.send_modify(|recovery| {
+            let reply = ProbeReply {
+                probe: recovery.get_probe().unwrap(),
+                incarnation: 1,
+                position,
+                committed: Some(last_log),
+            };
+            recovery.handle_reply(1, reply);
+        });
+        node.replica.start_raft(position).await.unwrap();
+
+        (node.replica.leadership).send_modify(|leadership| leadership.leader = Some("b".into()));
+
+        let status = node.get_handle().get_status();
+        assert_eq!(status.state, ReplicaState::Recovering);
+        assert_eq!(status.describe_wait(), "the leader's log");
     }
 }

@@ -12,6 +12,7 @@ mod network;
 mod operator;
 mod probing;
 mod replica;
+mod revocations;
 mod snapshot_install;
 mod storage;
 mod types;
@@ -67,6 +68,7 @@ impl RaftNode {
             path: data_directory.to_owned(),
             cause,
         })?;
+        revocations::enforce_stored_revocations(&endpoint, &storage);
         let context = ReplicaContext::new(id as u64, &replicas, &endpoint, storage);
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(RUNTIME_THREAD_COUNT)

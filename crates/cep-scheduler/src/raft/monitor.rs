@@ -1,11 +1,13 @@
-//! Background tasks of a running replica: leadership, cluster ID, replacement and snapshots.
+//! Background tasks of a running replica: leadership, identifiers, replacement and snapshots.
 
 use std::{
     convert::Infallible,
     time::{Duration, Instant},
 };
 
+use cep_core::recovery::TermMarker;
 use cep_messages::session::Leadership;
+use cep_transport::get_unix_milliseconds;
 use openraft::{Instant as _, RaftMetrics, async_runtime::WatchReceiver};
 
 use super::{
@@ -13,6 +15,7 @@ use super::{
     context::ReplicaContext,
     metadata::MetadataChange,
     replica::Replica,
+    storage::Storage,
     types::{LogCommand, Raft, TypeConfig, encode_term},
 };
 use crate::Error;
@@ -94,11 +97,10 @@ fn derive_leadership(
     has_contact: bool,
 ) -> Leadership {
     let context = &replica.context;
-    let is_leader = metrics.state.is_leader();
-    let is_serving = is_leader
+    let term = encode_term(&metrics.vote.leader_id);
+    let is_serving = metrics.state.is_leader()
         && has_contact
-        && has_applied_current_term(metrics)
-        && context.storage.identity.get_metadata().cluster_id.is_some();
+        && context.storage.state_machine.get_marked_term() == term;
     let leader = metrics.current_leader.filter(|&leader| {
         if leader == context.id {
             is_serving
@@ -107,7 +109,7 @@ fn derive_leadership(
         }
     });
     Leadership {
-        term: encode_term(&metrics.vote.leader_id),
+        term,
         is_serving,
         leader: leader.and_then(|leader| context.get_name(leader)),
         addresses: (context.peers.keys().chain([&context.id]))
@@ -116,34 +118,40 @@ fn derive_leadership(
     }
 }
 
-/// Proposes a cluster ID whenever this replica leads a cluster whose log has none.
-pub(super) async fn commit_cluster_id(replica: &Replica, raft: &Raft) -> Infallible {
+/// Commits the marker of each term that this replica leads, after a cluster ID if the log has none.
+pub(super) async fn commit_identifiers(replica: &Replica, raft: &Raft) -> Infallible {
     let storage = &replica.context.storage;
     let mut applied_index = replica.applied_index.subscribe();
     loop {
-        let is_current = has_applied_current_term(&raft.metrics().borrow_watched());
-        if is_current {
-            let state_machine = storage.state_machine.clone();
-            let has_id = move || state_machine.read(|state| state.metadata.cluster_id.is_some());
-            if let Ok(true) = tokio::task::spawn_blocking(has_id).await {
-                return std::future::pending().await;
-            }
-        }
-        if is_current && raft.is_leader() {
-            let id = storage
-                .identity
-                .get_metadata()
-                .cluster_id
-                .unwrap_or_else(rand::random);
+        let leading_term = get_leading_term(&raft.metrics().borrow_watched());
+        if let Some(term) = leading_term
+            && term != storage.state_machine.get_marked_term()
+        {
             // A failed proposal is repeated by the next iteration or the next leader.
-            let _ = raft
-                .client_write(LogCommand::ClusterMetadata(MetadataChange::SetClusterId(
-                    id,
-                )))
-                .await;
+            let _ = raft.client_write(create_identifier(storage, term)).await;
         }
         let _ = tokio::time::timeout(POLL_INTERVAL, applied_index.changed()).await;
     }
+}
+
+/// Returns the term that this replica leads, once it has applied an entry of it.
+fn get_leading_term(metrics: &RaftMetrics<TypeConfig>) -> Option<u64> {
+    (metrics.state.is_leader() && has_applied_current_term(metrics))
+        .then(|| encode_term(&metrics.vote.leader_id))
+}
+
+fn create_identifier(storage: &Storage, term: u64) -> LogCommand {
+    let state_machine = &storage.state_machine;
+    if state_machine.read(|state| state.metadata.cluster_id.is_none()) {
+        let known_id = storage.identity.get_metadata().cluster_id;
+        let change = MetadataChange::SetClusterId(known_id.unwrap_or_else(rand::random));
+        return LogCommand::ClusterMetadata(change);
+    }
+    LogCommand::TermMarker(TermMarker {
+        term,
+        nonce: rand::random(),
+        time: get_unix_milliseconds(),
+    })
 }
 
 /// Returns once this replica has learned that another has taken over its name.

@@ -1,9 +1,11 @@
 //! Drives the recovery rule: probes every other replica until this one has caught up.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
-use cep_messages::raft::{Probe, ReplicaId};
-use futures_util::future::join_all;
+use cep_core::recovery::History;
+use cep_messages::raft::{Probe, ProbeReply, ReplicaId};
+use futures_util::future::try_join_all;
+use tokio::sync::Mutex;
 
 use super::{
     context::ReplicaContext,
@@ -16,33 +18,99 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns when the local log has reached the recovery bound.
-pub(super) async fn probe_until_caught_up(context: &ReplicaContext) {
+/// Returns when the durable local log has reached the recovery bound, or cannot be written.
+pub(super) async fn probe_until_caught_up(context: &ReplicaContext) -> io::Result<()> {
+    // No reply may yield a bound, and so start openraft, while another replaces the log.
+    let reply_lock = Mutex::new(());
     let peers = context.peers.iter();
-    let probing = join_all(peers.map(|(&peer, client)| probe_peer(context, peer, client)));
-    tokio::join!(probing, track_local_log(context));
+    let probes = peers.map(|(&peer, client)| probe_peer(context, peer, client, &reply_lock));
+    tokio::try_join!(try_join_all(probes), track_local_log(context)).map(drop)
 }
 
-async fn track_local_log(context: &ReplicaContext) {
-    while get_probe(context).is_some() {
-        tokio::time::sleep(PROBE_INTERVAL).await;
-        let last_log = context.storage.log.get_position().last_log;
-        context
-            .recovery
-            .send_modify(|recovery| recovery.handle_local_log(last_log));
+/// Adopts the revocations of one peer, which this replica may have missed or forgotten.
+pub(super) async fn fetch_revocations(context: &ReplicaContext, client: &PeerClient) {
+    loop {
+        let result = client.call(&Request::GetRevocations, PROBE_TIMEOUT).await;
+        if let Ok(Response::Revocations(revocations)) = result {
+            return context.endpoint.add_revocations(&revocations);
+        }
+        tokio::time::sleep(CATCH_UP_PROBE_INTERVAL).await;
     }
 }
 
-async fn probe_peer(context: &ReplicaContext, peer: ReplicaId, client: &PeerClient) {
-    while let Some(probe) = get_probe(context) {
-        let result = client.call(&Request::Probe(probe), PROBE_TIMEOUT).await;
-        if let Ok(Response::Probe(reply)) = result {
+async fn track_local_log(context: &ReplicaContext) -> io::Result<()> {
+    while get_probe(context).is_some() {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        // Until there is a bound, the log may still be replaced.
+        if context.recovery.borrow().get_bound().is_some() {
+            let last_log = context.storage.log.get_position().last_log;
+            context.storage.log.wait_until_durable().await?;
             context
                 .recovery
-                .send_modify(|recovery| recovery.handle_reply(peer, reply));
+                .send_modify(|recovery| recovery.handle_local_log(last_log));
+        }
+    }
+    Ok(())
+}
+
+async fn probe_peer(
+    context: &ReplicaContext,
+    peer: ReplicaId,
+    client: &PeerClient,
+    reply_lock: &Mutex<()>,
+) -> io::Result<()> {
+    while let Some(probe) = get_probe(context) {
+        let result = client.call(&Request::Probe(probe), PROBE_TIMEOUT).await;
+        if let Ok(Response::Probe(reply, history)) = result {
+            let _guard = reply_lock.lock().await;
+            handle_reply(context, peer, reply, history).await?;
+        } else {
+            context.diverged_peers.lock().remove(&peer);
         }
         wait_for_next_probe(context, probe).await;
     }
+    Ok(())
+}
+
+/// Counts `reply` only if its `history` agrees with the local one. Replicas whose logs have diverged
+/// therefore wait for each other, until one side is known to be obsolete or the operator empties it.
+async fn handle_reply(
+    context: &ReplicaContext,
+    peer: ReplicaId,
+    reply: ProbeReply,
+    history: History,
+) -> io::Result<()> {
+    let own_history = context.storage.get_history();
+    if !history.diverges_from(&own_history) {
+        context.diverged_peers.lock().remove(&peer);
+        context
+            .recovery
+            .send_modify(|recovery| recovery.handle_reply(peer, reply));
+        return Ok(());
+    }
+    let is_superseded = {
+        let mut diverged = context.diverged_peers.lock();
+        if diverged.insert(peer, history).is_none() {
+            tracing::warn!(
+                replica = context.get_name(peer),
+                "the log of a replica has diverged from this one; one of the two data directories \
+                 precedes a restore of the cluster"
+            );
+        }
+        own_history.is_superseded(&Vec::from_iter(diverged.values()), context.peers.len() + 1)
+    };
+    // A commit shows that a majority serves the other history.
+    if (is_superseded || reply.committed.is_some())
+        && context.recovery.borrow().get_bound().is_none()
+    {
+        let archive = context.storage.archive_history().await?;
+        context.diverged_peers.lock().clear();
+        tracing::warn!(
+            ?archive,
+            "moved the diverged log aside; recovering from the other replicas"
+        );
+    }
+    Ok(())
 }
 
 fn get_probe(context: &ReplicaContext) -> Option<Probe> {

@@ -16,7 +16,7 @@ use super::{
     metadata::MetadataChange,
     monitor,
     network::{NetworkFactory, PeerClient, Refusal},
-    probing::probe_until_caught_up,
+    probing::{fetch_revocations, probe_until_caught_up},
     types::{LogCommand, Raft, decode_term, get_log_position},
 };
 use crate::Error;
@@ -55,24 +55,32 @@ impl Replica {
 
     /// Runs until openraft stops on a storage error, or this replica has been replaced.
     pub async fn run(&self, snapshot_threshold_bytes: u64) -> Result<Infallible, Error> {
+        let (context, peers) = (&self.context, &self.context.peers);
         let probing = async {
-            probe_until_caught_up(&self.context).await;
-            join_all(self.context.peers.values().map(PeerClient::keep_connected)).await;
+            probe_until_caught_up(context)
+                .await
+                .map_err(Error::from_raft)?;
+            join_all(peers.values().map(PeerClient::keep_connected)).await;
+            std::future::pending().await
+        };
+        let fetching = async {
+            join_all(peers.values().map(|peer| fetch_revocations(context, peer))).await;
             std::future::pending().await
         };
         let consensus = async {
             let raft = self.start_raft(self.wait_for_bound().await).await?;
             tokio::select! {
                 error = monitor::publish_changes(self, &raft) => Err(error),
-                never = monitor::commit_cluster_id(self, &raft) => Ok(never),
+                never = monitor::commit_identifiers(self, &raft) => Ok(never),
                 never = monitor::schedule_snapshots(self, &raft, snapshot_threshold_bytes) => Ok(never),
             }
         };
         tokio::select! {
-                    never = probing => Ok(never),
-        error = monitor::wait_for_replacement(&self.context) => Err(error),
-                    result = consensus => result,
-                }
+            result = probing => result,
+            never = fetching => Ok(never),
+            error = monitor::wait_for_replacement(context) => Err(error),
+            result = consensus => result,
+        }
     }
 
     async fn wait_for_bound(&self) -> ReplicaPosition {
@@ -132,11 +140,13 @@ impl Replica {
             }
             _ => None,
         };
+        // Without the term's marker, the caller could not tell that its log has diverged.
+        let marked_term = self.context.storage.state_machine.get_marked_term();
         ProbeReply {
             probe,
             incarnation: self.context.incarnation,
             position: self.context.storage.log.get_position(),
-            committed,
+            committed: committed.filter(|position| position.term == marked_term),
         }
     }
 

@@ -46,7 +46,7 @@ pub(super) async fn install_snapshot(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::{net::TcpListener, path::Path};
 
     use cep_transport::{Endpoint, Role, credentials};
@@ -59,7 +59,7 @@ mod tests {
     use crate::raft::{RaftNode, types::Entry};
 
     /// Opens replica `a` of two, with `entry_count` blank entries of `term`.
-    async fn open_replica(
+    pub async fn open_replica(
         directory: &Path,
         listeners: &[TcpListener; 2],
         term: u64,

@@ -6,6 +6,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use cep_core::recovery::{History, TermMarker};
 use cep_messages::{
     log::CommandResult,
     raft::{LogPosition, ReplicaId},
@@ -39,6 +40,7 @@ pub(super) enum LogCommand {
     /// An encoded [`cep_messages::log::Command`]. Replication and storage never decode it.
     Application(Bytes),
     ClusterMetadata(MetadataChange),
+    TermMarker(TermMarker),
 }
 
 impl fmt::Display for LogCommand {
@@ -46,6 +48,7 @@ impl fmt::Display for LogCommand {
         match self {
             Self::Application(bytes) => write!(formatter, "command of {} bytes", bytes.len()),
             Self::ClusterMetadata(change) => write!(formatter, "{change:?}"),
+            Self::TermMarker(marker) => write!(formatter, "{marker:?}"),
         }
     }
 }
@@ -58,6 +61,17 @@ pub(super) fn estimate_entry_bytes(entry: &Entry) -> u64 {
             OVERHEAD_BYTES + bytes.len() as u64
         }
         _ => OVERHEAD_BYTES,
+    }
+}
+
+pub(super) fn extend_history(history: &mut History, entry: &Entry) {
+    history.append_entry(get_log_position(Some(&entry.log_id)), get_marker(entry));
+}
+
+pub(super) fn get_marker(entry: &Entry) -> Option<TermMarker> {
+    match entry.payload {
+        openraft::EntryPayload::Normal(LogCommand::TermMarker(marker)) => Some(marker),
+        _ => None,
     }
 }
 

@@ -149,7 +149,7 @@ fn get_replica_state(replica: &ReplicaEntry) -> &'static str {
 fn format_replica(replica: &ReplicaEntry) -> [String; 5] {
     let note = match &replica.status {
         Some(status) if status.state == ReplicaState::Recovering => {
-            format!("waits for {}", status.awaited_replicas.join(", "))
+            format!("waits for {}", status.describe_wait())
         }
         _ => replica.error.clone().unwrap_or_default(),
     };

@@ -22,6 +22,7 @@ mod reruns;
 mod revocation;
 mod rust_client;
 mod scheduler_recovery;
+mod scheduler_restore;
 mod selections;
 mod sessions;
 mod source_changes;

@@ -6,6 +6,7 @@ use cep_messages::session::MAX_FRAME_BYTES;
 use cep_transport::{Config, Endpoint, Error, Service};
 
 use crate::harness::{Cluster, Worker, generate_bytes, wait_until};
+use crate::scheduler_recovery::{get_replica_status, list_replicas, remove_disk, start_replica};
 
 const REVOKED_MESSAGE: &str = "credential has been revoked";
 
@@ -30,10 +31,17 @@ fn start_endless_worker(cluster: &Cluster, file: &str) -> Worker {
     cluster.cep(&command).spawn()
 }
 
-/// Returns whether the first node refuses the handshake of `FILE.toml` as revoked.
-fn is_refused_by_node(cluster: &Cluster, file: &str) -> bool {
+fn get_node_address(cluster: &Cluster) -> String {
     let status = cluster.get_status();
-    let address = status["nodes"][0]["address"].as_str().unwrap();
+    status["nodes"][0]["address"].as_str().unwrap().to_owned()
+}
+
+fn is_refused_by_node(cluster: &Cluster, file: &str) -> bool {
+    is_refused_at(cluster, &get_node_address(cluster), file)
+}
+
+/// Returns whether the node at `address` refuses the handshake of `FILE.toml` as revoked.
+fn is_refused_at(cluster: &Cluster, address: &str, file: &str) -> bool {
     let config = Config::load(cluster.get_path(format!("{file}.toml"))).unwrap();
     let connect = async {
         let endpoint = Endpoint::new(&config)?;
@@ -75,6 +83,40 @@ fn revocation_ends_a_download_survives_a_restart_and_spares_a_later_credential()
         let command = format!("get ocean@v1 --config {file}.toml --output {file}");
         cluster.cep(&command).expect_success();
     }
+}
+
+#[test]
+fn revocation_survives_restarts_without_a_leader() {
+    let cluster = Cluster::start(1);
+    let address = get_node_address(&cluster);
+    issue_reader(&cluster, "leaver", "old", "");
+    revoke_name(&cluster, "leaver");
+    let [leader, emptied, _] = list_replicas(&cluster);
+    wait_until("the node's copy of the revocation", || {
+        cluster.get_path("cluster/node-0/revocations").exists()
+    });
+    cluster.cep("cluster down cluster").expect_success();
+
+    let _node = (cluster.cep("node --data cluster/node-0 --config cluster/node.toml --listen"))
+        .with_argument(&address)
+        .spawn();
+    wait_until("the node's refusal", || {
+        is_refused_at(&cluster, &address, "old")
+    });
+
+    let is_refused =
+        || (cluster.cep("status --config old.toml").run().stderr).contains(REVOKED_MESSAGE);
+    let start_and_wait = |name: &str| {
+        let replica = start_replica(&cluster, name, "");
+        wait_until("the replica's start", || {
+            get_replica_status(&cluster, name)["state"] == "recovering"
+        });
+        wait_until("the refusal of every running replica", is_refused);
+        replica
+    };
+    let _leader = start_and_wait(&leader);
+    remove_disk(&cluster, &emptied);
+    start_and_wait(&emptied);
 }
 
 #[test]

@@ -12,25 +12,25 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, TIMEOUT, Worker, assert_content, flip_byte, wait_for, wait_until};
 
-const WITH_SCHEDULER_CONFIG: &str = "--config cluster/scheduler.toml";
+pub const WITH_SCHEDULER_CONFIG: &str = "--config cluster/scheduler.toml";
 /// Several election timeouts.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(4);
 
 /// Starts a cluster with one node and the sealed version `ocean@v1`.
-fn start_cluster(scheduler_count: usize) -> Cluster {
+pub fn start_cluster(scheduler_count: usize) -> Cluster {
     let cluster = Cluster::start_with(&format!("--nodes 1 --schedulers {scheduler_count}"));
     publish_version(&cluster, "ocean@v1");
     cluster
 }
 
 /// Seals a version whose only file contains the version's name.
-fn publish_version(cluster: &Cluster, version: &str) {
+pub fn publish_version(cluster: &Cluster, version: &str) {
     cluster.publish_part(version, "a", 0, version.as_bytes(), 0..version.len());
     cluster.cep(&format!("seal {version}")).expect_success();
 }
 
 #[track_caller]
-fn assert_readable(cluster: &Cluster, version: &str) {
+pub fn assert_readable(cluster: &Cluster, version: &str) {
     let output = format!("output-{}", rand::random::<u64>());
     cluster
         .cep(&format!("get {version} --output {output}"))
@@ -39,14 +39,14 @@ fn assert_readable(cluster: &Cluster, version: &str) {
 }
 
 /// Returns the names of all `N` replicas, the leader first.
-fn list_replicas<const N: usize>(cluster: &Cluster) -> [String; N] {
+pub fn list_replicas<const N: usize>(cluster: &Cluster) -> [String; N] {
     let leader = cluster.find_leader();
     let mut names = std::array::from_fn(|index| format!("scheduler-{index}"));
     names.sort_by_key(|name| *name != leader);
     names
 }
 
-fn get_replica_status(cluster: &Cluster, name: &str) -> Value {
+pub fn get_replica_status(cluster: &Cluster, name: &str) -> Value {
     let outcome = cluster
         .cep(&format!("status --json {WITH_SCHEDULER_CONFIG}"))
         .run();
@@ -59,13 +59,13 @@ fn get_replica_status(cluster: &Cluster, name: &str) -> Value {
 }
 
 /// Starts one replica, unlike `Cluster::restart_missing`. It is killed when the result is dropped.
-fn start_replica(cluster: &Cluster, name: &str, options: &str) -> Worker {
+pub fn start_replica(cluster: &Cluster, name: &str, options: &str) -> Worker {
     let arguments =
         format!("--name {name} --data cluster/{name} {WITH_SCHEDULER_CONFIG} {options}");
     cluster.cep(&format!("scheduler {arguments}")).spawn()
 }
 
-fn wait_until_caught_up(cluster: &Cluster, name: &str) {
+pub fn wait_until_caught_up(cluster: &Cluster, name: &str) {
     let get_index = |name: &str| get_replica_status(cluster, name)["applied_index"].as_u64();
     let leader_index = wait_for("the leader's index", || get_index(&cluster.find_leader()));
     wait_until(&format!("catch-up of {name}"), || {
@@ -73,7 +73,7 @@ fn wait_until_caught_up(cluster: &Cluster, name: &str) {
     });
 }
 
-fn remove_disk(cluster: &Cluster, name: &str) {
+pub fn remove_disk(cluster: &Cluster, name: &str) {
     fs::remove_dir_all(cluster.get_path(format!("cluster/{name}"))).unwrap();
 }
 
@@ -274,7 +274,7 @@ fn override_states_the_risk_and_then_ends_the_wait_for_a_lost_replica() {
 }
 
 /// Gives the replica `name` a free port in `config`, and returns the command that commits the move.
-fn move_replica(config: &mut Config, name: &str) -> String {
+pub fn move_replica(config: &mut Config, name: &str) -> String {
     let mut entries = config.schedulers.iter_mut();
     let entry = entries.find(|entry| entry.name == name).unwrap();
     let host = entry.address.parse::<SocketAddr>().unwrap().ip();

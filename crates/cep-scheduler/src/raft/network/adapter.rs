@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cep_core::recovery::History;
 use cep_messages::raft::ReplicaId;
 use openraft::{
     EmptyNode, RaftNetworkFactory,
@@ -56,10 +57,11 @@ impl Network {
     async fn request_vote(
         &self,
         request: VoteRequest<TypeConfig>,
-        wrap: fn(VoteRequest<TypeConfig>) -> Request,
+        wrap: fn(VoteRequest<TypeConfig>, History) -> Request,
     ) -> Result<VoteResponse<TypeConfig>, RpcError> {
         self.context.check_vote(&request)?;
-        match self.get_client().call(&wrap(request), VOTE_TIMEOUT).await? {
+        let request = wrap(request, self.context.storage.get_history());
+        match self.get_client().call(&request, VOTE_TIMEOUT).await? {
             Response::Vote(response) => Ok(response),
             _ => Err(RpcError::UnexpectedResponse),
         }

@@ -1,7 +1,9 @@
 //! Messages of the Raft service. A connection carries one request at a time, [`Hello`] first.
 
 use bytes::Bytes;
+use cep_core::recovery::History;
 use cep_messages::raft::{Probe, ProbeReply};
+use cep_messages::revocation::Revocations;
 use cep_transport::SchedulerAddress;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse,
@@ -35,9 +37,10 @@ pub(in crate::raft) enum Request {
     /// Keeps a connection open.
     Ping,
     Probe(Probe),
+    GetRevocations,
     Append(AppendEntriesRequest<TypeConfig>),
-    PreVote(VoteRequest<TypeConfig>),
-    Vote(VoteRequest<TypeConfig>),
+    PreVote(VoteRequest<TypeConfig>, History),
+    Vote(VoteRequest<TypeConfig>, History),
     /// The next bytes of a snapshot file.
     SnapshotChunk(Bytes),
     /// Installs the chunks received on this connection, on behalf of this leader.
@@ -55,7 +58,8 @@ pub(in crate::raft) enum Response {
     },
     Done,
     Hello(ClusterMetadata),
-    Probe(ProbeReply),
+    Probe(ProbeReply, History),
+    Revocations(Revocations),
     Append(AppendResponse),
     Vote(VoteResponse<TypeConfig>),
     /// The receiver's vote after [`Request::InstallSnapshot`].
@@ -67,6 +71,8 @@ pub(in crate::raft) enum Response {
 pub enum Refusal {
     #[error("the recovery rule does not permit the request yet")]
     Recovering,
+    #[error("the logs of the two replicas have diverged")]
+    Diverged,
     #[error("the replica is not the leader")]
     NotLeader,
     #[error("the snapshot is corrupt or unreadable")]

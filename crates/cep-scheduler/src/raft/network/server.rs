@@ -5,7 +5,9 @@ use std::time::Duration;
 use cep_transport::{Connection, Service};
 
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
-use crate::raft::{replica::Replica, snapshot_install::install_snapshot};
+use crate::raft::{
+    replica::Replica, revocations::enforce_revocation, snapshot_install::install_snapshot,
+};
 
 /// The maximum size of a snapshot.
 const MAX_SNAPSHOT_BYTES: usize = 32 << 30;
@@ -62,25 +64,34 @@ impl RequestHandler<'_> {
             Request::Ping => Response::Ping {
                 http_address: context.http_address.get().copied(),
             },
-            Request::Probe(probe) => Response::Probe(replica.answer_probe(probe).await),
+            Request::Probe(probe) => {
+                let reply = replica.answer_probe(probe).await;
+                Response::Probe(reply, context.storage.get_history())
+            }
+            Request::GetRevocations => {
+                Response::Revocations(context.endpoint.watch_revocations().borrow().clone())
+            }
             Request::Append(request) => {
+                for entry in &request.entries {
+                    enforce_revocation(&context.endpoint, entry);
+                }
                 let result = replica.wait_for_raft().await?.append_entries(request).await;
                 Response::Append(AppendResponse::from_result(
                     result.map_err(Refusal::from_failure)?,
                 ))
             }
-            Request::PreVote(request) => {
+            Request::PreVote(request, history) => {
                 let raft = replica.wait_for_raft().await?;
-                context.check_vote(&request)?;
+                context.check_candidate(&request, &history)?;
                 Response::Vote(
                     raft.pre_vote(request)
                         .await
                         .map_err(Refusal::from_failure)?,
                 )
             }
-            Request::Vote(request) => {
+            Request::Vote(request, history) => {
                 let raft = replica.wait_for_raft().await?;
-                context.check_vote(&request)?;
+                context.check_candidate(&request, &history)?;
                 Response::Vote(raft.vote(request).await.map_err(Refusal::from_failure)?)
             }
             Request::SnapshotChunk(chunk) => self.append_snapshot_chunk(&chunk).await?,

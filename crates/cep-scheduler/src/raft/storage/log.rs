@@ -92,6 +92,29 @@ impl LogStore {
         }
     }
 
+    /// Calls `visit` with each entry from index `start` on, committed or not.
+    pub fn visit_entries(&self, start: u64, visit: impl FnMut(&Entry)) {
+        let content = self.content.lock();
+        let entries = content.entries.range(start..);
+        entries.map(|(_, entry)| entry).for_each(visit);
+    }
+
+    /// Waits until all earlier changes are durable.
+    pub async fn wait_until_durable(&self) -> io::Result<()> {
+        self.submit_and_wait(Vec::new()).await
+    }
+
+    /// Writes a new file that has the vote and only `entry`. openraft must not be running.
+    pub(super) async fn replace_entries(&self, entry: Entry) -> io::Result<()> {
+        {
+            let mut content = self.content.lock();
+            content.last_purged = None;
+            content.entries = BTreeMap::from([(entry.log_id.index, entry)]);
+            self.send_request(content.to_operations(), true, IOFlushed::noop())?;
+        }
+        self.wait_until_durable().await
+    }
+
     /// Returns the first index before `end` whose entry has a later term than `end`.
     pub fn find_later_term_before(&self, end: &LogId) -> Option<u64> {
         let content = self.content.lock();
@@ -118,13 +141,27 @@ impl LogStore {
         for operation in &operations {
             content.apply(operation.clone());
         }
-        let is_rewrite = matches!(operations[..], [LogOperation::Purge(_)]);
+        if matches!(operations[..], [LogOperation::Purge(_)]) {
+            self.send_request(content.to_operations(), true, callback)
+        } else {
+            self.send_request(operations, false, callback)
+        }
+    }
+
+    async fn submit_and_wait(&self, operations: Vec<LogOperation>) -> io::Result<()> {
+        let (sender, receiver) = TypeConfig::oneshot();
+        self.submit(operations, IOFlushed::signal(sender))?;
+        receiver.await.map_err(|_| create_stopped_error())?
+    }
+
+    fn send_request(
+        &self,
+        operations: Vec<LogOperation>,
+        is_rewrite: bool,
+        callback: IOFlushed<TypeConfig>,
+    ) -> io::Result<()> {
         let request = WriteRequest {
-            operations: if is_rewrite {
-                content.to_operations()
-            } else {
-                operations
-            },
+            operations,
             is_rewrite,
             callback,
         };
@@ -186,12 +223,8 @@ impl RaftLogStorage<TypeConfig> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let start = Instant::now();
-        let (sender, receiver) = TypeConfig::oneshot();
-        self.submit(
-            vec![LogOperation::SaveVote(*vote)],
-            IOFlushed::signal(sender),
-        )?;
-        receiver.await.map_err(|_| create_stopped_error())??;
+        self.submit_and_wait(vec![LogOperation::SaveVote(*vote)])
+            .await?;
         *self.election_pending_until.lock() =
             Instant::now() + start.elapsed() * VOTE_SYNCS_PER_ELECTION;
         Ok(())

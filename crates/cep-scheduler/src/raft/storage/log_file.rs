@@ -97,7 +97,7 @@ fn encode_length_slot(length: u64) -> Vec<u8> {
     record::encode_record(&length.to_le_bytes())
 }
 
-fn get_length_slot_offset(slot: usize) -> u64 {
+pub(super) fn get_length_slot_offset(slot: usize) -> u64 {
     (record::encode_record(&record::FORMAT_VERSION).len() + slot * LENGTH_SLOT_BYTES) as u64
 }
 

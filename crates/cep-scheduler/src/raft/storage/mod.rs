@@ -21,9 +21,10 @@ use std::{
     sync::Arc,
 };
 
+use cep_core::recovery::History;
 use cep_store::file_lock::{LockMode, try_lock_file};
 use cep_store::files::{create_directories, ignore_not_found, sync_directory, sync_file};
-use openraft::{EntryPayload, Membership};
+use openraft::{EntryPayload, LogIdOptionExt, Membership};
 
 pub use self::record::FormatError;
 pub(super) use self::{
@@ -37,7 +38,7 @@ use self::{
 };
 use super::{
     metadata::ClusterMetadata,
-    types::{Entry, LogId, decode_term, encode_term, get_log_position},
+    types::{Entry, LogId, decode_term, encode_term, extend_history, get_log_position},
 };
 
 const IDENTITY_FILE: &str = "identity";
@@ -70,6 +71,7 @@ pub(super) struct Storage {
     pub identity: Arc<IdentityFile>,
     pub log: LogStore,
     pub state_machine: StateMachine,
+    directory: Directory,
     _lock: File,
 }
 
@@ -104,8 +106,37 @@ impl Storage {
                 identity.clone(),
             ),
             identity,
+            directory,
             _lock: lock,
         })
+    }
+
+    /// Returns the history of the applied state and of the log entries that follow it.
+    pub fn get_history(&self) -> History {
+        // Only applied entries are purged, so the lock keeps the two contiguous.
+        self.state_machine.read(|state| {
+            let mut history = state.history.clone();
+            let start = state.meta.last_log_id.next_index();
+            self.log
+                .visit_entries(start, |entry| extend_history(&mut history, entry));
+            history
+        })
+    }
+
+    /// Moves the log and the snapshot into a new subdirectory, which it returns, and continues like
+    /// an empty disk. openraft must not be running.
+    pub async fn archive_history(&self) -> io::Result<PathBuf> {
+        let path = &self.directory.path;
+        let archive = path.join(format!("diverged.{:08x}", rand::random::<u32>()));
+        create_directories(&archive)?;
+        for file in [LOG_FILE, SNAPSHOT_FILE] {
+            ignore_not_found(fs::rename(path.join(file), archive.join(file)))?;
+        }
+        sync_directory(&archive)?;
+        let first_entry = create_first_entry(self.directory.replica_count);
+        self.log.replace_entries(first_entry).await?;
+        self.state_machine.clear_state();
+        Ok(archive)
     }
 }
 

@@ -113,6 +113,10 @@ impl SnapshotFile {
         Ok(())
     }
 
+    pub fn handle_removal(&self) {
+        *self.meta.lock() = None;
+    }
+
     pub fn open(&self) -> io::Result<Option<(SnapshotMeta, SnapshotData)>> {
         let current = self.meta.lock();
         let open_file = |meta| Ok((meta, SnapshotData::Stored(File::open(&self.path)?)));

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use cep_core::{catalog::SealedContent, state::ClusterState};
+use cep_core::{catalog::SealedContent, recovery::History, state::ClusterState};
 use cep_messages::{
     DecodeError,
     catalog::CatalogCommand,
@@ -33,7 +33,10 @@ use super::{
 };
 use crate::raft::{
     metadata::ClusterMetadata,
-    types::{Entry, LogCommand, LogId, SnapshotMeta, TypeConfig, estimate_entry_bytes},
+    types::{
+        Entry, LogCommand, LogId, SnapshotMeta, TypeConfig, estimate_entry_bytes, extend_history,
+        get_log_position, get_marker,
+    },
 };
 
 type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
@@ -45,11 +48,18 @@ pub(in crate::raft) struct AppliedState {
     pub meta: SnapshotMeta,
     pub metadata: ClusterMetadata,
     pub cluster: ClusterState,
+    pub history: History,
 }
 
 impl AppliedState {
     pub(super) fn decode(meta: SnapshotMeta, bytes: &[u8]) -> Result<Self, FormatError> {
-        let state = cep_messages::decode(bytes)?;
+        let mut state: Self = cep_messages::decode(bytes)?;
+        // The history of a converted snapshot starts at its end.
+        let end = get_log_position(meta.last_log_id.as_ref());
+        if state.history.last() != end {
+            state.history.append_entry(end, None);
+            state.history.mark_committed();
+        }
         Ok(Self { meta, ..state })
     }
 
@@ -73,8 +83,11 @@ impl AppliedState {
         command: Option<Result<Command, DecodeError>>,
     ) -> Option<CommandResult> {
         self.meta.last_log_id = Some(entry.log_id);
+        extend_history(&mut self.history, &entry);
+        self.history.mark_committed();
         match entry.payload {
-            EntryPayload::Blank | EntryPayload::Normal(LogCommand::Application(_)) => {}
+            EntryPayload::Blank
+            | EntryPayload::Normal(LogCommand::Application(_) | LogCommand::TermMarker(_)) => {}
             EntryPayload::Membership(membership) => {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
             }
@@ -109,6 +122,7 @@ struct Shared {
     snapshot_bytes: AtomicU64,
     /// The size of the entries applied since the last snapshot.
     applied_bytes: AtomicU64,
+    marked_term: AtomicU64,
 }
 
 impl StateMachine {
@@ -125,12 +139,25 @@ impl StateMachine {
             identity,
             snapshot_bytes: snapshot_bytes.into(),
             applied_bytes: 0.into(),
+            marked_term: 0.into(),
         }))
     }
 
     /// Calls `function` under the shared lock. Nested calls do not deadlock.
     pub fn read<T>(&self, function: impl FnOnce(&AppliedState) -> T) -> T {
         function(&self.0.state.read_recursive())
+    }
+
+    /// Returns the highest term whose marker this process has applied from its log. Takes no lock.
+    pub fn get_marked_term(&self) -> u64 {
+        self.0.marked_term.load(Relaxed)
+    }
+
+    /// Forgets the state and its snapshot, whose file the caller has removed.
+    pub(super) fn clear_state(&self) {
+        self.0.snapshot_file.handle_removal();
+        self.0.snapshot_bytes.store(0, Relaxed);
+        *self.0.state.write() = AppliedState::default();
     }
 
     /// Returns whether the log has outgrown both `threshold_bytes` and the last snapshot.
@@ -165,7 +192,9 @@ impl Shared {
                 .iter()
                 .flatten()
                 .find_map(|command| self.prepare_seal(command));
+            let marked_term = get_marker(&entry).map_or(0, |marker| marker.term);
             let result = self.state.write().apply(entry, command);
+            self.marked_term.fetch_max(marked_term, Relaxed);
             if changes_metadata {
                 self.save_metadata()?;
             }

@@ -8,7 +8,7 @@ use openraft::{
 };
 use tempfile::TempDir;
 
-use super::*;
+use super::{log_file::get_length_slot_offset, *};
 use crate::raft::metadata::MetadataChange;
 use crate::raft::types::{LogCommand, TypeConfig, Vote};
 
@@ -89,10 +89,9 @@ impl Fixture {
         fs::write(self.get_path(file), content).unwrap();
     }
 
-    fn flip_middle_byte(&self, file: &str) {
+    fn flip_last_byte(&self, file: &str) {
         let mut content = self.read_file(file);
-        let middle = content.len() / 2;
-        content[middle] ^= 1;
+        *content.last_mut().unwrap() ^= 1;
         self.write_file(file, &content);
     }
 }
@@ -214,12 +213,17 @@ async fn a_snapshot_of_a_later_term_than_the_log_raises_the_vote() {
 async fn any_flipped_byte_leaves_a_prefix_of_the_log() {
     let fixture = Fixture::new(3).await;
     let content = fixture.read_file(LOG_FILE);
+    let header_offsets = get_length_slot_offset(0)..get_length_slot_offset(2);
     let mut previous_last_index = 0;
     for offset in (0..content.len()).step_by(3) {
         let mut damaged = content.clone();
         damaged[offset] ^= 0x40;
         fixture.write_file(LOG_FILE, &damaged);
         let last_index = fixture.get_last_index();
+        if header_offsets.contains(&(offset as u64)) {
+            assert_eq!(last_index, 5, "the header has a second slot");
+            continue;
+        }
         assert!(
             (previous_last_index..5).contains(&last_index),
             "offset {offset}"
@@ -236,7 +240,7 @@ async fn any_flipped_byte_leaves_a_prefix_of_the_log() {
 #[tokio::test]
 async fn a_corrupt_snapshot_is_moved_aside_with_the_log_that_depends_on_it() {
     let fixture = Fixture::with_snapshot(3).await;
-    fixture.flip_middle_byte(SNAPSHOT_FILE);
+    fixture.flip_last_byte(SNAPSHOT_FILE);
     assert_eq!(fixture.get_last_index(), 0);
     assert!(
         fixture.get_path("snapshot.corrupt").exists() && fixture.get_path("log.corrupt").exists()
@@ -254,7 +258,7 @@ async fn a_log_that_is_older_than_the_snapshot_continues_from_the_snapshot() {
 async fn a_single_replica_refuses_to_start_from_a_damaged_file() {
     for file in [LOG_FILE, SNAPSHOT_FILE] {
         let fixture = Fixture::with_snapshot(1).await;
-        fixture.flip_middle_byte(file);
+        fixture.flip_last_byte(file);
         for _attempt in 0..2 {
             assert!(
                 matches!(fixture.open(), Err(StorageError::OnlyCopyDamaged(name)) if name == file)

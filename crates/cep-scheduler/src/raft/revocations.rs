@@ -1,0 +1,47 @@
+//! Enforces the revocations that a replica knows of, but has not applied.
+//!
+//! Only a leader tells a replica that an entry is committed, so without one, an acknowledged
+//! revocation may stay unapplied indefinitely. One that was never committed is enforced too: an
+//! operator has asked for it, and its command has failed with an unknown outcome.
+
+use std::sync::LazyLock;
+
+use cep_messages::{log::Command, revocation::Revocations};
+use cep_transport::Endpoint;
+use openraft::EntryPayload;
+
+use super::{
+    storage::Storage,
+    types::{Entry, LogCommand},
+};
+
+/// The first byte of an encoded [`Command::RevokeCredentials`]. It saves decoding other commands.
+static REVOCATION_TAG: LazyLock<u8> = LazyLock::new(|| {
+    let name = String::new();
+    cep_messages::encode(&Command::RevokeCredentials { name, time: 0 })[0]
+});
+
+/// Adds the revocations in the snapshot and in the whole log of `storage` to `endpoint`.
+pub(super) fn enforce_stored_revocations(endpoint: &Endpoint, storage: &Storage) {
+    let state_machine = &storage.state_machine;
+    state_machine.read(|state| endpoint.add_revocations(&state.cluster.revoked_credentials));
+    storage
+        .log
+        .visit_entries(0, |entry| enforce_revocation(endpoint, entry));
+}
+
+/// Adds the revocation in `entry` to `endpoint`, if it has one within the limit of names.
+pub(super) fn enforce_revocation(endpoint: &Endpoint, entry: &Entry) {
+    if let EntryPayload::Normal(LogCommand::Application(bytes)) = &entry.payload
+        && bytes.first() == Some(&REVOCATION_TAG)
+        && let Ok(Command::RevokeCredentials { name, time }) = cep_messages::decode(bytes)
+        && endpoint
+            .watch_revocations()
+            .borrow()
+            .has_capacity_for(&name)
+    {
+        let mut revocations = Revocations::default();
+        revocations.insert(&name, time);
+        endpoint.add_revocations(&revocations);
+    }
+}

@@ -1,0 +1,92 @@
+//! Clusters whose schedulers have returned to a backup.
+
+use std::fs;
+
+use crate::harness::{Cluster, wait_until};
+use crate::scheduler_recovery::{
+    assert_readable, publish_version, remove_disk, start_cluster, start_replica,
+    wait_until_caught_up,
+};
+
+const NAMES: [&str; 3] = ["scheduler-0", "scheduler-1", "scheduler-2"];
+
+fn stop_replicas(cluster: &Cluster) {
+    NAMES.iter().for_each(|name| cluster.kill(name));
+}
+
+/// Stops all replicas, and copies their directories into the directory `label`.
+fn back_up_replicas(cluster: &Cluster, label: &str) {
+    stop_replicas(cluster);
+    let script = format!("mkdir {label} && cp -r cluster/scheduler-? {label}");
+    cluster.build_script(&script).expect_success();
+}
+
+fn restore_replicas(cluster: &Cluster, label: &str, names: &[&str]) {
+    for name in names {
+        remove_disk(cluster, name);
+        let script = format!("cp -r {label}/{name} cluster");
+        cluster.build_script(&script).expect_success();
+    }
+}
+
+/// Returns a cluster with stopped replicas, which have sealed `ocean@new` after a restore. The backup
+/// `abandoned` precedes that restore, and has a higher term.
+fn create_restored_cluster() -> Cluster {
+    let cluster = start_cluster(3);
+    back_up_replicas(&cluster, "restored");
+    for _ in 0..3 {
+        cluster.restart_missing();
+        stop_replicas(&cluster);
+    }
+    cluster.restart_missing();
+    publish_version(&cluster, "ocean@abandoned");
+    NAMES
+        .iter()
+        .for_each(|name| wait_until_caught_up(&cluster, name));
+    back_up_replicas(&cluster, "abandoned");
+    restore_replicas(&cluster, "restored", &NAMES);
+    cluster.restart_missing();
+    publish_version(&cluster, "ocean@new");
+    NAMES
+        .iter()
+        .for_each(|name| wait_until_caught_up(&cluster, name));
+    stop_replicas(&cluster);
+    cluster
+}
+
+#[test]
+fn one_disk_from_before_a_restore_is_moved_aside_and_catches_up() {
+    let cluster = create_restored_cluster();
+    restore_replicas(&cluster, "abandoned", &NAMES[..1]);
+
+    cluster.restart_missing();
+
+    assert_readable(&cluster, "ocean@new");
+    let mut entries = fs::read_dir(cluster.get_path("cluster/scheduler-0")).unwrap();
+    assert!(entries.any(|entry| entry.unwrap().path().join("log").exists()));
+    stop_replicas(&cluster);
+    NAMES[1..]
+        .iter()
+        .for_each(|name| remove_disk(&cluster, name));
+    cluster.restart_missing();
+    assert_readable(&cluster, "ocean@new");
+}
+
+#[test]
+fn majority_of_disks_from_before_a_restore_does_not_overwrite_the_survivor() {
+    let cluster = create_restored_cluster();
+    restore_replicas(&cluster, "abandoned", &NAMES[1..]);
+
+    let replicas = NAMES.map(|name| start_replica(&cluster, name, ""));
+
+    wait_until("three reports of the divergence", || {
+        let status = cluster.cep("status").run().stdout;
+        status.matches("its log has diverged").count() == 3
+    });
+    drop(replicas);
+    NAMES[1..]
+        .iter()
+        .for_each(|name| remove_disk(&cluster, name));
+    cluster.restart_missing();
+    assert_readable(&cluster, "ocean@new");
+}
