@@ -29,7 +29,7 @@ macro_rules! define_id {
 }
 
 define_id!(
-    /// A version: the index of the log entry that created it.
+    /// A version: the index of the log entry that created it, followed by 24 random bits.
     VersionId, "{}"
 );
 define_id!(

@@ -303,4 +303,10 @@ pub enum CatalogCommand {
     /// Makes the node refuse publications, replicas and pinned copies: [`CatalogReply::Draining`].
     StartDrain(NodeId),
     CancelDrain(NodeId),
+    /// Like [`Self::Open`], which earlier logs have. The random `nonce` becomes a part of a new
+    /// version's ID, because log indexes repeat after a restore.
+    OpenWithNonce {
+        name: VersionName,
+        nonce: [u8; 3],
+    },
 }

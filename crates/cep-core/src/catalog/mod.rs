@@ -70,7 +70,14 @@ impl Catalog {
         command: CatalogCommand,
     ) -> Result<CatalogReply, CallError> {
         match command {
-            CatalogCommand::Open { name } => return self.open_version(log_index, name),
+            CatalogCommand::Open { name } => {
+                return self.open_version(log_index, VersionId(log_index), name);
+            }
+            CatalogCommand::OpenWithNonce { name, nonce } => {
+                let id = (nonce.into_iter())
+                    .fold(log_index, |id, byte| id << u8::BITS | u64::from(byte));
+                return self.open_version(log_index, VersionId(id), name);
+            }
             CatalogCommand::AddPublication {
                 version,
                 node,
@@ -248,6 +255,7 @@ impl Catalog {
     fn open_version(
         &mut self,
         log_index: u64,
+        version: VersionId,
         name: VersionName,
     ) -> Result<CatalogReply, CallError> {
         if let Some(&version) = self.ids.get(&name) {
@@ -263,7 +271,6 @@ impl Catalog {
                  {MAX_VERSION_COUNT} versions"
             )));
         }
-        let version = VersionId(log_index);
         self.open
             .insert(version, Arc::new(OpenVersion::new(name.clone(), log_index)));
         self.ids.insert(name, version);

@@ -45,7 +45,8 @@ impl CatalogService {
             raft,
             tasks: Arc::default(),
             version_locks: Arc::default(),
-            next_sequence: Arc::default(),
+            // Terms repeat after a restore, while nodes may still run tasks from before it.
+            next_sequence: Arc::new(AtomicU64::new(rand::random::<u64>() >> 1)),
         }
     }
 
@@ -236,4 +237,21 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         "{operation} requires the {required_role} role, but credential {:?} has the {} role",
         identity.name, identity.role
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::raft::open_replica;
+
+    #[tokio::test]
+    async fn two_starts_in_one_term_issue_different_task_ids() {
+        let directory = tempfile::tempdir().unwrap();
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let node = open_replica(directory.path(), &listeners, 0, 0).await;
+        let create_id = || CatalogService::new(node.get_handle()).create_task_id();
+        assert_ne!(create_id(), create_id());
+    }
 }

@@ -24,8 +24,11 @@ impl CatalogService {
         // The log refuses it too, but only after the version has been opened.
         self.raft
             .read(|state| state.catalog.check_not_draining(request.node))?;
-        let name = request.name.clone();
-        match self.propose(CatalogCommand::Open { name }).await? {
+        let (name, nonce) = (request.name.clone(), rand::random());
+        match self
+            .propose(CatalogCommand::OpenWithNonce { name, nonce })
+            .await?
+        {
             CatalogReply::Opened(version) => self.add_publication(version, request).await,
             CatalogReply::Sealed(version) => self.add_replica(version, request).await,
             other => unreachable!("opening a version returned {other:?}"),

@@ -208,7 +208,7 @@ mod tests {
     use cep_messages::raft::{LogPosition, ProbeReply, ReplicaPosition};
 
     use super::*;
-    use crate::raft::snapshot_install::tests::open_replica;
+    use crate::raft::open_replica;
 
     #[tokio::test]
     async fn replica_that_knows_the_leader_is_recovering_until_it_has_the_log() {

@@ -35,6 +35,8 @@ pub use self::{
     storage::{FormatError, StorageError},
 };
 use crate::Error;
+#[cfg(test)]
+pub(crate) use snapshot_install::tests::open_replica;
 
 const RUNTIME_THREAD_COUNT: usize = 2;
 

@@ -1,5 +1,6 @@
 //! Clusters whose schedulers have returned to a backup.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use crate::harness::{Cluster, wait_until};
@@ -70,6 +71,28 @@ fn one_disk_from_before_a_restore_is_moved_aside_and_catches_up() {
         .for_each(|name| remove_disk(&cluster, name));
     cluster.restart_missing();
     assert_readable(&cluster, "ocean@new");
+}
+
+#[test]
+fn version_that_is_created_at_the_same_log_index_after_a_restore_gets_another_id() {
+    let cluster = start_cluster(1);
+    let list_ids = || {
+        let entries = fs::read_dir(cluster.get_path("cluster/node-0/versions")).unwrap();
+        BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name()))
+    };
+    cluster.kill(NAMES[0]);
+    cluster
+        .build_script("mkdir backup && cp -r cluster/scheduler-0 backup")
+        .expect_success();
+
+    for version in ["ocean@lost", "ocean@new"] {
+        let previous_ids = list_ids();
+        cluster.restart_missing();
+        publish_version(&cluster, version);
+        assert_eq!(list_ids().difference(&previous_ids).count(), 1);
+        cluster.kill(NAMES[0]);
+        restore_replicas(&cluster, "backup", &NAMES[..1]);
+    }
 }
 
 #[test]
