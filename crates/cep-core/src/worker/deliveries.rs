@@ -7,7 +7,7 @@ use cep_messages::dispatch::ShortfallCause;
 use cep_messages::pull::{Absence, BlockOutcome};
 
 use super::pulls::OutstandingPull;
-use super::{ClaimedBlock, UnavailableReason, Worker};
+use super::{ClaimedBlock, Worker};
 
 /// A response whose served leaves are verified and stored.
 #[derive(Clone, Debug)]
@@ -53,7 +53,9 @@ impl Worker {
                 .window
                 .record_delivery(now, delivery.wire_bytes, round_trip);
             source.heard_at = now;
-            source.delivered_at = now;
+            if pull.node.is_none() {
+                source.relayed_at = now;
+            }
             mean_round_trip = source.window.get_mean_round_trip();
         }
         self.held_bytes += delivery.selected_bytes;
@@ -114,24 +116,19 @@ impl Worker {
             .coverage
             .intersect_missing(&block.positions)
             .subtract(&served);
-        // A holder that lacks some leaves for this reason has nothing of their segment.
+        // A holder that lacks some leaves for these reasons has nothing of their segment.
         let segment = self.coverage.positions.get_segment(block.segment);
         let absent_segment = segment
-            .filter(|_| absence == Absence::NotHeld && pull.node.is_some())
+            .filter(|_| {
+                matches!(absence, Absence::NotHeld | Absence::Unready) && pull.node.is_some()
+            })
             .map(|segment| segment.get_range());
-        let reason = match absence {
-            Absence::Unready => None,
-            Absence::NotHeld => Some(UnavailableReason::Missing),
-            Absence::Damaged => Some(UnavailableReason::Corrupt),
-            // Unpublished leaves are lacking only while the segment's other holders do not answer.
-            Absence::NotPublished | Absence::Blocked => Some(UnavailableReason::Unreachable),
-        };
-        if let (Some(node), Some(reason)) = (pull.node, reason) {
+        if let Some(node) = pull.node {
             let lacking = absent_segment
                 .clone()
                 .map_or_else(|| unserved.clone(), Into::into);
             self.availability
-                .handle_negative_reply(now, node, &lacking, reason);
+                .handle_negative_reply(now, node, &lacking, absence);
         }
         let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
             return;

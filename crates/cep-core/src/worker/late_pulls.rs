@@ -54,6 +54,13 @@ impl Worker {
         true
     }
 
+    /// Returns whether a late pull prevents another one from `address`. A node's cache or stage does
+    /// not hold up a pull that `is_from_holder`.
+    pub(super) fn has_late_pull(&self, address: SocketAddr, is_from_holder: bool) -> bool {
+        let mut pulls = self.late_pulls.values();
+        pulls.any(|pull| pull.address == address && (pull.node.is_some() || !is_from_holder))
+    }
+
     /// Returns all work of the source at `address` to the leader. Its pulls become late.
     pub(super) fn release_source(&mut self, address: SocketAddr) {
         for id in self.select_pulls(|pull| pull.address == address && !pull.is_accepted) {

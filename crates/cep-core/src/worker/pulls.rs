@@ -117,7 +117,10 @@ impl Worker {
     ) -> Option<u64> {
         let assigned = &self.assignments.get(&key)?.sources[source_index];
         let (address, node) = (assigned.address, assigned.node);
-        if assigned.pending.is_empty() || !self.has_source_window(now, key, address, limits) {
+        if assigned.pending.is_empty()
+            || self.has_late_pull(address, node.is_some())
+            || !self.has_source_window(now, key, address, limits)
+        {
             return None;
         }
         let assignment = self.assignments.get_mut(&key)?;
@@ -149,7 +152,7 @@ impl Worker {
         address: SocketAddr,
         limits: PullLimits,
     ) -> bool {
-        if !self.sources.allows_pull(address) {
+        if !self.sources.can_open(address) {
             return false;
         }
         let extension = self.get_horizon_extension();

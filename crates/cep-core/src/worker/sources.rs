@@ -17,8 +17,8 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// The unanswered probes after which a source gets one per [`PROBE_INTERVAL`], so that they cannot
 /// fill a slow link. They never end: only sending reveals a connection that the source has dropped.
 const MAX_PROBE_COUNT: u32 = 5;
-/// A relay that answers probes is slow after this long without a block. It exceeds the time
-/// for which a correct relay defers a pull.
+/// A relay or a cache that answers probes is slow after this long without a block. It exceeds the
+/// time for which a correct relay defers a pull.
 const RELAY_DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// One connection, which the driver opens on first use.
@@ -36,8 +36,9 @@ pub(super) struct SourceState {
     probed_at: Duration,
     /// When the source last sent anything, or started to owe a response.
     pub heard_at: Duration,
-    /// When the source last answered a pull, or started to owe one.
-    pub delivered_at: Duration,
+    /// When a relay, a stage or a cache at this address last answered a pull. Those share the
+    /// connection with their node's own files.
+    pub relayed_at: Duration,
     /// When the source was last found to be slow.
     slow_at: Duration,
 }
@@ -55,6 +56,16 @@ impl SourceState {
 
     pub fn handle_probe_reply(&mut self, now: Duration) {
         (self.probe_count, self.heard_at) = (self.probe_count.saturating_sub(1), now);
+    }
+
+    /// Returns whether the unanswered pull that a relay got at `sent_at` makes the source slow.
+    pub fn take_relay_timeout(&mut self, now: Duration, sent_at: Duration) -> bool {
+        let is_slow =
+            now >= sent_at.max(self.relayed_at).max(self.slow_at) + RELAY_DELIVERY_TIMEOUT;
+        if is_slow {
+            self.slow_at = now;
+        }
+        is_slow
     }
 
     pub fn is_idle(&self) -> bool {
@@ -78,12 +89,11 @@ impl Sources {
         self.states.get_mut(&address)
     }
 
-    /// Returns whether `address` has no late pull, and can have a connection.
-    pub fn allows_pull(&self, address: SocketAddr) -> bool {
-        match self.states.get(&address) {
-            Some(state) => state.late_pull_count == 0,
-            None => self.states.len() < MAX_SOURCE_COUNT || self.find_evictable().is_some(),
-        }
+    /// Returns whether `address` has a connection, or can have one.
+    pub fn can_open(&self, address: SocketAddr) -> bool {
+        self.states.len() < MAX_SOURCE_COUNT
+            || self.states.contains_key(&address)
+            || self.find_evictable().is_some()
     }
 
     /// Returns the source that must be removed before `address` is opened, if any.
@@ -106,7 +116,7 @@ impl Sources {
     pub fn open(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
         let state = self.states.entry(address).or_default();
         if state.is_idle() {
-            (state.heard_at, state.delivered_at) = (now, now);
+            state.heard_at = now;
         }
         state
     }
@@ -119,7 +129,7 @@ impl Sources {
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         for state in self.states.values_mut() {
             state.heard_at = now.min(state.heard_at + pause);
-            state.delivered_at = now.min(state.delivered_at + pause);
+            state.relayed_at = now.min(state.relayed_at + pause);
         }
     }
 
@@ -133,11 +143,8 @@ impl Sources {
         let timeout =
             (mean_round_trip * STALL_ROUND_TRIPS).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT);
         let classify = |state: &mut SourceState| {
-            let get_age = |time: Duration| now.saturating_sub(time.max(state.slow_at));
-            let silence = get_age(state.heard_at);
-            if silence >= timeout
-                || (!state.is_holder && get_age(state.delivered_at) >= RELAY_DELIVERY_TIMEOUT)
-            {
+            let silence = now.saturating_sub(state.heard_at.max(state.slow_at));
+            if silence >= timeout {
                 state.slow_at = now;
                 return Some(Silence::Slow);
             }

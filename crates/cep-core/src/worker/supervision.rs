@@ -40,9 +40,7 @@ impl Worker {
         }
     }
 
-    /// An [`Action::Ping`] has ended, however late.
-    ///
-    /// Any node counts: one that has taken over the address then says that it lacks the bytes.
+    /// An [`Action::Ping`] has ended, however late. A reply counts only for the node that it names.
     pub fn handle_ping_result(
         &mut self,
         now: Duration,
@@ -50,9 +48,9 @@ impl Worker {
         result: Result<ProbeReply, PathError>,
     ) {
         match result {
-            Ok(reply) if reply.node.is_some() => self.availability.handle_activity(now, address),
+            Ok(reply) => self.availability.handle_ping(now, address, reply.node),
             Err(PathError::Local) => {}
-            _ => self.availability.handle_ping_error(now, address),
+            Err(_) => self.availability.handle_ping(now, address, None),
         }
     }
 
@@ -118,6 +116,15 @@ impl Worker {
             return;
         }
         let round_trip = self.window.get_mean_round_trip();
+        let pulls = self.pulls.values().chain(self.late_pulls.values());
+        let relayed = pulls.filter(|pull| pull.node.is_none() && !pull.is_accepted);
+        let relayed: Vec<_> = relayed.map(|pull| (pull.address, pull.sent_at)).collect();
+        for (address, sent_at) in relayed {
+            let source = self.sources.get_mut(address);
+            if source.is_some_and(|source| source.take_relay_timeout(now, sent_at)) {
+                self.release_source(address);
+            }
+        }
         for (address, silence) in self.sources.take_silent(now, round_trip) {
             match silence {
                 Silence::NeedsProbe => self.actions.push_back(Action::Probe(address)),

@@ -6,6 +6,7 @@
 
 mod blocks;
 mod demand;
+mod disk;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -31,12 +32,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::SchedulerClient;
 use crate::client::{HolderPool, PullKind};
-use crate::transfer::run_blocking;
 use blocks::{CachedBlock, encode_block};
 pub(crate) use demand::{Addresses, Decision, Demand};
+use disk::CacheDisk;
 
-/// The limit of the concurrent file operations, so that a blocked disk takes few threads.
-const MAX_DISK_OPERATION_COUNT: usize = 8;
 /// The limit of the fetched bytes that wait for the disk. Further ones stay in memory only.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 /// The limit of the chunks of one block that are loaded or fetched at once.
@@ -76,6 +75,8 @@ struct ChunkState {
     blocks: Vec<Arc<CachedBlock>>,
     held_leaves: RangeSet,
     fetching_leaves: RangeSet,
+    /// Whether the read of its file has timed out. A record would then repeat leaves of that file.
+    has_unread_file: bool,
 }
 
 /// The chunks in memory, each with its size.
@@ -116,7 +117,7 @@ pub(crate) struct Cache {
     segments: Mutex<LruCache<(VersionId, SegmentId), SegmentLookup>>,
     memory: Mutex<Memory>,
     load_times: Mutex<LruCache<Chunk, Instant>>,
-    disk_operations: Arc<Semaphore>,
+    disk: CacheDisk,
     unwritten_bytes: Semaphore,
     download_limiter: cep_transport::RateLimiter,
     /// The last reported idle time of the next victim, and size.
@@ -143,7 +144,7 @@ impl Cache {
                 capacity_bytes: memory_bytes,
             }),
             load_times: Mutex::new(LruCache::new(MAX_LOAD_TIME_COUNT)),
-            disk_operations: Arc::new(Semaphore::new(MAX_DISK_OPERATION_COUNT)),
+            disk: CacheDisk::new(disk::READ_TIMEOUT),
             unwritten_bytes: Semaphore::new(MAX_UNWRITTEN_BYTES),
             download_limiter: cep_transport::RateLimiter::new(download_limit),
             reported_state: Mutex::default(),
@@ -322,17 +323,14 @@ impl Cache {
         };
         let load = || async {
             self.memory.lock().add_bytes(&chunk, CHUNK_OVERHEAD_BYTES);
-            if self
-                .store
-                .as_ref()
-                .is_some_and(|store| store.contains(&chunk))
-            {
+            if let Some(store) = self.store.clone().filter(|store| store.contains(&chunk)) {
                 let segment = segment.clone();
-                let read = move |store: &CacheStore| {
+                let read = move || {
                     store.read_records(&chunk, |body| CachedBlock::decode(&segment.record, body))
                 };
-                let blocks = self.access_store(read).await.unwrap_or_default();
-                self.insert_blocks(&chunk, &loaded, blocks);
+                let blocks = self.disk.try_read(read).await;
+                loaded.state.lock().has_unread_file = blocks.is_none();
+                self.insert_blocks(&chunk, &loaded, blocks.unwrap_or_default());
             }
             let previous = self.load_times.lock().put(chunk, Instant::now());
             previous.map_or(Duration::ZERO, |time| time.elapsed())
@@ -373,6 +371,9 @@ impl Cache {
             self.segments.lock().pop(&(chunk.version, chunk.segment));
             return;
         };
+        if loaded.state.lock().has_unread_file {
+            return;
+        }
         if let Ok(_permit) = self.unwritten_bytes.try_acquire_many(payload.len() as u32) {
             let reuse_interval = loaded.reuse_interval.get().copied().unwrap_or_default();
             let append = move |store: &CacheStore| {
@@ -420,11 +421,6 @@ impl Cache {
         operation: impl FnOnce(&CacheStore) -> T + Send + 'static,
     ) -> Option<T> {
         let store = self.store.clone()?;
-        let permit = self.disk_operations.clone().acquire_owned().await;
-        let run = move || {
-            let _permit = permit;
-            operation(&store)
-        };
-        Some(run_blocking(run).await)
+        Some(self.disk.run_operation(move || operation(&store)).await)
     }
 }

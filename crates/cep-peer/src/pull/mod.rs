@@ -258,6 +258,12 @@ impl Receiver {
         }
         let has_spare_thread = state.sources.len() < self.runtime.metrics().num_workers();
         let source = state.sources.entry(address).or_default();
+        if matches!(request, SourceRequest::Probe) {
+            // The kernel notices that a connection is lost only by sending on that connection.
+            for connection in source.connections[1..].iter().flatten() {
+                let _ = connection.requests.send(SourceRequest::Probe);
+            }
+        }
         let mut index = 0;
         if has_spare_thread && request.is_bulk() {
             source.bulk_pull_count += 1;

@@ -1,4 +1,5 @@
-//! Verifies and stores responses: in the connection's task, or on other cores if they are large.
+//! Verifies and stores responses: on other threads if they are large or go to a disk, and otherwise
+//! in the connection's task. A write that blocked the event loop would stop the failure detector.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,8 +15,9 @@ use tokio::task::JoinSet;
 
 use super::connection::{SentPull, SourceError};
 use super::{Receiver, ReceiverEvent, split_response};
+use crate::transfer::run_blocking;
 
-/// A smaller response is stored before another thread could take it over.
+/// A smaller response is stored in memory before another thread could take it over.
 const MIN_OFFLOADED_BYTES: usize = 128 << 10;
 /// The limit of one receiver's responses that are stored on other threads at a time.
 const MAX_OFFLOADED_RESPONSE_COUNT: usize = 8;
@@ -23,11 +25,11 @@ const MAX_OFFLOADED_RESPONSE_COUNT: usize = 8;
 /// The responses of one connection that other threads are storing.
 pub(super) type StoreTasks = JoinSet<Result<(), SourceError>>;
 
-/// Returns one permit per response that may be offloaded; none if `runtime` has a single thread.
+/// Returns one permit per response that may be stored on another thread at a time.
 pub(super) fn create_offload_permits(runtime: &Handle) -> Arc<Semaphore> {
-    let spare_thread_count = runtime.metrics().num_workers() - 1;
+    let thread_count = runtime.metrics().num_workers();
     Arc::new(Semaphore::new(
-        spare_thread_count.min(MAX_OFFLOADED_RESPONSE_COUNT),
+        thread_count.min(MAX_OFFLOADED_RESPONSE_COUNT),
     ))
 }
 
@@ -41,7 +43,8 @@ pub(super) struct Response {
 
 impl Response {
     /// Stores the response in a new member of `tasks`, so that the connection can decrypt the next
-    /// one meanwhile. Without a permit it is stored here, which slows the connection down.
+    /// one meanwhile. Without a permit, a response for memory is stored here, and one for a disk
+    /// waits. The windows of the pulls bound those that wait.
     pub fn store(
         self,
         receiver: &Arc<Receiver>,
@@ -50,7 +53,20 @@ impl Response {
         if !receiver.accept_response(self.sent.pull.id) {
             return Ok(());
         }
+        if receiver.store.is_on_disk() && !self.payload.is_empty() {
+            let receiver = receiver.clone();
+            tasks.spawn(async move {
+                let permit = receiver.offload_permits.clone().acquire_owned().await;
+                run_blocking(move || {
+                    let _permit = permit;
+                    self.deliver(&receiver)
+                })
+                .await
+            });
+            return Ok(());
+        }
         if self.payload.len() >= MIN_OFFLOADED_BYTES
+            && receiver.runtime.metrics().num_workers() > 1
             && let Ok(permit) = receiver.offload_permits.clone().try_acquire_owned()
         {
             let receiver = receiver.clone();

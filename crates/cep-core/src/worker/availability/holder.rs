@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use cep_layout::RangeSet;
 use cep_messages::liveness::HeartbeatAges;
+use cep_messages::pull::Absence;
 use rustc_hash::FxBuildHasher;
 
 use super::negative_replies::NegativeReplies;
-use super::{
-    CONFIRMATION_DELAY, PROBE_INTERVAL, PROBE_TIMEOUT, UNAVAILABLE_THRESHOLD, UnavailableReason,
-};
+use super::{CONFIRMATION_DELAY, PROBE_INTERVAL, PROBE_TIMEOUT, UNAVAILABLE_THRESHOLD};
 
 /// The consecutive failed probes that a report needs, and the errors that confirm it.
 const FAILURE_COUNT: u32 = 2;
@@ -69,6 +68,8 @@ pub(super) struct Holder {
     probe_count: u32,
     error_count: u32,
     probed_at: Option<Duration>,
+    /// When the last probe counts as failed. Pauses of this process postpone it.
+    probe_deadline: Duration,
     error_at: Duration,
     /// Whether a proof has failed since its last valid response.
     has_failed_proof: bool,
@@ -168,12 +169,7 @@ impl Holder {
 
     /// A negative reply is final at once if the holder has served nothing since a long outage, so
     /// that the two waits do not add up.
-    pub fn handle_negative_reply(
-        &mut self,
-        now: Duration,
-        positions: &RangeSet,
-        reason: UnavailableReason,
-    ) {
+    pub fn handle_negative_reply(&mut self, now: Duration, positions: &RangeSet, reason: Absence) {
         let outage_limit = self.unserved_since.map(|time| time + UNAVAILABLE_THRESHOLD);
         let final_at = outage_limit
             .unwrap_or(Duration::MAX)
@@ -194,6 +190,7 @@ impl Holder {
     pub fn handle_error(&mut self, now: Duration) {
         self.backdate_last_response();
         (self.error_count, self.error_at) = (self.error_count + 1, now);
+        self.probe_deadline = self.probe_deadline.min(now);
     }
 
     /// Only a response ends a series of failed pulls, so the evidence since the first is discarded.
@@ -222,6 +219,7 @@ impl Holder {
         self.unserved_since.get_or_insert(time);
     }
 
+    /// Postpones the report by `pause` and no more: the probes that have failed stay failed.
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         let shift = |time: Duration| now.min(time + pause);
         self.evidence_at = shift(self.evidence_at);
@@ -229,7 +227,9 @@ impl Holder {
         if let PathState::Failed(since) = &mut self.path {
             *since = shift(*since);
         }
-        (self.probe_count, self.error_count) = (0, 0);
+        self.probe_deadline += pause;
+        // Errors only confirm a report, and this process may have caused them by not reading.
+        self.error_count = 0;
     }
 
     pub fn get_response_time(&self) -> Duration {
@@ -274,14 +274,13 @@ impl Holder {
                 self.mark_unserved(self.evidence_at);
             }
             (self.probe_count, self.probed_at) = (self.probe_count + 1, Some(now));
+            self.probe_deadline = now + PROBE_TIMEOUT;
         }
         is_due
     }
 
     pub fn count_failed_probes(&self, now: Duration) -> u32 {
-        let is_pending = self
-            .probed_at
-            .is_some_and(|time| now < time + PROBE_TIMEOUT && self.error_at < time);
+        let is_pending = now < self.probe_deadline;
         self.probe_count.saturating_sub(is_pending.into())
     }
 

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
 use cep_messages::liveness::{HeartbeatAges, LivenessReply};
+use cep_messages::pull::Absence;
 
 use super::coverage::Coverage;
 use holder::Holder;
@@ -196,10 +197,17 @@ impl Availability {
             .for_each(|holder| holder.handle_probe_reply(now));
     }
 
-    /// Records the failure of a ping of `address`.
-    pub fn handle_ping_error(&mut self, now: Duration, address: SocketAddr) {
-        self.find_holders(address)
-            .for_each(|holder| holder.handle_error(now));
+    /// Records a ping of `address` that `responder` has answered, or no node. It has failed for every
+    /// other holder with that address.
+    pub fn handle_ping(&mut self, now: Duration, address: SocketAddr, responder: Option<NodeId>) {
+        let holders = self.holders.iter_mut();
+        for (&node, holder) in holders.filter(|(_, holder)| holder.address == Some(address)) {
+            if responder == Some(node) {
+                holder.handle_activity(now);
+            } else {
+                holder.handle_error(now);
+            }
+        }
     }
 
     /// Records that a connection with pulls has failed, after silence since `heard_at`.
@@ -254,7 +262,7 @@ impl Availability {
         now: Duration,
         node: NodeId,
         positions: &RangeSet,
-        reason: UnavailableReason,
+        reason: Absence,
     ) {
         self.find_aliases(node)
             .for_each(|holder| holder.handle_negative_reply(now, positions, reason));

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::RangeSet;
+use cep_messages::pull::Absence;
 use rangemap::RangeMap;
 
-use super::{PROBE_TIMEOUT, UnavailableReason};
+use super::PROBE_TIMEOUT;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct NegativeReply {
-    reason: UnavailableReason,
+    reason: Absence,
     /// The second from which a repetition is final, or `None` once there was one. Whole seconds let
     /// adjacent entries merge.
     final_at_s: Option<u64>,
@@ -31,7 +32,7 @@ impl NegativeReplies {
         &mut self,
         now: Duration,
         positions: &RangeSet,
-        reason: UnavailableReason,
+        reason: Absence,
         final_at: Duration,
     ) {
         let earlier = self.0.iter().filter(|(_, reply)| reply.reason == reason);
@@ -72,7 +73,7 @@ impl NegativeReplies {
         self.select(|reply| reply.final_at_s <= failed_at.map(|time| time.as_secs()))
     }
 
-    pub fn select_by_reason(&self, reason: UnavailableReason) -> RangeSet {
+    pub fn select_by_reason(&self, reason: Absence) -> RangeSet {
         self.select(|reply| reply.reason == reason)
     }
 
@@ -90,13 +91,10 @@ fn a_further_range_with_the_same_reason_needs_only_one_repetition() {
         replies.add(now, &range.into(), reason, now + super::CONFIRMATION_DELAY);
         replies.select_final(None)
     };
-    assert!(add_reply(0, 0..1, UnavailableReason::Unreachable).is_empty());
-    assert!(add_reply(11, 1..2, UnavailableReason::Unreachable).is_empty());
-    assert!(add_reply(11, 2..3, UnavailableReason::Corrupt).is_empty());
-    assert!(add_reply(13, 1..2, UnavailableReason::Unreachable).is_empty());
-    assert!(add_reply(14, 2..3, UnavailableReason::Corrupt).is_empty());
-    assert_eq!(
-        add_reply(14, 1..2, UnavailableReason::Unreachable),
-        (1..2).into()
-    );
+    assert!(add_reply(0, 0..1, Absence::Blocked).is_empty());
+    assert!(add_reply(11, 1..2, Absence::Blocked).is_empty());
+    assert!(add_reply(11, 2..3, Absence::Damaged).is_empty());
+    assert!(add_reply(13, 1..2, Absence::Blocked).is_empty());
+    assert!(add_reply(14, 2..3, Absence::Damaged).is_empty());
+    assert_eq!(add_reply(14, 1..2, Absence::Blocked), (1..2).into());
 }

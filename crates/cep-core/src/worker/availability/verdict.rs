@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cep_layout::RangeSet;
+use cep_messages::pull::Absence;
 
 use super::holder::Holder;
 use super::{Availability, PROBE_INTERVAL};
@@ -38,15 +39,19 @@ impl Availability {
         now: Duration,
         coverage: &Coverage,
     ) -> Vec<(UnavailableReason, RangeSet)> {
-        let mut unavailable = self.find_unreachable(now, coverage, |_| true);
+        let mut unavailable = self.find_reported(now, coverage);
         let mut groups = Vec::new();
-        for reason in [UnavailableReason::Corrupt, UnavailableReason::Missing] {
+        // Unpublished leaves are lacking only while the segment's other holders do not answer.
+        for (absence, reason) in [
+            (Absence::Damaged, UnavailableReason::Corrupt),
+            (Absence::NotHeld, UnavailableReason::Missing),
+        ] {
             if unavailable.is_empty() {
                 break;
             }
             let holders = self.holders.values();
             let refused: RangeSet = holders
-                .flat_map(|holder| holder.negative_replies.select_by_reason(reason))
+                .flat_map(|holder| holder.negative_replies.select_by_reason(absence))
                 .collect();
             groups.push((reason, unavailable.intersect(&refused)));
             unavailable = unavailable.subtract(&refused);
@@ -58,17 +63,9 @@ impl Availability {
 
     /// Returns the state of a report that is not empty.
     pub fn get_report_state(&self, now: Duration, coverage: &Coverage) -> ReportState {
-        // A process whose own timers were late may have replies that it has yet to read.
-        let is_healthy = now >= self.resumed_at + PROBE_INTERVAL;
-        let is_confirmed = |holder: &Holder| {
-            is_healthy
-                && (holder.is_silent() || holder.has_repeated_errors(now, self.congested_until))
-        };
         if now < self.relayed_at + PROBE_INTERVAL {
             ReportState::Pending
-        } else if self.find_unreachable(now, coverage, is_confirmed)
-            == self.find_unreachable(now, coverage, |_| true)
-        {
+        } else if self.find_confirmed(now, coverage) == self.find_reported(now, coverage) {
             ReportState::Confirmed
         } else {
             ReportState::Unconfirmed
@@ -76,20 +73,36 @@ impl Availability {
     }
 
     /// Returns the missing positions of which every holder has sent a final negative reply, or is
-    /// unreachable and satisfies `filter`.
-    fn find_unreachable(
-        &self,
-        now: Duration,
-        coverage: &Coverage,
-        filter: impl Fn(&Holder) -> bool,
-    ) -> RangeSet {
+    /// unreachable.
+    fn find_reported(&self, now: Duration, coverage: &Coverage) -> RangeSet {
         self.find_without_holder(
             coverage,
-            |holder| holder.is_unreachable(now) && filter(holder),
+            |holder| holder.is_unreachable(now),
+            |holder| select_final(holder, now),
+        )
+    }
+
+    /// Returns those reported positions that no slowness explains.
+    fn find_confirmed(&self, now: Duration, coverage: &Coverage) -> RangeSet {
+        // A process whose own timers were late may have replies that it has yet to read.
+        let is_healthy = now >= self.resumed_at + PROBE_INTERVAL;
+        let is_lost = |holder: &Holder| {
+            is_healthy
+                && (holder.is_silent() || holder.has_repeated_errors(now, self.congested_until))
+        };
+        self.find_without_holder(
+            coverage,
+            |holder| holder.is_unreachable(now) && is_lost(holder),
             |holder| {
-                let failed_at = (holder.count_failed_probes(now) > 0).then_some(now);
-                holder.negative_replies.select_final(failed_at)
+                // A holder that has yet to bind its parts may only be slow, or lack a leader.
+                let unready = holder.negative_replies.select_by_reason(Absence::Unready);
+                select_final(holder, now).subtract(&unready)
             },
         )
     }
+}
+
+fn select_final(holder: &Holder, now: Duration) -> RangeSet {
+    let failed_at = (holder.count_failed_probes(now) > 0).then_some(now);
+    holder.negative_replies.select_final(failed_at)
 }

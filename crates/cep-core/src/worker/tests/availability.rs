@@ -4,12 +4,12 @@ use cep_layout::NodeId;
 
 use super::*;
 
-const FIRST_CELLS: std::ops::Range<u64> = 0..25;
-const SECOND_CELLS: std::ops::Range<u64> = 25..65;
+pub const FIRST_CELLS: std::ops::Range<u64> = 0..25;
+pub const SECOND_CELLS: std::ops::Range<u64> = 25..65;
 
 /// Returns a scenario for each scheduler state and several probe phases. Its leader, if it has one,
 /// has assigned each segment to its holder.
-fn list_scenarios() -> impl Iterator<Item = Scenario> {
+pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
     let states = [(true, true), (false, true), (false, false)];
     states.into_iter().flat_map(|(has_leader, has_replica)| {
         (0..8).map(move |seed| {
@@ -27,14 +27,14 @@ fn list_scenarios() -> impl Iterator<Item = Scenario> {
     })
 }
 
-fn lack_second_segment(source: u16, block: &ClaimedBlock) -> Option<BlockOutcome> {
+pub fn lack_second_segment(source: u16, block: &ClaimedBlock) -> Option<BlockOutcome> {
     match block.segment {
         1 => Some(BlockOutcome::absent(Absence::NotHeld)),
         _ => serve_all(source, block),
     }
 }
 
-fn assert_second_segment_reported(scenario: &Scenario, reason: UnavailableReason) {
+pub fn assert_second_segment_reported(scenario: &Scenario, reason: UnavailableReason) {
     let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
     assert_eq!(scenario.list_unavailable(), (expected, vec![reason]));
 }
@@ -43,7 +43,7 @@ fn count_pings(scenario: &Scenario) -> usize {
     scenario.count_actions(|action| matches!(action, Action::Ping(_)))
 }
 
-fn count_reports(scenario: &Scenario) -> usize {
+pub fn count_reports(scenario: &Scenario) -> usize {
     scenario.count_actions(|action| *action == Action::AnnounceUnavailable)
 }
 

@@ -1,6 +1,7 @@
 //! Scripted scenarios for one worker. The simulator covers random faults across many.
 
 mod availability;
+mod deadlines;
 mod scenario;
 
 use std::time::Duration;

@@ -13,7 +13,7 @@ use cep_messages::dispatch::{
     Assignment, AssignmentId, Holdings, Rank, ShortfallCause, Source, WorkerCommand, WorkerReport,
 };
 use cep_messages::liveness::{NodeHeartbeat, PATH_TIMEOUT};
-use cep_messages::pull::{BlockOutcome, ProbeReply};
+use cep_messages::pull::{Absence, BlockOutcome, ProbeReply};
 
 use crate::heartbeats::HeartbeatTable;
 use crate::worker::*;
@@ -57,6 +57,8 @@ pub enum Fault {
     DropsLargePackets,
     /// It sends heartbeats, and answers everything this late.
     Slow(Duration),
+    /// It runs, but has not bound its parts.
+    Unready,
 }
 
 /// A request that has reached its source, or its failure.
@@ -155,13 +157,23 @@ impl Scenario {
     }
 
     pub fn assign(&mut self, sequence: u64, cells: std::ops::Range<u64>, sources: &[u16]) {
+        let sources = sources.iter().copied().map(get_source);
+        self.assign_sources(sequence, cells, sources.collect());
+    }
+
+    pub fn assign_sources(
+        &mut self,
+        sequence: u64,
+        cells: std::ops::Range<u64>,
+        mut sources: Vec<Source>,
+    ) {
         let assignment = Assignment {
             id: AssignmentId { term: 1, sequence },
             rank: get_rank(sequence),
             priority: 1,
             cells: cells.into(),
-            source: get_source(sources[0]),
-            fallbacks: sources[1..].iter().copied().map(get_source).collect(),
+            source: sources.remove(0),
+            fallbacks: sources,
         };
         let command = WorkerCommand::Assign {
             assignments: vec![assignment],
@@ -258,15 +270,19 @@ impl Scenario {
             .position(|(time, ..)| *time <= self.now)
         {
             let (now, (_, address, exchange)) = (self.now, self.exchanges.remove(index));
+            let is_unready = self.faults.get(&(address.port() - 1000)) == Some(&Fault::Unready);
             match exchange {
+                Exchange::Request(Action::Pull(pull)) if is_unready => {
+                    self.answer_pull(&pull, &|_, _| Some(BlockOutcome::absent(Absence::Unready)));
+                }
                 Exchange::Request(Action::Pull(pull)) => self.answer_pull(&pull, behavior),
                 Exchange::Request(Action::Ping(_)) => {
                     let reply = ProbeReply {
-                        node: Some(NodeId(0)),
+                        node: Some(NodeId((address.port() - 1000).into())),
                     };
                     self.worker.handle_ping_result(now, address, Ok(reply));
                 }
-                Exchange::Request(Action::ListHoldings(_)) => {
+                Exchange::Request(Action::ListHoldings(_)) if !is_unready => {
                     let holdings = Holdings {
                         version: VersionId(1),
                         segments: (0..2).into(),
