@@ -83,8 +83,8 @@ async fn stage_publication(
 ) -> Result<StagedPublication, Error> {
     let (id, path) = (PublicationId(rand::random()), source.path.clone());
     record_progress();
-    let mut task =
-        tokio::task::spawn_blocking(move || StagedPublication::create(&directory, id, &source));
+    let stage = move || StagedPublication::create(&directory, id, &source);
+    let mut task = std::pin::pin!(cep_transport::run_on_thread("publish", stage));
     let result = match wait_unless_stalled(&mut task, STALL_WARNING_DELAY).await {
         Some(result) => result,
         None => {

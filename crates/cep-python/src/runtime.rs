@@ -56,11 +56,10 @@ pub fn get_runtime(_py: Python<'_>) -> PyResult<&'static Runtime> {
     let mut runtime = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
     runtime.get_or_create(|| {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(core_count.min(MAX_THREAD_COUNT))
-            .thread_name("cep")
-            .enable_all()
-            .build()?;
+        let mut builder = Builder::new_multi_thread();
+        let worker_count = core_count.min(MAX_THREAD_COUNT);
+        let runtime =
+            cep_transport::build_parallel_runtime(builder.thread_name("cep"), worker_count)?;
         Ok(Box::leak(Box::new(runtime)))
     })
 }

@@ -23,6 +23,7 @@ mod ping;
 mod rate_limiter;
 mod read_ahead;
 mod stream;
+mod threads;
 mod tls;
 mod validity;
 
@@ -42,4 +43,5 @@ pub use local_address::{
 pub use ping::{answer_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;
+pub use threads::{build_parallel_runtime, build_serial_runtime, run_on_thread};
 pub use validity::get_unix_milliseconds;

@@ -5,19 +5,17 @@
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 
-use tokio::sync::oneshot;
+use crate::run_on_thread;
 
 /// Returns the addresses of `HOST:PORT`. Only a host name needs a thread.
 pub(crate) async fn resolve_address(address: String) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
         return Ok(vec![address]);
     }
-    let (sender, receiver) = oneshot::channel();
-    let resolve = move || drop(sender.send(address.to_socket_addrs().map(Vec::from_iter)));
-    std::thread::Builder::new()
-        .name("lookup".to_owned())
-        .spawn(resolve)?;
-    receiver.await.map_err(io::Error::other)?
+    run_on_thread("lookup", move || {
+        address.to_socket_addrs().map(Vec::from_iter)
+    })
+    .await?
 }
 
 #[cfg(test)]

@@ -2,16 +2,18 @@
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
 use std::process::Command;
 
 use anyhow::{Context as _, Result};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{self, SignalKind};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::exit::build_invalid_error;
 use crate::terminal::print_diagnostic;
 
 /// Selects what is logged, for example `debug` or `info,cep_peer=trace`.
@@ -104,7 +106,7 @@ pub fn retain_frame_buffers() {
 
 /// Runs `client` on a runtime without worker threads, which is the cheapest to start.
 pub fn run_client<T>(client: impl Future<Output = Result<T>>) -> Result<T> {
-    run_to_completion(Builder::new_current_thread(), client)
+    run_to_completion(Builder::new_current_thread().enable_all().build(), client)
 }
 
 /// Runs `scheduler` as a server with one thread per core.
@@ -112,25 +114,38 @@ pub fn run_scheduler(scheduler: impl Future<Output = Result<()>>) -> Result<()> 
     if let Err(error) = raise_priority() {
         tracing::debug!("cannot set the nice value to {SCHEDULER_NICE_VALUE}: {error}");
     }
-    run_server(Builder::new_multi_thread(), scheduler)
+    run_server(Builder::new_multi_thread(), count_cores(), scheduler)
 }
 
 /// Runs `node` as a server with at most [`MAX_NODE_THREAD_COUNT`] worker threads.
 pub fn run_node(node: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = Builder::new_multi_thread();
-    if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        // A read from the page cache may use a worker thread only if another one remains.
-        builder.worker_threads(core_count.clamp(2, MAX_NODE_THREAD_COUNT));
-    }
     builder.max_blocking_threads(MAX_NODE_BLOCKING_THREAD_COUNT);
-    run_server(builder, node)
+    // A read from the page cache may use a worker thread only if another one remains.
+    run_server(builder, count_cores().clamp(2, MAX_NODE_THREAD_COUNT), node)
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// Runs `server` until it fails or the process is asked to terminate.
-fn run_server(builder: Builder, server: impl Future<Output = Result<()>>) -> Result<()> {
+fn run_server(
+    mut builder: Builder,
+    default_worker_count: usize,
+    server: impl Future<Output = Result<()>>,
+) -> Result<()> {
     raise_descriptor_limit();
-    run_to_completion(builder, async {
+    let worker_count = match std::env::var(THREAD_COUNT_VARIABLE) {
+        Ok(text) if !text.is_empty() => text.parse().map(NonZeroUsize::get).map_err(|error| {
+            build_invalid_error(format_args!(
+                "invalid {THREAD_COUNT_VARIABLE}={text:?}: {error}"
+            ))
+        })?,
+        _ => default_worker_count,
+    };
+    let runtime = cep_transport::build_parallel_runtime(&mut builder, worker_count);
+    run_to_completion(runtime, async {
         let mut termination = Termination::listen()?;
         tokio::select! {
             result = server => result,
@@ -142,11 +157,11 @@ fn run_server(builder: Builder, server: impl Future<Output = Result<()>>) -> Res
     })
 }
 
-fn run_to_completion<T>(mut builder: Builder, task: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = builder
-        .enable_all()
-        .build()
-        .context("cannot create the runtime")?;
+fn run_to_completion<T>(
+    runtime: io::Result<Runtime>,
+    task: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let runtime = runtime.context("cannot create the runtime")?;
     let result = runtime.block_on(async {
         // With a handler, a write beyond `ulimit -f` fails like one to a full disk, and does not
         // kill the process.

@@ -260,11 +260,9 @@ fn select_runtime(requested_bytes: u64) -> Handle {
     }
     let runtime = DATA_RUNTIME.get_or_init(|| {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Builder::new_multi_thread()
-            .worker_threads(core_count.min(MAX_DATA_THREAD_COUNT))
-            .thread_name("cep-data")
-            .enable_all()
-            .build()
+        let mut builder = Builder::new_multi_thread();
+        let worker_count = core_count.min(MAX_DATA_THREAD_COUNT);
+        cep_transport::build_parallel_runtime(builder.thread_name("cep-data"), worker_count)
     });
     runtime
         .as_ref()

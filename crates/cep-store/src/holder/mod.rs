@@ -58,6 +58,14 @@ pub use writer::HolderWriter;
 fn run_on_all_cores<T: Send>(
     work: impl FnOnce() -> Result<T, HolderError> + Send,
 ) -> Result<T, HolderError> {
-    let pool = rayon::ThreadPoolBuilder::new().build();
-    pool.map_err(HolderError::ThreadPool)?.install(work)
+    if let Ok(pool) = rayon::ThreadPoolBuilder::new().build() {
+        return pool.install(work);
+    }
+    // At the thread limit, this thread becomes a pool of its own, which rayon cannot undo.
+    if rayon::current_thread_index().is_none() {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(1);
+        let pool = builder.use_current_thread().build();
+        std::mem::forget(pool.map_err(HolderError::ThreadPool)?);
+    }
+    work()
 }

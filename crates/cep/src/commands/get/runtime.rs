@@ -3,29 +3,19 @@
 //! A transfer writes small blocks on its runtime's thread, which saves two thread switches for
 //! each. If the disk blocks, the main thread must still print progress and handle signals.
 
-use std::time::Duration;
-
 use anyhow::{Context as _, Result};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 
 /// Returns a runtime on a new thread that lasts as long as the process.
 pub fn start_transfer_runtime() -> Result<Handle> {
     let (sender, receiver) = std::sync::mpsc::sync_channel(1);
     // The runtime is built on its thread, since dropping it within the caller's would panic.
-    let run = move || {
-        let mut builder = Builder::new_current_thread();
-        // One permanent thread does the disk work. A thread that has exited cannot be replaced while
-        // the machine is at its thread limit, and tokio then panics.
-        builder
-            .max_blocking_threads(1)
-            .thread_keep_alive(Duration::MAX);
-        match builder.enable_all().build() {
-            Ok(runtime) => {
-                let _ = sender.send(Ok(runtime.handle().clone()));
-                runtime.block_on(std::future::pending())
-            }
-            Err(error) => drop(sender.send(Err(error))),
+    let run = move || match cep_transport::build_serial_runtime() {
+        Ok(runtime) => {
+            let _ = sender.send(Ok(runtime.handle().clone()));
+            runtime.block_on(std::future::pending())
         }
+        Err(error) => drop(sender.send(Err(error))),
     };
     std::thread::Builder::new()
         .name("cep-transfer".to_owned())
