@@ -12,6 +12,7 @@ const CHECKSUM_BYTES: usize = 16;
 /// The bytes that precede a record's body.
 pub const RECORD_HEADER_BYTES: usize = MARKER.len() + 4 + CHECKSUM_BYTES;
 const SCAN_BUFFER_BYTES: usize = 1 << 20;
+const PAGE_BYTES: usize = 4096;
 
 /// Appends a record whose body is the concatenation of `parts`, which must be shorter than 4 GiB.
 pub fn append_record(output: &mut Vec<u8>, parts: &[&[u8]]) {
@@ -43,11 +44,51 @@ fn parse_record_length(bytes: &[u8]) -> Option<usize> {
 pub fn scan_records(
     file: &File,
     max_body_bytes: usize,
+    visit: impl FnMut(u64, &[u8]),
+) -> io::Result<u64> {
+    let read = |buffer: &mut [u8], offset| file.read_exact_at(buffer, offset);
+    scan_source(read, file.metadata()?.len(), max_body_bytes, visit)
+}
+
+/// Like [`scan_records`], but also skips unreadable pages. It then returns the start of a page after
+/// the end of `file`, because they may have records, and may not accept a write.
+pub(crate) fn scan_readable_records(
+    file: &File,
+    max_body_bytes: usize,
+    visit: impl FnMut(u64, &[u8]),
+) -> io::Result<u64> {
+    let (file_length, mut has_skipped) = (file.metadata()?.len(), false);
+    let read = |buffer: &mut [u8], offset: u64| {
+        if file.read_exact_at(buffer, offset).is_err() {
+            for (page, offset) in buffer
+                .chunks_mut(PAGE_BYTES)
+                .zip((offset..).step_by(PAGE_BYTES))
+            {
+                if file.read_exact_at(page, offset).is_err() {
+                    page.fill(0);
+                    has_skipped = true;
+                }
+            }
+        }
+        Ok(())
+    };
+    let intact_end = scan_source(read, file_length, max_body_bytes, visit)?;
+    Ok(if has_skipped {
+        file_length.next_multiple_of(PAGE_BYTES as u64)
+    } else {
+        intact_end
+    })
+}
+
+fn scan_source(
+    read_at: impl FnMut(&mut [u8], u64) -> io::Result<()>,
+    file_length: u64,
+    max_body_bytes: usize,
     mut visit: impl FnMut(u64, &[u8]),
 ) -> io::Result<u64> {
     let mut window = Window {
-        file,
-        file_length: file.metadata()?.len(),
+        read_at,
+        file_length,
         start: 0,
         buffer: Vec::new(),
     };
@@ -74,21 +115,21 @@ pub fn scan_records(
 }
 
 /// A read buffer over a file that is read in ascending order.
-struct Window<'a> {
-    file: &'a File,
+struct Window<R> {
+    read_at: R,
     file_length: u64,
     start: u64,
     buffer: Vec<u8>,
 }
 
-impl Window<'_> {
+impl<R: FnMut(&mut [u8], u64) -> io::Result<()>> Window<R> {
     /// Returns at least `length` bytes from `offset`, or all that the file has from there.
     fn read(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
         let available = self.file_length - offset;
         if offset + available.min(length as u64) > self.start + self.buffer.len() as u64 {
             let buffer_length = available.min(length.max(SCAN_BUFFER_BYTES) as u64);
             self.buffer.resize(buffer_length as usize, 0);
-            self.file.read_exact_at(&mut self.buffer, offset)?;
+            (self.read_at)(&mut self.buffer, offset)?;
             self.start = offset;
         }
         Ok(&self.buffer[(offset - self.start) as usize..])

@@ -63,7 +63,13 @@ impl WorkerStore {
                 let path = output.paths.payload.clone();
                 return Err(StoreError::StateChanged { path });
             }
-            self.check_all_if_cheap();
+            if output.has_displaced_writer {
+                let files = Vec::from_iter(self.layout.files().iter().map(|file| file.id));
+                self.payload.evict_cached_pages(&files)?;
+            }
+            if output.has_displaced_writer || self.is_final_check_cheap() {
+                self.check_all_blocks();
+            }
             self.check_complete()?;
             if !output.overwrite && matches!(self.compare_output()?, Some(Comparison::Different)) {
                 let path = output.paths.output.clone();
@@ -124,6 +130,7 @@ impl WorkerStore {
             let path = output.paths.directory.clone();
             return Err(StoreError::SyncFailed { path });
         }
+        output.check_token()?;
         let flushed_offset = self.journal.flush()?;
         output.sync_request(durability)?;
         let result = self.payload.sync();
@@ -171,6 +178,7 @@ impl OutputLock {
     ) -> Result<(), StoreError> {
         let output = &self.paths.output;
         let replaced_path = self.paths.directory.join("replaced");
+        self.check_token()?;
         self.check_output_type(&self.get_open_request().form)?;
         let existing = get_metadata(output)?;
         let changes_index = index.is_some() || self.has_output_index()?;
@@ -185,6 +193,7 @@ impl OutputLock {
         }
         fs::rename(source, output).context("create", output)?;
         self.sync_directories()?;
+        self.check_token()?;
         self.paths.remove_previous_state()?;
         remove_path(&replaced_path)
     }

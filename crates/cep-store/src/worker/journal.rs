@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 
 use super::error::StoreError;
-use crate::checksummed_record::{RECORD_HEADER_BYTES, parse_record, scan_records};
+use crate::checksummed_record::{RECORD_HEADER_BYTES, parse_record, scan_readable_records};
 use crate::files::sync_file;
 use crate::io_error::IoContext;
 
@@ -50,13 +50,13 @@ impl Journal {
     }
 
     /// Calls `visit` with the body of each intact record of `file`. New records overwrite whatever
-    /// follows the last of them.
+    /// follows the last of them, unless a part of the file is unreadable.
     pub fn replay(
         file: File,
         path: &Path,
         mut visit: impl FnMut(Location, &[u8]),
     ) -> Result<Self, StoreError> {
-        let offset = scan_records(&file, MAX_RECORD_BYTES, |offset, body| {
+        let offset = scan_readable_records(&file, MAX_RECORD_BYTES, |offset, body| {
             let length = (RECORD_HEADER_BYTES + body.len()) as u32;
             visit(Location { offset, length }, body);
         });

@@ -5,6 +5,7 @@
 //! | File | Content |
 //! |---|---|
 //! | `lock` | Empty; locked until the output is complete |
+//! | `writer` | A random token of the run that writes the payload |
 //! | `request` | The [`StoredRequest`] |
 //! | `payload` | The future output, a file or a directory |
 //! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
@@ -41,6 +42,7 @@ mod tree_payload;
 mod view;
 mod window;
 mod write_hints;
+mod writer_token;
 
 use std::sync::Arc;
 use std::time::Instant;

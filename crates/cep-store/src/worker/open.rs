@@ -92,6 +92,8 @@ impl WorkerStore {
         }
         lock.check_output_type(&request.form)?;
         if has_other_request {
+            lock.has_displaced_writer = lock.has_earlier_token()?;
+            lock.write_token()?;
             lock.stored_request = paths
                 .load_previous_request()?
                 .filter(|stored| !is_other(stored));
@@ -119,7 +121,8 @@ impl WorkerStore {
             Some(Inspection::Replaceable(output)) => output,
             None => None,
         };
-        if has_output && stored.is_none() && lock.overwrite {
+        lock.write_token()?;
+        if has_output && lock.stored_request.is_none() && lock.overwrite {
             paths.mark_unknown_output()?;
         }
         if !has_output && !has_payload {
@@ -129,6 +132,7 @@ impl WorkerStore {
         if !is_saved || !is_request_on_disk(&paths.request)? {
             request.save(&paths.request)?;
         }
+        lock.check_token()?;
         Ok(Self::open_payload(&paths, &request, output)?.attach(lock, request))
     }
 
@@ -176,6 +180,7 @@ impl WorkerStore {
         request: &StoredRequest,
         output: Option<Payload>,
     ) -> Result<Self, StoreError> {
+        let has_payload = get_metadata(&paths.payload)?.is_some();
         let payload = Payload::open_for_update(&paths.payload, request)?;
         let journal_file = open_for_update(&paths.journal)?;
         let metadata = journal_file.metadata().context("stat", &paths.journal)?;
@@ -185,9 +190,9 @@ impl WorkerStore {
         let mut store = Self::replay(paths, request, payload, journal_file)?;
         let unverified = store.unverified.get_mut();
         let files = unverified.list_files(&request.layout);
-        if !files.is_empty() {
+        unverified.output = output.filter(|_| !files.is_empty());
+        if has_payload {
             store.payload.evict_cached_pages(&files)?;
-            unverified.output = output;
         }
         Ok(store)
     }

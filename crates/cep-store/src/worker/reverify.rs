@@ -199,21 +199,22 @@ impl WorkerStore {
         self.index.lock().take_lost_spans()
     }
 
-    /// Hashes all held blocks again if that hardly delays the output, and retires damaged groups.
+    /// Returns whether hashing all held blocks again hardly delays the output.
     ///
     /// Each block was verified before it was written. This finds a later write by another program,
     /// which a slow transfer leaves the most time for.
-    pub(super) fn check_all_if_cheap(&self) {
+    pub(super) fn is_final_check_cheap(&self) -> bool {
         let block_count = self.index.lock().count_entries() as f64;
         let record_bytes = self.index.lock().count_record_bytes() as f64;
         let cost = CHECK_DURATION_PER_BLOCK.mul_f64(block_count)
             + Duration::from_secs_f64(self.layout.requested_bytes() as f64 / CHECK_BYTES_PER_S)
             + Duration::from_secs_f64(record_bytes / CHECK_RECORD_BYTES_PER_S);
         let budget = self.opened_at.elapsed().mul_f64(FINAL_CHECK_SHARE);
-        let budget = budget.max(MIN_FINAL_CHECK_DURATION);
-        if cost > budget {
-            return;
-        }
+        cost <= budget.max(MIN_FINAL_CHECK_DURATION)
+    }
+
+    /// Hashes all held blocks again, and retires damaged groups.
+    pub(super) fn check_all_blocks(&self) {
         let all_leaves = RangeSet::from(0..u64::MAX);
         for segment in self.layout.segments() {
             let entries = self.index.lock().find_entries(segment.id, &all_leaves);

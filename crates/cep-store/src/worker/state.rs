@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::error::StoreError;
+use super::writer_token::WriterToken;
 use crate::checksummed_record::{append_record, parse_record};
 use crate::file_lock::{LockMode, try_lock_file, unlock_file};
 use crate::files::{
@@ -182,6 +183,10 @@ pub struct OutputLock {
     /// Whether the complete output gets an index.
     pub(super) has_index: bool,
     pub(super) stored_request: Option<StoredRequest>,
+    /// `None` until this run changes the payload.
+    pub(super) token: Option<WriterToken>,
+    /// Whether a run of another request may still write to the payload's path.
+    pub(super) has_displaced_writer: bool,
     /// `None` after [`Self::release`].
     file: Mutex<Option<File>>,
 }
@@ -207,12 +212,18 @@ impl OutputLock {
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
             has_index: false,
             stored_request: None,
+            token: None,
+            has_displaced_writer: false,
         };
-        lock.stored_request = match StoredRequest::load(&lock.paths.request) {
-            Err(StoreError::FormatVersion { .. }) if overwrite => None,
-            result => result?,
-        };
+        lock.stored_request = lock.load_request()?;
         Ok(lock)
+    }
+
+    pub(super) fn load_request(&self) -> Result<Option<StoredRequest>, StoreError> {
+        match StoredRequest::load(&self.paths.request) {
+            Err(StoreError::FormatVersion { .. }) if self.overwrite => Ok(None),
+            result => result,
+        }
     }
 
     /// Sets whether the complete output gets an index, which is written before the lock is released.
@@ -243,6 +254,7 @@ impl OutputLock {
         let Some(file) = self.file.lock().take() else {
             return;
         };
+        self.remove_token();
         let lock_path = self.paths.get_lock_path();
         let entries = fs::read_dir(&self.paths.directory);
         // If the user has removed the directory, the one at its path belongs to another owner.

@@ -250,7 +250,7 @@ impl Output {
         )
     }
 
-    fn open_locked(
+    pub fn open_locked(
         &self,
         layout: &Arc<RequestLayout>,
         lock: OutputLock,

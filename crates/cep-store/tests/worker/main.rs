@@ -2,6 +2,7 @@
 
 mod existing_outputs;
 mod fixture;
+mod local_locks;
 mod outputs;
 mod relay;
 mod resume;
