@@ -48,7 +48,7 @@ pub fn check_majority(remaining_count: usize, replica_count: usize) -> Result<()
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
     incarnation: Incarnation,
-    replica_count: usize,
+    all_peers: BTreeSet<ReplicaId>,
     /// The replicas that must reply in every round.
     peers: BTreeSet<ReplicaId>,
     round: u64,
@@ -67,7 +67,7 @@ impl Recovery {
     pub fn new(incarnation: Incarnation, peers: BTreeSet<ReplicaId>) -> Self {
         Self {
             incarnation,
-            replica_count: peers.len() + 1,
+            all_peers: peers.clone(),
             bound: peers.is_empty().then(ReplicaPosition::default),
             peers,
             round: 0,
@@ -140,13 +140,16 @@ impl Recovery {
         }
     }
 
-    /// The operator's override: stops waiting for `excluded`.
+    /// The operator's override: stops waiting for `excluded`. It replaces earlier overrides if no
+    /// majority would remain with them.
     ///
     /// If this replica's disk is old, an entry that only excluded replicas hold can be lost.
     pub fn exclude_peers(&mut self, excluded: &BTreeSet<ReplicaId>) -> Result<(), NoMajority> {
-        let peers = &self.peers - excluded;
-        check_majority(peers.len() + 1, self.replica_count)?;
-        self.peers = peers;
+        let subtract = |peers: &BTreeSet<_>| {
+            let remaining = peers - excluded;
+            check_majority(remaining.len() + 1, self.all_peers.len() + 1).map(|()| remaining)
+        };
+        self.peers = subtract(&self.peers).or_else(|_| subtract(&self.all_peers))?;
         self.incarnations.clear();
         self.start_round();
         Ok(())

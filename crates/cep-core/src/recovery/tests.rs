@@ -104,3 +104,11 @@ fn the_override_needs_a_majority_and_still_uses_the_remaining_peers() {
     run_round(&mut recovery, &[position]);
     assert_eq!(recovery.get_bound(), Some(position));
 }
+
+#[test]
+fn a_later_override_can_wait_for_a_peer_that_an_earlier_one_excluded() {
+    let mut recovery = create_recovery();
+    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
+    recovery.exclude_peers(&BTreeSet::from([1])).unwrap();
+    assert_eq!(Vec::from_iter(recovery.get_awaited_peers()), [2]);
+}
