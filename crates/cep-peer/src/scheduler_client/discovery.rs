@@ -135,7 +135,7 @@ impl Discovery {
                 } else {
                     self.addresses.configured().iter().position(is_leader)
                 };
-                self.addresses.handle_leadership(leadership);
+                self.addresses.handle_leadership(index, leadership);
                 self.locator.handle_announcement(
                     now,
                     index,
