@@ -11,16 +11,17 @@ use cep_messages::session::{
     MAX_CALL_WEIGHT, MAX_FRAME_BYTES, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
     STANDBY_HEARTBEAT_INTERVAL, SessionKey, ToScheduler,
 };
-use cep_transport::{
-    Connection, Endpoint, Error, FrameReader, Service, read_unless_idle, write_with_heartbeats,
-};
+use cep_transport::{Connection, Endpoint, Error, FrameReader, Service, write_with_heartbeats};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The ID of a call whose reply is dropped.
 pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
+
+/// The unit in which silence is counted. A pause of this process counts as one interval.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 type CallResult = Result<Reply, CallError>;
 
@@ -70,6 +71,15 @@ impl Link {
 
     pub(super) fn last_received(&self) -> Instant {
         *self.last_received.lock()
+    }
+
+    /// Returns once no byte has arrived during `limit` of this process's running time.
+    pub(super) async fn wait_for_silence(&self, limit: Duration) {
+        let mut silence = Duration::ZERO;
+        while silence < limit {
+            sleep(SILENCE_CHECK_INTERVAL).await;
+            silence = (silence + SILENCE_CHECK_INTERVAL).min(self.last_received().elapsed());
+        }
     }
 
     /// Queues `message`. If the queue is full the link closes, so no message is lost unnoticed.
@@ -122,10 +132,7 @@ impl Link {
         report_leadership: impl Fn(&Arc<Self>, Leadership),
     ) -> Result<(), Error> {
         loop {
-            let message = read_unless_idle(reader, IDLE_TIMEOUT).await;
-            let message = message.ok_or(Error::Idle(IDLE_TIMEOUT))??;
-            *self.last_received.lock() = Instant::now();
-            match message {
+            match self.read_message(reader).await? {
                 FromScheduler::Leadership(leadership) => {
                     self.is_serving
                         .store(leadership.is_serving, Ordering::Relaxed);
@@ -153,6 +160,23 @@ impl Link {
                     self.deliver(key, SessionInput::Notice(notice))
                 }
                 FromScheduler::Clock(_) => {}
+            }
+        }
+    }
+
+    /// Reads one message. Its parts count as received too, because a large one can take long.
+    async fn read_message(&self, reader: &mut FrameReader) -> Result<FromScheduler, Error> {
+        loop {
+            let previous_bytes = reader.get_partial_frame_bytes();
+            let result = timeout(SILENCE_CHECK_INTERVAL, reader.read()).await;
+            if result.is_ok() || reader.get_partial_frame_bytes() != previous_bytes {
+                *self.last_received.lock() = Instant::now();
+            }
+            if let Ok(message) = result {
+                return message;
+            }
+            if self.last_received().elapsed() >= IDLE_TIMEOUT {
+                return Err(Error::Idle(IDLE_TIMEOUT));
             }
         }
     }

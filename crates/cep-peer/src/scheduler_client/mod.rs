@@ -15,6 +15,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::Location;
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Reply};
@@ -125,6 +126,10 @@ impl SchedulerClient {
                     result => return Ok(result?),
                 },
                 () = self.wait_for_replacement(&leader) => None,
+                () = leader.link.wait_for_silence(budget.get_remaining().max(LEASE_TIMEOUT)) => {
+                    budget.spend(LEADER_TIMEOUT);
+                    return Err(self.describe_timeout(LEADER_TIMEOUT));
+                }
             };
             // A leader that was paused or cut off has not been executing the call.
             budget.spend(sent_at.max(leader.link.last_received()).elapsed());
