@@ -5,7 +5,7 @@ mod format_2;
 
 use cep_layout::PeerId;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
-use cep_messages::log::{Applied, Command, CommandResult, RequestCommand, UnixSeconds};
+use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
 use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,14 @@ impl ClusterState {
                 self.catalog.end_drain(node);
                 Ok(Applied::Done)
             }
-            Command::Request { time, command } => self.apply_request(log_index, time, command),
+            Command::Request { time, command } => {
+                self.requests.advance_time(time, None);
+                self.apply_request(log_index, command)
+            }
+            Command::RequestWithAge { time, age, command } => {
+                self.requests.advance_time(time, Some(age));
+                self.apply_request(log_index, command)
+            }
             Command::RevokeCredentials { name, time } => {
                 if !self.revoked_credentials.has_capacity_for(&name) {
                     return Err(CallError::Invalid(format!(
@@ -70,13 +77,7 @@ impl ClusterState {
         }
     }
 
-    fn apply_request(
-        &mut self,
-        log_index: u64,
-        time: UnixSeconds,
-        command: RequestCommand,
-    ) -> CommandResult {
-        self.requests.advance_time(time);
+    fn apply_request(&mut self, log_index: u64, command: RequestCommand) -> CommandResult {
         match command {
             RequestCommand::RegisterWithSelection {
                 owner,
@@ -90,7 +91,7 @@ impl ClusterState {
                     registration: (&registration).into(),
                     requested_bytes,
                 };
-                return self.apply_request(log_index, time, command);
+                return self.apply_request(log_index, command);
             }
             RequestCommand::Register {
                 owner,
@@ -123,7 +124,15 @@ impl ClusterState {
                 self.requests.finish(&owner, request, peer, outcome)?;
             }
             RequestCommand::Cancel { owner, request } => {
-                self.requests.cancel(owner.as_deref(), request)?;
+                self.requests.cancel(owner.as_deref(), request, None)?;
+            }
+            RequestCommand::CancelIncarnation {
+                owner,
+                request,
+                peer,
+            } => {
+                self.requests
+                    .cancel(owner.as_deref(), request, Some(peer))?;
             }
             RequestCommand::Abandon { requests } => self.requests.abandon(&requests),
         }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use cep_layout::{CellId, Location, NodeId, RangeSet, RequestId, VersionId};
+use cep_layout::{CellId, Location, NodeId, PeerId, RangeSet, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheSize;
@@ -39,9 +39,11 @@ pub enum AdminCall {
     GetStatus,
     /// Lists one page of the requests with an ID above `after`, in ID order.
     ListRequests { after: Option<RequestId> },
-    /// Cancels an active request. A reader may cancel only its own.
-    CancelRequest(RequestId),
-    /// Removes a dead node from the node table. Needs the publisher or scheduler role.
+    /// Returns the latest incarnation of a request.
+    GetIncarnation(RequestId),
+    /// Cancels one incarnation of a request. A reader may cancel only its own.
+    CancelRequest(RequestId, PeerId),
+    /// Removes a dead node from the node table, if it is there. Needs the publisher or scheduler role.
     ForgetNode(NodeId),
     /// Lists one page of the cells of `version`, from `start`, without an intact copy on a live node.
     ListLostCells { version: VersionId, start: CellId },
@@ -64,6 +66,7 @@ pub enum AdminReply {
     /// The last page has fewer than [`MAX_REQUESTS_PER_PAGE`] entries.
     Requests(Vec<RequestStatus>),
     Done,
+    Incarnation(PeerId),
     LostCells(LostCells),
     Nodes(BTreeMap<NodeId, NodeEntry>),
 }

@@ -7,9 +7,15 @@ use crate::catalog::{CatalogCommand, CatalogReply};
 use crate::revocation::UnixMilliseconds;
 use crate::session::{CallError, HolderRegistration, InstanceId, Outcome, WorkerRegistration};
 
-/// The leader's wall clock in seconds since the Unix epoch. It is used for status output and for
-/// the retention of ended requests, never for a timeout.
+/// The leader's wall clock in seconds since the Unix epoch. It is used for status output.
 pub type UnixSeconds = u64;
+
+/// For how long the leader of `term` has been serving, by its monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeaderAge {
+    pub term: u64,
+    pub seconds: u64,
+}
 
 /// A change to the replicated state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +29,7 @@ pub enum Command {
     },
     /// Removes the record of a holder. It can register again.
     ForgetNode(NodeId),
+    /// [`Self::RequestWithAge`] as logs of format 2 have it. It measures the retention by `time`.
     Request {
         time: UnixSeconds,
         command: RequestCommand,
@@ -31,6 +38,12 @@ pub enum Command {
     RevokeCredentials {
         name: String,
         time: UnixMilliseconds,
+    },
+    /// Changes the request table, after dropping the ended requests that have expired by `age`.
+    RequestWithAge {
+        time: UnixSeconds,
+        age: LeaderAge,
+        command: RequestCommand,
     },
 }
 
@@ -51,7 +64,7 @@ pub enum RequestCommand {
         peer: PeerId,
         outcome: Outcome,
     },
-    /// Cancels an active request. Without `owner`, it may be anybody's.
+    /// [`Self::CancelIncarnation`] of the latest incarnation, as logs of format 2 have it.
     Cancel {
         owner: Option<String>,
         request: RequestId,
@@ -64,6 +77,13 @@ pub enum RequestCommand {
         instance: InstanceId,
         registration: StoredRegistration,
         requested_bytes: u64,
+    },
+    /// Cancels an active request, unless a later incarnation has replaced `peer`. Without `owner`, it
+    /// may be anybody's.
+    CancelIncarnation {
+        owner: Option<String>,
+        request: RequestId,
+        peer: PeerId,
     },
 }
 

@@ -9,7 +9,7 @@ use cep_messages::log::{StoredRegistration, UnixSeconds};
 use cep_messages::session::{InstanceId, WorkerRegistration};
 use serde::{Deserialize, Deserializer};
 
-use super::{RequestRecord, RequestTable};
+use super::{RequestRecord, RequestTable, Retention};
 
 #[derive(Deserialize)]
 pub(crate) struct RequestTableV1 {
@@ -49,7 +49,7 @@ impl From<RequestTableV1> for RequestTable {
         let records = records.map(|(id, record)| (id, Arc::new(RequestRecord::from(record))));
         Self {
             records: records.collect::<BTreeMap<_, _>>().into(),
-            ended: table.ended,
+            ended: Retention::from_wall_clock(table.ended, table.time),
             total_selection_bytes: table.total_selection_bytes,
             active_selection_bytes: table.active_selection_bytes,
             time: table.time,

@@ -6,19 +6,22 @@
 //! their space is needed. Active records are never dropped.
 
 pub(crate) mod format_1;
+pub(crate) mod format_2;
 mod records;
+mod retention;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use cep_layout::{PeerId, RequestId, Selection, VersionId};
 use cep_messages::admin::RequestState;
-use cep_messages::log::{StoredRegistration, UnixSeconds};
+use cep_messages::log::{LeaderAge, StoredRegistration, UnixSeconds};
 use cep_messages::session::{CallError, InstanceId, Outcome};
 use serde::{Deserialize, Serialize};
 
 use records::Records;
+use retention::Retention;
 
 /// The most records, active or ended.
 pub const MAX_REQUESTS: usize = 100_000;
@@ -81,8 +84,7 @@ impl RequestRecord {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RequestTable {
     records: Records,
-    /// The ended records, oldest first.
-    ended: BTreeSet<(UnixSeconds, RequestId)>,
+    ended: Retention,
     /// The sums of `selection_bytes` over all records, and over the active ones.
     total_selection_bytes: u64,
     active_selection_bytes: u64,
@@ -147,11 +149,13 @@ impl RequestTable {
     }
 
     /// Sets the time of the following changes, and drops the records whose retention has passed.
-    pub(crate) fn advance_time(&mut self, time: UnixSeconds) {
+    pub(crate) fn advance_time(&mut self, time: UnixSeconds, age: Option<LeaderAge>) {
         self.time = time;
-        let limit = time.saturating_sub(RETENTION_SECONDS);
-        while let Some(&(_, request)) = self.ended.first().filter(|(ended_at, _)| *ended_at < limit)
-        {
+        match age {
+            Some(age) => self.ended.advance_clock(age),
+            None => self.ended.set_clock(time),
+        }
+        while let Some(request) = self.ended.find_expired() {
             self.remove(request);
         }
     }
@@ -229,16 +233,20 @@ impl RequestTable {
     }
 
     /// Cancels an active request, which must belong to `caller` if that is given.
+    ///
+    /// A rerun that has replaced the incarnation `peer` counts as later than the cancellation.
     pub(crate) fn cancel(
         &mut self,
         caller: Option<&str>,
         request: RequestId,
+        peer: Option<PeerId>,
     ) -> Result<(), CallError> {
         let record = self
             .get(request)
             .ok_or_else(|| CallError::NotFound(format!("request {request} does not exist")))?;
         caller.map_or(Ok(()), |caller| record.check_owner(caller))?;
         match record.state {
+            _ if peer.is_some_and(|peer| peer != record.peer) => {}
             RequestState::Active => self.end(request, RequestState::Cancelled),
             RequestState::Cancelled => {}
             state => {
@@ -293,7 +301,7 @@ impl RequestTable {
     fn evict_ended(&mut self) {
         while (self.records.len() > MAX_REQUESTS
             || self.total_selection_bytes > MAX_TOTAL_SELECTION_BYTES)
-            && let Some(&(_, request)) = self.ended.first()
+            && let Some(request) = self.ended.find_evictable()
         {
             self.remove(request);
         }
@@ -305,7 +313,7 @@ impl RequestTable {
             if record.ended_at.is_none() {
                 record.ended_at = Some(self.time);
                 self.active_selection_bytes -= record.registration.selection_bytes;
-                self.ended.insert((self.time, request));
+                self.ended.insert(request, state == RequestState::Cancelled);
             }
         });
         if matches!(state, RequestState::Cancelled | RequestState::Abandoned) {
@@ -323,7 +331,7 @@ impl RequestTable {
         };
         self.total_selection_bytes -= record.registration.selection_bytes;
         match record.ended_at {
-            Some(ended_at) => drop(self.ended.remove(&(ended_at, request))),
+            Some(_) => self.ended.remove(request),
             None => self.active_selection_bytes -= record.registration.selection_bytes,
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cep_layout::{Extent, Location, NodeId, Pattern, RangeSet};
 use cep_messages::dispatch::{Snapshot, WorkerCommand, WorkerReport};
-use cep_messages::log::{CommandResult, RequestCommand};
+use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_messages::session::{HolderReport, Notice, Registration, Report};
 
 use super::*;
@@ -164,6 +164,51 @@ fn retention_drops_only_ended_requests_also_after_a_snapshot() {
     assert_eq!(fixture.get_request_state(7), Some(RequestState::Active));
     let table = &fixture.state.requests;
     assert_eq!(table.total_selection_bytes, table.active_selection_bytes);
+}
+
+#[test]
+fn retention_counts_the_serving_time_of_leaders_and_no_wall_clock() {
+    let mut fixture = StateFixture::new();
+    fixture.register(8, 1).unwrap();
+    fixture.cancel(None, 8).unwrap();
+    let half = RETENTION_SECONDS / 2;
+    for (term, seconds) in [(1, half), (1, 5), (1, half), (2, half), (3, 1)] {
+        assert_eq!(fixture.get_request_state(8), Some(RequestState::Cancelled));
+        fixture.time += 2 * RETENTION_SECONDS;
+        let command = Command::RequestWithAge {
+            time: fixture.time,
+            age: LeaderAge { term, seconds },
+            command: RequestCommand::Abandon {
+                requests: Vec::new(),
+            },
+        };
+        fixture.apply(command).unwrap();
+    }
+    assert_eq!(fixture.get_request_state(8), None);
+}
+
+#[test]
+fn cancelled_requests_are_evicted_last() {
+    let mut retention = Retention::default();
+    retention.insert(RequestId(1), true);
+    retention.set_clock(5);
+    retention.insert(RequestId(2), false);
+    assert_eq!(retention.find_evictable(), Some(RequestId(2)));
+}
+
+#[test]
+fn repeated_cancellation_spares_a_rerun() {
+    let mut fixture = StateFixture::new();
+    let command = RequestCommand::CancelIncarnation {
+        owner: None,
+        request: RequestId(7),
+        peer: fixture.register(7, 1).unwrap(),
+    };
+    fixture.apply_request(command.clone()).unwrap();
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Cancelled));
+    fixture.register(7, 2).unwrap();
+    fixture.apply_request(command).unwrap();
+    assert_eq!(fixture.get_request_state(7), Some(RequestState::Active));
 }
 
 #[test]

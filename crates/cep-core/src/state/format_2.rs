@@ -5,7 +5,7 @@ use serde::Deserialize;
 
 use crate::catalog::CatalogV2;
 use crate::nodes::NodeTable;
-use crate::requests::RequestTable;
+use crate::requests::format_2::RequestTableV2;
 use crate::state::ClusterState;
 
 /// [`ClusterState`] in format version 2.
@@ -13,7 +13,7 @@ use crate::state::ClusterState;
 pub struct ClusterStateV2 {
     catalog: CatalogV2,
     nodes: NodeTable,
-    requests: RequestTable,
+    requests: RequestTableV2,
     revoked_credentials: Revocations,
 }
 
@@ -22,7 +22,7 @@ impl From<ClusterStateV2> for ClusterState {
         Self {
             catalog: state.catalog.into(),
             nodes: state.nodes,
-            requests: state.requests,
+            requests: state.requests.into(),
             revoked_credentials: state.revoked_credentials,
         }
     }

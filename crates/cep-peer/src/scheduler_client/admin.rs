@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_layout::RequestId;
+use cep_layout::{NodeId, RequestId};
 use cep_messages::admin::{
     AdminCall, AdminReply, MAX_REQUESTS_PER_PAGE, Overview, ReplicaState, ReplicaStatus,
     RequestStatus, SchedulerStatus,
@@ -156,8 +156,29 @@ impl SchedulerClient {
 
     /// Cancels an active request. Its worker stops and keeps its state.
     pub async fn cancel_request(&self, request: RequestId) -> Result<(), Error> {
-        self.call_admin(AdminCall::CancelRequest(request))
+        // A call can be repeated after a rerun has started, so it names the incarnation.
+        let AdminReply::Incarnation(peer) =
+            self.call_admin(AdminCall::GetIncarnation(request)).await?
+        else {
+            return Err(describe_wrong_reply("request"));
+        };
+        self.call_admin(AdminCall::CancelRequest(request, peer))
             .await
             .map(drop)
+    }
+
+    /// Removes a dead node from the node table.
+    pub async fn forget_node(&self, node: NodeId) -> Result<(), Error> {
+        // The removal cannot check this, because its repetition finds the node removed.
+        let AdminReply::Nodes(nodes) = self.call_admin(AdminCall::ListNodes).await? else {
+            return Err(describe_wrong_reply("listing"));
+        };
+        if !nodes.contains_key(&node) {
+            return Err(Error::new(
+                ErrorKind::NotFound,
+                format_args!("node {node} is not registered"),
+            ));
+        }
+        self.call_admin(AdminCall::ForgetNode(node)).await.map(drop)
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cep_core::state::ClusterState;
 use cep_messages::{
     admin::{ReplicaState, ReplicaStatus},
-    log::{Command, CommandResult},
+    log::{Command, CommandResult, LeaderAge},
     session::{CallError, Leadership},
 };
 use openraft::{
@@ -99,6 +99,16 @@ impl RaftHandle {
     /// Returns for how long this replica has been serving, or not serving, in the current term.
     pub fn get_role_duration(&self) -> Duration {
         self.0.role_changed_at.lock().elapsed()
+    }
+
+    /// Returns [`Self::get_role_duration`] if this replica serves, and zero otherwise.
+    pub fn get_leader_age(&self) -> LeaderAge {
+        let leadership = self.0.leadership.borrow();
+        let age = leadership.is_serving.then(|| LeaderAge {
+            term: leadership.term,
+            seconds: self.get_role_duration().as_secs(),
+        });
+        age.unwrap_or_default()
     }
 
     /// Subscribes to [`RaftHandle::get_leadership`].

@@ -79,10 +79,23 @@ impl Sessions {
                 .await
                 .map(AdminReply::LostCells),
             AdminCall::ListNodes => self.list_nodes().await.map(AdminReply::Nodes),
-            AdminCall::CancelRequest(request) => {
+            AdminCall::GetIncarnation(request) => {
+                self.0.raft.wait_for_read_barrier().await?;
+                let peer = self
+                    .0
+                    .raft
+                    .read(|state| Some(state.requests.get(request)?.peer));
+                peer.map(AdminReply::Incarnation)
+                    .ok_or_else(|| CallError::NotFound(format!("request {request} does not exist")))
+            }
+            AdminCall::CancelRequest(request, peer) => {
                 let owner = (!is_operator).then(|| identity.name.clone());
-                propose_request_command(&self.0.raft, RequestCommand::Cancel { owner, request })
-                    .await?;
+                let command = RequestCommand::CancelIncarnation {
+                    owner,
+                    request,
+                    peer,
+                };
+                propose_request_command(&self.0.raft, command).await?;
                 Ok(AdminReply::Done)
             }
             AdminCall::RevokeCredentials { name, time } => {
@@ -161,12 +174,6 @@ impl Sessions {
     }
 
     async fn forget_node(&self, node: NodeId) -> Result<(), CallError> {
-        self.0.raft.wait_for_read_barrier().await?;
-        if self.0.raft.read(|state| state.nodes.get(node).is_none()) {
-            return Err(CallError::NotFound(format!(
-                "node {node} is not registered"
-            )));
-        }
         let is_attached = self
             .0
             .leader

@@ -85,5 +85,7 @@ async fn propose_request_command(raft: &RaftHandle, command: RequestCommand) -> 
         .elapsed()
         .unwrap_or_default()
         .as_secs();
-    raft.propose(Command::Request { time, command }).await
+    let age = raft.get_leader_age();
+    raft.propose(Command::RequestWithAge { time, age, command })
+        .await
 }

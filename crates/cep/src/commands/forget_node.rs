@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use cep_layout::NodeId;
-use cep_messages::admin::AdminCall;
 
 use crate::arguments::{ConfigArguments, parse_id};
 use crate::terminal::print_line;
@@ -20,7 +19,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     config
         .create_client()?
-        .call_admin(AdminCall::ForgetNode(arguments.node_id))
+        .forget_node(arguments.node_id)
         .await?;
     print_line(format_args!("Forgot node {}", arguments.node_id));
     Ok(())

@@ -251,7 +251,7 @@ async fn no_role_takes_over_the_request_of_another_name() {
         ];
         if matches!(role, Role::Reader | Role::Node) {
             calls.push(Call::Admin(AdminCall::ForgetNode(NodeId(1))));
-            calls.push(Call::Admin(AdminCall::CancelRequest(REQUEST)));
+            calls.push(Call::Admin(AdminCall::CancelRequest(REQUEST, peer)));
         }
         for call in calls {
             assert_denied(&client, role, call).await;
@@ -267,6 +267,36 @@ async fn no_role_takes_over_the_request_of_another_name() {
         wait_for_end(&mut session).await,
         SessionEnd::Cancelled
     ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_of_a_node_can_be_repeated_but_an_unknown_node_is_an_error() {
+    let fixture = Fixture::start().await;
+    let client = fixture.create_client(Role::Publisher, "bob");
+    client
+        .call_admin(AdminCall::ForgetNode(NodeId(1)))
+        .await
+        .unwrap();
+    let error = client.forget_node(NodeId(1)).await.unwrap_err();
+    assert!(error.to_string().contains("is not registered"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_to_a_paused_leader_times_out_before_its_connection() {
+    let fixture = Fixture::start().await;
+    let client = fixture.create_client(Role::Publisher, "bob");
+    client.list_requests().await.unwrap();
+    let send_signals = |signal| {
+        (0..3).for_each(|index| {
+            fixture
+                .cluster
+                .send_signal(&format!("scheduler-{index}"), signal)
+        });
+    };
+    send_signals(Signal::STOP);
+    let error = client.list_requests().await.unwrap_err();
+    send_signals(Signal::CONT);
+    assert!(error.to_string().contains("leader within 20s"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
