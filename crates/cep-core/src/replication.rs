@@ -1,12 +1,16 @@
 //! Decides which copies of a batch of segments count, and which node checks or copies it next.
 //!
 //! A copy counts, group by group, only while the incarnation that has reported it is alive and not
-//! draining. Announcements and the placement are never evidence.
+//! draining. Announcements and the placement are never evidence. A file that several nodes publish
+//! is one copy.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cep_layout::{NodeId, PeerId, RangeSet};
-use cep_messages::replication::{CopyReport, NodeEntry, SegmentBatch, get_group_keys};
+use cep_messages::replication::{
+    CopyReport, FileIdentity, NodeEntry, SegmentBatch, get_group_keys, get_key_segments,
+};
 
 /// The registered nodes at one point in time.
 pub type NodeEntries = BTreeMap<NodeId, NodeEntry>;
@@ -17,18 +21,26 @@ struct VerifiedCopy {
     incarnation: PeerId,
     intact_keys: RangeSet,
     damaged_keys: RangeSet,
+    published_keys: BTreeMap<FileIdentity, RangeSet>,
+    /// For each node that has reported earlier, the keys that both have in the same file.
+    shared_keys: BTreeMap<NodeId, RangeSet>,
 }
 
 /// A batch, and what is known about its copies.
 pub struct BatchCopies {
     pub batch: SegmentBatch,
     copies: Vec<VerifiedCopy>,
+    /// The target of each download that has lacked keys and could not reach a source.
+    failed_targets: Vec<NodeId>,
 }
 
 impl BatchCopies {
     pub fn new(batch: SegmentBatch) -> Self {
-        let copies = Vec::new();
-        Self { batch, copies }
+        Self {
+            batch,
+            copies: Vec::new(),
+            failed_targets: Vec::new(),
+        }
     }
 
     /// Records the `report` of `node` about `segments`. It was requested from `incarnation`.
@@ -45,13 +57,22 @@ impl BatchCopies {
             incarnation,
             intact_keys: keys.subtract(&report.missing_keys),
             damaged_keys: report.damaged_keys.clone(),
+            published_keys: report.published_keys.clone(),
+            shared_keys: BTreeMap::new(),
         };
+        if report.has_failed_download() {
+            self.failed_targets.push(node);
+        }
         for earlier in self.copies.extract_if(.., |copy| copy.node == node) {
             if earlier.incarnation == incarnation {
                 copy.intact_keys = copy.intact_keys.union(&earlier.intact_keys.subtract(&keys));
                 copy.damaged_keys = copy
                     .damaged_keys
                     .union(&earlier.damaged_keys.subtract(&keys));
+                for (file, earlier_keys) in earlier.published_keys {
+                    let file_keys = copy.published_keys.entry(file).or_default();
+                    *file_keys = file_keys.union(&earlier_keys.subtract(&keys));
+                }
             }
         }
         if !self.batch.holders.contains(&node) {
@@ -59,6 +80,10 @@ impl BatchCopies {
                 return;
             }
             self.batch.holders.push(node);
+        }
+        for other in &self.copies {
+            copy.shared_keys
+                .insert(other.node, copy.intersect_files(other));
         }
         self.copies.push(copy);
     }
@@ -88,10 +113,9 @@ impl BatchCopies {
         // Entry `index` has the keys with at least `index` copies.
         let mut levels = vec![RangeSet::new(); copy_count + 1];
         levels[0] = get_group_keys(&self.batch.segments);
-        for (copy, _) in self.iter_counted(nodes) {
+        for (_, _, counted_keys) in self.iter_counted(nodes) {
             for index in (1..=copy_count).rev() {
-                levels[index] =
-                    levels[index].union(&levels[index - 1].intersect(&copy.intact_keys));
+                levels[index] = levels[index].union(&levels[index - 1].intersect(&counted_keys));
             }
         }
         levels[0].subtract(&levels[copy_count])
@@ -104,10 +128,24 @@ impl BatchCopies {
         copies.fold(keys, |keys, copy| keys.subtract(&copy.intact_keys))
     }
 
+    /// Returns the keys that `node` has only in a file that counts as the copy of another node.
+    pub fn find_shared_keys(&self, nodes: &NodeEntries, node: NodeId) -> RangeSet {
+        let own = self
+            .iter_counted(nodes)
+            .find(|(copy, ..)| copy.node == node);
+        own.map(|(copy, _, counted_keys)| copy.intact_keys.subtract(&counted_keys))
+            .unwrap_or_default()
+    }
+
     /// Returns the cost of copying `keys` to `node`, or `None` if that would add no copy that counts.
     ///
-    /// The repair of a damaged copy is cheapest. Next is the node that shares the fewest location
-    /// labels, and then not the IP address, with the closest other copy.
+    /// In order of importance, the cheapest node:
+    /// 1. has failed least often to reach a source,
+    /// 2. has a damaged copy to repair,
+    /// 3. is farthest from the nodes that have failed, and then from the closest other copy: it
+    ///    shares the fewest location labels, and then not the IP address,
+    /// 4. has the most other keys of these segments, so that an attempt to obtain keys without a
+    ///    source does not copy the rest again.
     pub fn get_target_cost(
         &self,
         nodes: &NodeEntries,
@@ -115,16 +153,29 @@ impl BatchCopies {
         keys: &RangeSet,
     ) -> Option<impl Ord + use<>> {
         let target = nodes.get(&node).filter(|entry| entry.is_eligible())?;
-        let (mut is_repair, mut proximity) = (false, (0, false));
-        for (copy, entry) in self.iter_counted(nodes) {
+        let (mut is_repair, mut proximity, mut held_key_count) = (false, (0, false), 0);
+        for (copy, entry, counted_keys) in self.iter_counted(nodes) {
             if copy.node == node {
-                keys.subtract(&copy.intact_keys).bounds()?;
+                keys.subtract(&counted_keys).bounds()?;
                 is_repair = !copy.damaged_keys.intersect(keys).is_empty();
-            } else if !copy.intact_keys.intersect(keys).is_empty() {
+                let segment_keys = get_group_keys(&get_key_segments(keys));
+                held_key_count = counted_keys.intersect(&segment_keys).count();
+            } else if !counted_keys.intersect(keys).is_empty() {
                 proximity = proximity.max(measure_proximity(target, entry));
             }
         }
-        Some((!is_repair, proximity))
+        let failed = self.failed_targets.iter();
+        let failure_count = failed.clone().filter(|&&other| other == node).count();
+        let failure_proximity = failed
+            .filter_map(|other| Some(measure_proximity(target, nodes.get(other)?)))
+            .max();
+        Some((
+            failure_count,
+            !is_repair,
+            failure_proximity,
+            proximity,
+            Reverse(held_key_count),
+        ))
     }
 
     fn iter_current<'a>(
@@ -137,12 +188,35 @@ impl BatchCopies {
             .filter(|(copy, entry)| copy.incarnation == entry.incarnation)
     }
 
+    /// Iterates over the copies on eligible nodes, each with the keys for which it counts.
     fn iter_counted<'a>(
         &self,
         nodes: &'a NodeEntries,
-    ) -> impl Iterator<Item = (&VerifiedCopy, &'a NodeEntry)> {
-        self.iter_current(nodes)
-            .filter(|(_, entry)| entry.is_eligible())
+    ) -> impl Iterator<Item = (&VerifiedCopy, &'a NodeEntry, RangeSet)> {
+        let mut earlier_nodes = Vec::new();
+        let eligible = self
+            .iter_current(nodes)
+            .filter(|(_, entry)| entry.is_eligible());
+        eligible.map(move |(copy, entry)| {
+            let shared = earlier_nodes
+                .iter()
+                .filter_map(|node| copy.shared_keys.get(node));
+            let counted_keys = shared.fold(copy.intact_keys.clone(), |keys, shared| {
+                keys.subtract(shared)
+            });
+            earlier_nodes.push(copy.node);
+            (copy, entry, counted_keys)
+        })
+    }
+}
+
+impl VerifiedCopy {
+    /// Returns the keys that this copy and `other` have in the same file.
+    fn intersect_files(&self, other: &Self) -> RangeSet {
+        let files = self.published_keys.iter();
+        let shared =
+            files.filter_map(|(file, keys)| Some(other.published_keys.get(file)?.intersect(keys)));
+        shared.flatten().collect()
     }
 }
 
@@ -169,16 +243,76 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn copies_count_by_group_and_only_on_the_live_incarnation_of_a_node_that_is_not_draining() {
-        let entry = NodeEntry {
+    fn create_entry(location: Location) -> NodeEntry {
+        NodeEntry {
             name: String::new(),
             address: ([127, 0, 0, 1], 1).into(),
             incarnation: PeerId(1),
             drain: None,
-            location: Some(Location::default()),
+            location: Some(location),
             processed_bytes: 0,
+        }
+    }
+
+    /// Returns a batch of one segment without holders, and one node at each of `locations`.
+    fn create_batch(locations: &[&str]) -> (BatchCopies, NodeEntries) {
+        let batch = SegmentBatch {
+            segments: (0..1).into(),
+            ..SegmentBatch::default()
         };
+        let entries = locations
+            .iter()
+            .map(|text| create_entry(text.parse().unwrap()));
+        (
+            BatchCopies::new(batch),
+            (0..).map(NodeId).zip(entries).collect(),
+        )
+    }
+
+    /// Returns the cheapest targets of the keys that have fewer than `copy_count` copies.
+    fn list_best_targets(copies: &BatchCopies, nodes: &NodeEntries, copy_count: usize) -> Vec<u64> {
+        let keys = copies.find_underreplicated(nodes, copy_count);
+        let get_cost = |node: &NodeId| copies.get_target_cost(nodes, *node, &keys);
+        let min_cost = nodes.keys().filter_map(get_cost).min();
+        nodes
+            .keys()
+            .filter(|node| get_cost(node) == min_cost)
+            .map(|node| node.0)
+            .collect()
+    }
+
+    #[test]
+    fn group_without_a_source_is_retried_on_the_node_that_has_the_rest_of_its_segment() {
+        let (mut copies, nodes) = create_batch(&["a", "a", "b"]);
+        let report = CopyReport {
+            missing_keys: (5..6).into(),
+            ..CopyReport::default()
+        };
+        copies.add_report(NodeId(1), PeerId(1), &(0..1).into(), &report);
+
+        assert_eq!(list_best_targets(&copies, &nodes, 1), [1]);
+    }
+
+    #[test]
+    fn target_that_cannot_reach_the_source_is_followed_by_one_in_another_location() {
+        let (mut copies, nodes) = create_batch(&["a", "a", "b", "b"]);
+        let segments = RangeSet::from(0..1);
+        copies.add_report(NodeId(0), PeerId(1), &segments, &CopyReport::default());
+        assert_eq!(list_best_targets(&copies, &nodes, 2), [2, 3]);
+
+        let report = CopyReport {
+            missing_keys: get_group_keys(&segments),
+            unreachable_sources: vec![NodeId(0)],
+            ..CopyReport::default()
+        };
+        copies.add_report(NodeId(2), PeerId(1), &segments, &report);
+
+        assert_eq!(list_best_targets(&copies, &nodes, 2), [1]);
+    }
+
+    #[test]
+    fn copies_count_by_group_and_only_on_the_live_incarnation_of_a_node_that_is_not_draining() {
+        let entry = create_entry(Location::default());
         let segments = RangeSet::from(0..2);
         let mut copies = BatchCopies::new(SegmentBatch {
             segments: segments.clone(),

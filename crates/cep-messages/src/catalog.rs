@@ -129,6 +129,8 @@ pub enum CatalogReply {
     Batches(BatchPage),
     Copies(CopyReport),
     Ranges(RangeSummary),
+    /// The directories with pinned copies of versions whose seal the catalog has lost.
+    UnrecordedCopies(Vec<String>),
 }
 
 /// A sealed version and some of its paths.
@@ -232,12 +234,20 @@ pub struct SealOptions {
 pub enum NodeVersion {
     Open,
     Sealed(VersionInfo),
-    /// The version was removed.
-    Absent,
-    /// The catalog has no trace of this sealed version: the schedulers have old or empty disks.
+    Removed(Removal),
+    /// The catalog has no trace of this version: the schedulers have old or empty disks.
     Unknown,
-    /// Another version has its name, so it was either removed or lost.
+    /// Like [`Self::Unknown`], and another sealed version has its name.
     Replaced,
+}
+
+/// A committed removal. Nothing else lets a node delete the files of a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    /// `None` if the version was open.
+    pub sealed: Option<VersionInfo>,
+    /// Whether the user has confirmed the deletion of pinned copies.
+    pub deletes_pinned_copies: bool,
 }
 
 /// A change to the catalog in the replicated log. A repeated command does no harm.
@@ -294,7 +304,8 @@ pub enum CatalogCommand {
         name: VersionName,
         nonce: u64,
     },
-    /// Like [`Self::AddReplica`], for copies in the node's data directory.
+    /// Like [`Self::AddReplica`], for copies in the node's data directory. Logs of format 2 have
+    /// it. It is applied, and never proposed.
     AddPinnedCopies {
         version: VersionId,
         node: NodeId,
@@ -308,5 +319,12 @@ pub enum CatalogCommand {
     OpenWithNonce {
         name: VersionName,
         nonce: [u8; 3],
+    },
+    /// Adds `node` to the holders of segments that it already stores, also if it is draining.
+    RecordCopies {
+        version: VersionId,
+        node: NodeId,
+        pinned: RangeSet,
+        published: RangeSet,
     },
 }

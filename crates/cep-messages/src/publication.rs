@@ -6,10 +6,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use cep_layout::{Extent, Hash, NodeId, RangeSet, VersionId, VersionInfo};
+use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::replication::CopyReport;
+use crate::replication::{CopyReport, CopyTask};
 use crate::session::CallError;
 
 /// One run of `cep publish`: random, chosen by the publisher.
@@ -118,17 +118,13 @@ pub enum Task {
     /// Binds the node's parts to the segments of a sealed version, and announces what it holds:
     /// [`TaskOutput::Done`].
     Bind { version: VersionInfo },
-    /// Hashes the node's copies of `segments`: [`TaskOutput::Copies`]. Other tasks overtake it.
-    CheckCopies {
+    /// Checks or adds copies: [`TaskOutput::Copies`]. Other tasks overtake it.
+    Copies {
         version: VersionInfo,
-        segments: RangeSet,
+        task: CopyTask,
     },
-    /// Like [`Self::CheckCopies`], and replaces incomplete copies by pinned ones from `sources`.
-    PinCopies {
-        version: VersionInfo,
-        segments: RangeSet,
-        sources: Vec<NodeId>,
-    },
+    /// Has the catalog place on the node all that it stores: [`TaskOutput::UnrecordedCopies`].
+    RecordStoredCopies,
 }
 
 /// The result of a successful [`Task`].
@@ -139,6 +135,8 @@ pub enum TaskOutput {
     Parts(PartPage),
     Roots(Vec<Hash>),
     Copies(CopyReport),
+    /// The directories with pinned copies of versions whose seal the catalog has lost.
+    UnrecordedCopies(Vec<String>),
 }
 
 /// What a node serves of a publication to a sealed version.

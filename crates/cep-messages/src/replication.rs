@@ -3,6 +3,7 @@
 //! The command keeps the progress and every call is idempotent, so a failover only repeats the calls
 //! in flight. See `journal/pinned-copies.md`.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -40,28 +41,50 @@ pub enum ReplicationCall {
         version: VersionId,
         segments: RangeSet,
     },
-    /// Has `node` hash its copies of `segments`: `Copies`.
-    CheckCopies {
+    /// Has `node` run `task`: `Copies`.
+    RunCopyTask {
         version: VersionId,
         node: NodeId,
-        segments: RangeSet,
+        task: CopyTask,
     },
-    /// Has `node` make pinned copies of those of `segments` of which it has no intact copy, from
-    /// the first of `sources` that proves each byte: `Copies`.
-    PinCopies {
-        version: VersionId,
-        node: NodeId,
-        segments: RangeSet,
-        sources: Vec<NodeId>,
-    },
-    /// From `node`, once its pinned copies of `segments` are durable: `Done`.
+    /// Has a node record every copy that it stores: `UnrecordedCopies`.
+    RecordStoredCopies(NodeId),
+    /// From `node`, once its `pinned` and `published` copies of these segments are durable: `Done`.
     RecordCopies {
         version: VersionInfo,
         node: NodeId,
-        segments: RangeSet,
+        pinned: RangeSet,
+        published: RangeSet,
     },
     /// Converts [group keys](get_group_keys) to file ranges: `Ranges`.
     DescribeGroups { version: VersionId, keys: RangeSet },
+}
+
+/// One run of a drain, a replication or a scrub: random, chosen by the command.
+pub type RunId = u64;
+
+/// A node's work on its copies of `segments`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyTask {
+    pub run: RunId,
+    pub segments: RangeSet,
+    pub action: CopyAction,
+}
+
+/// What a [`CopyTask`] does before its report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CopyAction {
+    /// Nothing. The report has the results of earlier checks, and is no evidence of a copy.
+    ListKnownDamage,
+    /// Hashes the copies.
+    Check,
+    /// Hashes the copies, and pins the segments that are incomplete or in `shared_segments`, from
+    /// the first of `sources` that proves each byte.
+    Pin {
+        sources: Vec<NodeId>,
+        /// The segments whose published file is also another node's copy.
+        shared_segments: RangeSet,
+    },
 }
 
 /// Returns the *group keys* of all of `segments`. The keys number the groups of a whole version:
@@ -175,6 +198,25 @@ pub struct CopyReport {
     pub damaged_keys: RangeSet,
     /// The size of the pinned copies that the task has added.
     pub copied_bytes: u64,
+    /// The sources that have not answered a pull of the task.
+    pub unreachable_sources: Vec<NodeId>,
+    /// The verified keys without a pinned copy, by the file that has them.
+    pub published_keys: BTreeMap<FileIdentity, RangeSet>,
+}
+
+impl CopyReport {
+    /// Returns whether the node lacks keys that a source may have which it could not reach.
+    pub fn has_failed_download(&self) -> bool {
+        !self.missing_keys.is_empty() && !self.unreachable_sources.is_empty()
+    }
+}
+
+/// Identifies a file on all hosts that mount its file system, whose device numbers differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileIdentity {
+    pub inode: u64,
+    /// Seconds and nanoseconds.
+    pub change_time: (i64, i64),
 }
 
 /// Some bytes of a version, for a message.

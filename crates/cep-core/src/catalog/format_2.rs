@@ -32,6 +32,7 @@ impl From<CatalogV2> for Catalog {
             generation: catalog.generation,
             pinned: catalog.pinned,
             drains: catalog.drains,
+            ..Self::default()
         }
     }
 }

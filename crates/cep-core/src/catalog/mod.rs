@@ -21,7 +21,7 @@ use std::sync::Arc;
 use cep_layout::{
     Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName,
 };
-use cep_messages::catalog::{CatalogCommand, CatalogReply, NodeVersion};
+use cep_messages::catalog::{CatalogCommand, CatalogReply, NodeVersion, Removal};
 use cep_messages::publication::TaskId;
 use cep_messages::replication::{DrainId, PinnedTotals};
 use cep_messages::session::CallError;
@@ -60,6 +60,7 @@ pub struct Catalog {
     generation: u64,
     pinned: BTreeMap<(VersionId, NodeId), PinnedSegments>,
     drains: BTreeMap<NodeId, DrainId>,
+    removals: BTreeMap<VersionId, Removal>,
 }
 
 impl Catalog {
@@ -135,20 +136,31 @@ impl Catalog {
                 node,
                 segments,
             } => {
-                self.add_replica(version, node, &segments)?;
+                self.check_not_draining(node)?;
+                self.add_holder(version, node, &segments)?;
             }
             CatalogCommand::Remove { name, nonce } => {
                 self.check_not_pinned(&name)?;
-                return self.remove_version(&name, nonce).map(CatalogReply::Removed);
+                return self
+                    .remove_version(&name, nonce, false)
+                    .map(CatalogReply::Removed);
             }
             CatalogCommand::RemoveWithPinnedCopies { name, nonce } => {
-                return self.remove_version(&name, nonce).map(CatalogReply::Removed);
+                return self
+                    .remove_version(&name, nonce, true)
+                    .map(CatalogReply::Removed);
             }
             CatalogCommand::AddPinnedCopies {
                 version,
                 node,
                 segments,
             } => self.add_pinned_copies(version, node, &segments)?,
+            CatalogCommand::RecordCopies {
+                version,
+                node,
+                pinned,
+                published,
+            } => self.record_copies(version, node, &pinned, &published)?,
             CatalogCommand::StartDrain(node) => {
                 return self
                     .start_drain(log_index, node)
@@ -221,8 +233,8 @@ impl Catalog {
             NodeVersion::Sealed(sealed.info.clone())
         } else if self.open.contains_key(&version) {
             NodeVersion::Open
-        } else if sealed_name.is_none_or(|name| self.removed_digests.contains_key(name)) {
-            NodeVersion::Absent
+        } else if let Some(removal) = self.removals.get(&version) {
+            NodeVersion::Removed(removal.clone())
         } else if sealed_name.is_some_and(|name| self.find_sealed(name).is_ok()) {
             NodeVersion::Replaced
         } else {
@@ -309,13 +321,12 @@ impl Catalog {
         Ok(info)
     }
 
-    fn add_replica(
+    fn add_holder(
         &mut self,
         version: VersionId,
         node: NodeId,
         segments: &RangeSet,
     ) -> Result<(), CallError> {
-        self.check_not_draining(node)?;
         let mut sealed = self.require_sealed(version)?.clone();
         sealed.placement = Arc::new(sealed.placement.add_holder(node, segments));
         self.sealed.insert(version, sealed);
@@ -327,6 +338,7 @@ impl Catalog {
         &mut self,
         name: &VersionName,
         nonce: u64,
+        deletes_pinned_copies: bool,
     ) -> Result<PinnedTotals, CallError> {
         if self.recent_removals.contains(&nonce) {
             return Ok(PinnedTotals::default());
@@ -336,10 +348,15 @@ impl Catalog {
         self.pinned.retain(|&(other, _), _| other != version);
         self.ids.remove(name);
         self.open.remove(&version);
-        if let Some(sealed) = self.sealed.remove(&version) {
-            self.removed_digests
-                .insert(name.clone(), sealed.info.digest);
+        let sealed = self.sealed.remove(&version).map(|sealed| sealed.info);
+        if let Some(info) = &sealed {
+            self.removed_digests.insert(name.clone(), info.digest);
         }
+        let removal = Removal {
+            sealed,
+            deletes_pinned_copies,
+        };
+        self.removals.insert(version, removal);
         if self.recent_removals.len() == RECENT_REMOVAL_COUNT {
             self.recent_removals.pop_front();
         }

@@ -1,7 +1,7 @@
 //! The replicated state of drains and pinned copies.
 //!
-//! A draining node has no part of an open version and gains no segment, so a drain that lists the
-//! node's segments after its start has listed them all.
+//! A draining node has no part of an open version, and accepts no new data. It still records the
+//! copies that it stores, which no other drain counts, so that its own drain includes them.
 
 use std::sync::Arc;
 
@@ -102,24 +102,50 @@ impl Catalog {
         self.drains.remove(&node);
     }
 
+    /// Places copies that `node` stores on it, whether or not it is draining.
+    pub(super) fn record_copies(
+        &mut self,
+        version: VersionId,
+        node: NodeId,
+        pinned: &RangeSet,
+        published: &RangeSet,
+    ) -> Result<(), CallError> {
+        let added = self.select_unrecorded(version, node, pinned)?;
+        self.add_holder(version, node, &added.union(published))?;
+        if added.is_empty() {
+            return Ok(());
+        }
+        let manifest = &self.require_sealed(version)?.manifest;
+        let count_bytes = |segment| manifest.get_segment_extent(segment as u32).byte_count();
+        let added_bytes: u64 = added.iter().flatten().map(count_bytes).sum();
+        let pinned = self.pinned.entry((version, node)).or_default();
+        pinned.segments = Arc::new(pinned.segments.union(&added));
+        pinned.byte_count += added_bytes;
+        Ok(())
+    }
+
     pub(super) fn add_pinned_copies(
         &mut self,
         version: VersionId,
         node: NodeId,
         segments: &RangeSet,
     ) -> Result<(), CallError> {
-        let manifest = &self.require_sealed(version)?.manifest;
-        let added = self.subtract_pinned(version, node, segments);
-        let added = added.clip(0..manifest.segment_count().into());
-        if added.is_empty() {
+        if self.select_unrecorded(version, node, segments)?.is_empty() {
             return Ok(());
         }
-        let count_bytes = |segment| manifest.get_segment_extent(segment as u32).byte_count();
-        let added_bytes: u64 = added.iter().flatten().map(count_bytes).sum();
-        self.add_replica(version, node, &added)?;
-        let pinned = self.pinned.entry((version, node)).or_default();
-        pinned.segments = Arc::new(pinned.segments.union(&added));
-        pinned.byte_count += added_bytes;
-        Ok(())
+        self.check_not_draining(node)?;
+        self.record_copies(version, node, segments, &RangeSet::new())
+    }
+
+    /// Returns those of `segments` that exist, and are not recorded as pinned on `node`.
+    fn select_unrecorded(
+        &self,
+        version: VersionId,
+        node: NodeId,
+        segments: &RangeSet,
+    ) -> Result<RangeSet, CallError> {
+        let segment_count = self.require_sealed(version)?.manifest.segment_count();
+        let unrecorded = self.subtract_pinned(version, node, segments);
+        Ok(unrecorded.clip(0..segment_count.into()))
     }
 }

@@ -162,11 +162,21 @@ fn publication_during_a_seal_prevents_its_commit() {
 fn removed_name_is_sealed_again_only_with_the_same_content() {
     let mut log = Log::default();
     let content = create_content(["a".into()], 1);
-    let first = log.seal(&content).unwrap().info.id;
+    let info = log.seal(&content).unwrap().info;
+    let first = info.id;
     log.remove(1).unwrap();
+    // A restored catalog has the removal, but not a later seal of the same name.
+    assert_eq!(
+        log.catalog
+            .get_node_version(VersionId(first.0 + 1), Some(&info.name)),
+        NodeVersion::Unknown
+    );
     assert_eq!(
         log.catalog.get_node_version(first, None),
-        NodeVersion::Absent
+        NodeVersion::Removed(Removal {
+            sealed: Some(info),
+            deletes_pinned_copies: false
+        })
     );
     assert_error(log.remove(2), "was removed");
 

@@ -109,7 +109,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     tokio::select! {
         never = tasks.run() => match never {},
         never = cache.monitor_disk() => match never {},
-        error = holder.run_session(&client, registration, &tasks.holdings_changed) => Err(error),
+        error = holder.run_session(&client, registration, &tasks) => Err(error),
     }
 }
 

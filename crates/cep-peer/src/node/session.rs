@@ -7,9 +7,9 @@ use std::time::Duration;
 use cep_messages::dispatch::UploadLoad;
 use cep_messages::session::{HolderRegistration, HolderReport, Registration, Report};
 use cep_store::holder::HolderStore;
-use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::tasks::TaskRunner;
 use crate::cache::Cache;
 use crate::server::RangeServer;
 use crate::stage::Stages;
@@ -33,7 +33,7 @@ impl Holder {
         mut self,
         client: &SchedulerClient,
         registration: HolderRegistration,
-        holdings_changed: &Notify,
+        tasks: &TaskRunner,
     ) -> Error {
         let mut session = client.open_session(Registration::Holder(registration));
         let mut ticks = interval(REPORT_INTERVAL);
@@ -47,12 +47,13 @@ impl Holder {
                     None
                 }
                 () = self.cache.demand.has_urgent_report.notified() => None,
-                () = holdings_changed.notified() => None,
+                () = tasks.holdings_changed.notified() => None,
             };
             match event {
                 Some(SessionEvent::Attached { peer }) => {
                     self.store.request_announcement(None);
                     self.cache.set_attached(true);
+                    tasks.handle_attachment();
                     attachment = Some((peer, UploadLoad::default()));
                 }
                 Some(SessionEvent::Detached) => {

@@ -2,6 +2,8 @@
 //!
 //! A job succeeds only if every batch is complete according to a list of nodes that was read after
 //! the last report. A node that starts to drain later has the counted copies in its own drain.
+//!
+//! The placement can grow during a job. The job starts over if that may change its outcome.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,15 +11,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::replication::{BatchCopies, NodeEntries};
-use cep_layout::{NodeId, RangeSet, VersionInfo};
+use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
 use cep_messages::catalog::CatalogReply;
-use cep_messages::replication::{DrainId, NodeEntry, ReplicationCall, get_key_segments};
+use cep_messages::replication::{
+    CopyAction, CopyReport, CopyTask, DrainId, NodeEntry, ReplicationCall, RunId, get_key_segments,
+};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use super::unrecorded::record_stored_copies;
 use super::{Outcome, Progress, list_batches, list_nodes};
 use crate::scheduler_client::describe_wrong_reply;
 use crate::{Error, ErrorKind, SchedulerClient};
@@ -38,6 +44,13 @@ pub(super) enum Goal {
 }
 
 impl Goal {
+    fn get_drained_node(self) -> Option<NodeId> {
+        match self {
+            Self::Drain { node, .. } => Some(node),
+            _ => None,
+        }
+    }
+
     /// Returns the group keys of `copies` that need another copy.
     pub(super) fn find_underreplicated(
         self,
@@ -98,13 +111,15 @@ struct NodeUsage {
 }
 
 enum Step {
+    ListKnownDamage,
     Check,
-    Pin { segments: RangeSet },
+    Pin { keys: RangeSet },
 }
 
 pub(super) struct Job<'a> {
     client: &'a SchedulerClient,
     goal: Goal,
+    run: RunId,
     progress: &'a Mutex<Progress>,
     nodes: Mutex<Arc<NodeEntries>>,
     usage: Mutex<BTreeMap<NodeId, NodeUsage>>,
@@ -119,6 +134,7 @@ impl<'a> Job<'a> {
         Self {
             client,
             goal,
+            run: rand::random(),
             progress,
             nodes: Mutex::default(),
             usage: Mutex::default(),
@@ -127,20 +143,39 @@ impl<'a> Job<'a> {
 
     pub(super) async fn run(&self, versions: &[VersionInfo]) -> Result<Outcome, Error> {
         let mut batches = self.collect_batches(versions).await?;
+        loop {
+            let mut outcome = self.process_batches(&mut batches).await?;
+            let drained_node = self.goal.get_drained_node();
+            if let Some(node) = drained_node {
+                let error = record_stored_copies(self.client, node, versions).await?;
+                outcome.error = outcome.error.or(error);
+            } else if outcome.unavailable.is_empty() {
+                return Ok(outcome);
+            }
+            let known = collect_placement(&batches);
+            batches = self.collect_batches(versions).await?;
+            let is_outdated = collect_placement(&batches).iter().any(|(key, segments)| {
+                (Some(key.1) == drained_node || !outcome.unavailable.is_empty())
+                    && known
+                        .get(key)
+                        .is_none_or(|known| !segments.subtract(known).is_empty())
+            });
+            if !is_outdated {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    async fn process_batches(&self, batches: &mut [Batch<'_>]) -> Result<Outcome, Error> {
+        let sizes = batches.iter().map(|batch| batch.copies.batch.byte_count);
+        self.progress.lock().total_bytes = sizes.sum();
         let nodes = tokio::select! {
-            nodes = self.run_passes(&mut batches) => nodes?,
+            nodes = self.run_passes(batches) => nodes?,
             error = self.watch_nodes() => return Err(error),
         };
         let usage = std::mem::take(&mut *self.usage.lock()).into_iter();
         let failures = usage.filter_map(|(node, usage)| Some((node, usage.failure?.1)));
-        Outcome::collect(
-            self.client,
-            self.goal,
-            &batches,
-            &nodes,
-            &failures.collect(),
-        )
-        .await
+        Outcome::collect(self.client, self.goal, batches, &nodes, &failures.collect()).await
     }
 
     /// Returns the batches in random order, which spreads those in progress over the nodes.
@@ -148,10 +183,7 @@ impl<'a> Job<'a> {
         &self,
         versions: &'v [VersionInfo],
     ) -> Result<Vec<Batch<'v>>, Error> {
-        let node = match self.goal {
-            Goal::Drain { node, .. } => Some(node),
-            _ => None,
-        };
+        let node = self.goal.get_drained_node();
         let mut batches = Vec::new();
         for version in versions {
             let listed = match list_batches(self.client, version.id, node).await {
@@ -159,7 +191,6 @@ impl<'a> Job<'a> {
                 result => result?,
             };
             for mut batch in listed {
-                self.progress.lock().total_bytes += batch.byte_count;
                 batch.holders.shuffle(&mut rand::rng());
                 batches.push(Batch {
                     version,
@@ -241,6 +272,9 @@ impl<'a> Job<'a> {
         loop {
             let nodes = self.nodes.lock().clone();
             if self.goal.is_reached(&batch.copies, &nodes) {
+                if let Goal::Replicate { .. } = self.goal {
+                    self.repair_surplus_copies(batch, &nodes).await?;
+                }
                 let mut progress = self.progress.lock();
                 progress.completed_bytes += byte_count;
                 progress.in_flight_bytes = progress.in_flight_bytes.saturating_sub(byte_count);
@@ -273,69 +307,132 @@ impl<'a> Job<'a> {
             };
             targets.insert(target);
             self.with_usage(target, |usage| usage.assigned_bytes += byte_count);
-            let segments = get_key_segments(&keys);
-            self.run_step(batch, target, Step::Pin { segments }).await?;
+            self.run_step(batch, target, Step::Pin { keys }).await?;
         }
     }
 
-    /// Records the report or the failure of `node`. An error ends the job.
-    async fn run_step(&self, batch: &mut Batch<'_>, node: NodeId, step: Step) -> Result<(), Error> {
+    /// Repairs the known damage of the copies beyond the goal, which a scrub would list.
+    async fn repair_surplus_copies(
+        &self,
+        batch: &mut Batch<'_>,
+        nodes: &NodeEntries,
+    ) -> Result<(), Error> {
+        let damage = batch.copies.iter_damage();
+        let mut damage: BTreeMap<_, _> = damage.map(|(node, keys)| (node, keys.clone())).collect();
+        for node in self.goal.iter_unchecked(&batch.copies, nodes).collect_vec() {
+            let report = self.run_step(batch, node, Step::ListKnownDamage).await?;
+            damage.extend(report.map(|report| (node, report.damaged_keys)));
+        }
+        for (node, keys) in damage {
+            if !keys.is_empty() && nodes.get(&node).is_some_and(NodeEntry::is_eligible) {
+                self.run_step(batch, node, Step::Pin { keys }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records and returns the report of `node`, or records its failure. An error ends the job.
+    async fn run_step(
+        &self,
+        batch: &mut Batch<'_>,
+        node: NodeId,
+        step: Step,
+    ) -> Result<Option<CopyReport>, Error> {
         let permits = self.with_usage(node, |usage| usage.task_permits.clone());
         let _permit = permits.acquire().await;
-        let (nodes, version) = (self.nodes.lock().clone(), batch.version.id);
-        let find_alive = |node| nodes.get(&node).filter(|entry| entry.is_alive());
-        let (call, segments, required_bytes) = match &step {
-            Step::Check => {
-                let segments = &batch.copies.batch.segments;
-                let call = ReplicationCall::CheckCopies {
-                    version,
-                    node,
-                    segments: segments.clone(),
-                };
-                (call, segments.clone(), 0)
-            }
-            Step::Pin { segments } => {
-                let mut sources = batch.copies.batch.holders.clone();
-                sources.retain(|&source| find_alive(source).is_some());
-                sources.sort_by_key(|&source| Reverse(source == node));
-                let call = ReplicationCall::PinCopies {
-                    version,
-                    node,
-                    segments: segments.clone(),
-                    sources,
-                };
-                (call, segments.clone(), batch.copies.batch.byte_count)
-            }
-        };
-        let Some(entry) = find_alive(node).filter(|_| !self.has_failed(node, required_bytes))
-        else {
-            return Ok(());
-        };
+        let nodes = self.nodes.lock().clone();
         let byte_count = batch.copies.batch.byte_count;
+        let required_bytes = if let Step::Pin { .. } = step {
+            byte_count
+        } else {
+            0
+        };
+        let is_usable =
+            |entry: &&NodeEntry| entry.is_alive() && !self.has_failed(node, required_bytes);
+        let Some(entry) = nodes.get(&node).filter(is_usable) else {
+            return Ok(None);
+        };
+        let task = self.create_task(&batch.copies, &nodes, node, &step);
+        let (version, segments) = (batch.version.id, task.segments.clone());
+        let call = ReplicationCall::RunCopyTask {
+            version,
+            node,
+            task,
+        };
         self.with_usage(node, |usage| usage.running_bytes += byte_count);
         let result = self.client.call_catalog(call.into()).await;
         self.with_usage(node, |usage| usage.running_bytes -= byte_count);
-        match result {
-            Ok(CatalogReply::Copies(report)) => {
-                batch
-                    .copies
-                    .add_report(node, entry.incarnation, &segments, &report);
-                self.progress.lock().copied_bytes += report.copied_bytes;
-                if let Step::Pin { .. } = step {
-                    batch.unavailable_keys = batch.unavailable_keys.union(&report.missing_keys);
-                }
-            }
+        let report = match result {
+            Ok(CatalogReply::Copies(report)) => report,
             Ok(_) => return Err(describe_wrong_reply("catalog")),
             Err(error) if self.goal.ignores_error(&error) => {
-                batch.copies.batch.segments = RangeSet::new()
+                batch.copies.batch.segments = RangeSet::new();
+                return Ok(None);
             }
             Err(error) if matches!(error.kind(), ErrorKind::Other | ErrorKind::Invalid) => {
-                tracing::info!("{error}");
-                self.with_usage(node, |usage| usage.failure = Some((required_bytes, error)));
+                self.record_failure(node, required_bytes, error);
+                return Ok(None);
             }
             Err(error) => return Err(error),
+        };
+        if !matches!(step, Step::ListKnownDamage) {
+            batch
+                .copies
+                .add_report(node, entry.incarnation, &segments, &report);
         }
-        Ok(())
+        self.progress.lock().copied_bytes += report.copied_bytes;
+        if let Step::Pin { .. } = step {
+            batch.unavailable_keys = batch.unavailable_keys.union(&report.missing_keys);
+        }
+        if report.has_failed_download() && !self.has_failed(node, u64::MAX) {
+            let sources = report.unreachable_sources.iter();
+            let names = sources.filter_map(|source| Some(&nodes.get(source)?.name));
+            let message = format!(
+                "node {:?} cannot pull from {:?}",
+                entry.name,
+                names.format(", ")
+            );
+            // It may reach the sources of other batches, so no batch size excludes it.
+            self.record_failure(node, u64::MAX, Error::other(message));
+        }
+        Ok(Some(report))
+    }
+
+    fn create_task(
+        &self,
+        copies: &BatchCopies,
+        nodes: &NodeEntries,
+        node: NodeId,
+        step: &Step,
+    ) -> CopyTask {
+        let (segments, action) = match step {
+            Step::ListKnownDamage => (copies.batch.segments.clone(), CopyAction::ListKnownDamage),
+            Step::Check => (copies.batch.segments.clone(), CopyAction::Check),
+            Step::Pin { keys } => {
+                let mut sources = copies.batch.holders.clone();
+                sources.retain(|source| nodes.get(source).is_some_and(NodeEntry::is_alive));
+                sources.sort_by_key(|&source| Reverse(source == node));
+                let shared_segments =
+                    get_key_segments(&copies.find_shared_keys(nodes, node).intersect(keys));
+                (
+                    get_key_segments(keys),
+                    CopyAction::Pin {
+                        sources,
+                        shared_segments,
+                    },
+                )
+            }
+        };
+        CopyTask {
+            run: self.run,
+            segments,
+            action,
+        }
+    }
+
+    fn record_failure(&self, node: NodeId, required_bytes: u64, error: Error) {
+        tracing::info!("{error}");
+        self.with_usage(node, |usage| usage.failure = Some((required_bytes, error)));
     }
 
     /// Returns whether a task of `node` that needs `required_bytes` of space is futile in this pass.
@@ -354,4 +451,23 @@ impl<'a> Job<'a> {
             failure: None,
         }))
     }
+}
+
+/// Returns the segments that `batches` place on each node.
+fn collect_placement(batches: &[Batch]) -> BTreeMap<(VersionId, NodeId), RangeSet> {
+    let mut runs = BTreeMap::<_, Vec<_>>::new();
+    for Batch {
+        version, copies, ..
+    } in batches
+    {
+        for &node in &copies.batch.holders {
+            runs.entry((version.id, node))
+                .or_default()
+                .extend(copies.batch.segments.iter());
+        }
+    }
+    let entries = runs.into_iter();
+    entries
+        .map(|(key, runs)| (key, runs.into_iter().collect()))
+        .collect()
 }

@@ -6,6 +6,7 @@
 mod holdings;
 mod job;
 mod outcome;
+mod unrecorded;
 
 use cep_core::replication::NodeEntries;
 use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo, VersionName};

@@ -101,8 +101,10 @@ impl Outcome {
                 describe_nodes(nodes.keys(), nodes, failures)
             )))
         } else if unavailable_bytes > 0 {
-            let message =
-                format_args!("{unavailable_bytes} bytes have no intact copy on a reachable node");
+            let causes = describe_nodes(failures.keys(), nodes, failures);
+            let message = format_args!(
+                "{unavailable_bytes} bytes have no intact copy on a reachable node{causes}"
+            );
             Some(Error::new(ErrorKind::Unavailable, message))
         } else if !unchecked.is_empty() {
             let causes = describe_nodes(unchecked.iter(), nodes, failures);

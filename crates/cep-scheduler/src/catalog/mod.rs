@@ -223,8 +223,8 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
             ReplicationCall::StartDrain(_) | ReplicationCall::CancelDrain(_) => {
                 ("draining a node", Role::Publisher)
             }
-            ReplicationCall::CheckCopies { .. }
-            | ReplicationCall::PinCopies { .. }
+            ReplicationCall::RunCopyTask { .. }
+            | ReplicationCall::RecordStoredCopies(_)
             | ReplicationCall::DescribeGroups { .. } => {
                 ("checking or adding copies", Role::Publisher)
             }

@@ -1,9 +1,9 @@
 //! The leader's side of drains, replications and scrubs. It keeps no state outside the catalog.
 
-use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo, VersionName};
+use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::publication::{Task, TaskOutput};
-use cep_messages::replication::{Holding, ReplicationCall};
+use cep_messages::replication::{CopyAction, CopyTask, Holding, ReplicationCall};
 use cep_messages::session::CallError;
 use cep_transport::Identity;
 
@@ -47,36 +47,29 @@ impl CatalogService {
                 self.list_records(version, |sealed| sealed.list_segment_records(&segments))
                     .await
             }
-            ReplicationCall::CheckCopies {
+            ReplicationCall::RunCopyTask {
                 version,
                 node,
-                segments,
-            } => {
-                let create_task = |version| Task::CheckCopies { version, segments };
-                self.run_copy_task(version, node, create_task).await
-            }
-            ReplicationCall::PinCopies {
-                version,
-                node,
-                segments,
-                sources,
-            } => {
-                self.raft
-                    .read(|state| state.catalog.check_not_draining(node))?;
-                let create_task = |version| Task::PinCopies {
-                    version,
-                    segments,
-                    sources,
+                task,
+            } => self.run_copy_task(version, node, task).await,
+            ReplicationCall::RecordStoredCopies(node) => {
+                let error = match self.run_task(node, Task::RecordStoredCopies).await {
+                    Ok(TaskOutput::UnrecordedCopies(paths)) => {
+                        return Ok(CatalogReply::UnrecordedCopies(paths));
+                    }
+                    Ok(_) => TaskError::unexpected_output(),
+                    Err(error) => error,
                 };
-                self.run_copy_task(version, node, create_task).await
+                Err(CallError::Failed(self.describe_task_error(node, &error)))
             }
             ReplicationCall::RecordCopies {
                 version,
                 node,
-                segments,
+                pinned,
+                published,
             } => {
                 self.check_node_owner(identity, node)?;
-                self.record_copies(&version, node, &segments).await
+                self.record_copies(&version, node, &pinned, published).await
             }
             ReplicationCall::DescribeGroups { version, keys } => {
                 let sealed = self.get_sealed(version).await?;
@@ -120,10 +113,18 @@ impl CatalogService {
         &self,
         version: VersionId,
         node: NodeId,
-        create_task: impl FnOnce(VersionInfo) -> Task,
+        task: CopyTask,
     ) -> Result<CatalogReply, CallError> {
+        if let CopyAction::Pin { .. } = task.action {
+            self.raft
+                .read(|state| state.catalog.check_not_draining(node))?;
+        }
         let info = self.get_sealed(version).await?.info;
-        let error = match self.run_task(node, create_task(info.clone())).await {
+        let task = Task::Copies {
+            version: info.clone(),
+            task,
+        };
+        let error = match self.run_task(node, task).await {
             Ok(TaskOutput::Copies(report)) => {
                 self.wait_until_bound(node, &info).await;
                 return Ok(CatalogReply::Copies(report));
@@ -140,25 +141,41 @@ impl CatalogService {
         &self,
         info: &VersionInfo,
         node: NodeId,
-        segments: &RangeSet,
+        pinned: &RangeSet,
+        published: RangeSet,
     ) -> Result<CatalogReply, CallError> {
         let version = info.id;
-        if self.get_sealed(version).await?.info != *info {
+        let sealed = self.get_sealed(version).await?;
+        if sealed.info != *info {
             return Err(CallError::NotFound(format!(
                 "the version with ID {version} is no longer {}",
                 info.name
             )));
         }
-        let segments = self
+        let published: RangeSet = run_blocking(move || {
+            let segments = published.iter_within(0..sealed.manifest.segment_count().into());
+            let is_placed = |id| {
+                sealed
+                    .placement
+                    .get_holders(id as SegmentId)
+                    .binary_search(&node)
+                    .is_ok()
+            };
+            let unplaced = segments.flatten().filter(|&id| !is_placed(id));
+            unplaced.map(|id| id..id + 1).collect()
+        })
+        .await;
+        let pinned = self
             .raft
-            .read(|state| state.catalog.subtract_pinned(version, node, segments));
-        if segments.is_empty() {
+            .read(|state| state.catalog.subtract_pinned(version, node, pinned));
+        if pinned.is_empty() && published.is_empty() {
             return Ok(CatalogReply::Done);
         }
-        self.propose(CatalogCommand::AddPinnedCopies {
+        self.propose(CatalogCommand::RecordCopies {
             version,
             node,
-            segments,
+            pinned,
+            published,
         })
         .await
     }

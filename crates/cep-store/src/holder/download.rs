@@ -3,7 +3,7 @@
 //! A block that no single source proves is pulled again group by group, so sources with different
 //! damage complement each other, and a damaged group costs no intact one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord};
@@ -67,6 +67,8 @@ impl SegmentGroups<'_> {
 pub(super) struct Download<'a, C> {
     pub sources: &'a [NodeId],
     pub create_fetcher: C,
+    /// The sources that have not answered a pull.
+    pub unreachable_sources: Mutex<BTreeSet<NodeId>>,
 }
 
 impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
@@ -141,6 +143,9 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
             let requests: Vec<_> = blocks.iter().map(SegmentGroups::create_request).collect();
             let payloads = fetcher.fetch_blocks(source, requests.clone(), last.record);
             record_progress();
+            if payloads.is_none() {
+                self.unreachable_sources.lock().insert(source);
+            }
             let mut payloads = payloads.iter().flatten();
             for (groups, request) in std::mem::take(&mut blocks).into_iter().zip(&requests) {
                 let SegmentRecord { extent, root, .. } = groups.record;

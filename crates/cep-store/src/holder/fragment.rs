@@ -28,7 +28,7 @@ const GROUPS_PER_PULL: usize = 64;
 pub type FetchBlock<'a> = dyn FnMut(NodeId, &BlockRequest) -> Option<Vec<u8>> + 'a;
 
 /// What a bound segment lacks, and what it has outside its published file.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Fragment {
     /// The groups that are not served.
     pub absent_groups: RangeSet,

@@ -55,36 +55,46 @@ struct StagedSegment {
 pub struct StagedCopies {
     directory: NodeDirectory,
     segments: Vec<StagedSegment>,
+    /// The sources that have not answered a pull.
+    pub unreachable_sources: Vec<NodeId>,
     _exclusive: Box<dyn Send + Sync>,
 }
 
 impl HolderStore {
     /// Checks the node's copies of the segments in `records`, and downloads each segment to which
-    /// `sources` can add a group. A group without a source stays absent. `exclusive` is the guard of
-    /// a lock that all callers share, and lasts as long as the result.
+    /// `sources` can add a group, and each of `shared_segments`. A group without a source stays
+    /// absent. `exclusive` is the guard of a lock that all callers share, and lasts as long as the
+    /// result.
     pub fn stage_copies<F: FetchBlocks>(
         &self,
         exclusive: impl Send + Sync + 'static,
         records: &SealedRecords,
         sources: &[NodeId],
+        shared_segments: &RangeSet,
         create_fetcher: impl Fn() -> F + Sync,
         written_bytes: &AtomicU64,
     ) -> Result<StagedCopies, HolderError> {
         let download = Download {
             sources,
             create_fetcher,
+            unreachable_sources: Default::default(),
         };
         let mut staged = StagedCopies {
             directory: self.directory.clone(),
             segments: Vec::new(),
+            unreachable_sources: Vec::new(),
             _exclusive: Box::new(exclusive),
         };
         let (mut data_bytes, mut tree_bytes) = (0, 0);
         let mut fetcher = (download.create_fetcher)();
+        let ids = records.segments.iter().map(|record| u64::from(record.id));
+        let segments = ids.map(|id| id..id + 1).collect();
+        self.scrub_segments(records.version.id, &segments, &AtomicU64::default())?;
         for record in records.segments {
-            self.scrub_segment(records.version.id, record.id)?;
             let missing = self.find_missing_groups(records.version.id, record.id);
-            if missing.is_some_and(|groups| !download.has_any_source(&mut fetcher, record, groups))
+            if !shared_segments.contains(record.id.into())
+                && missing
+                    .is_some_and(|groups| !download.has_any_source(&mut fetcher, record, groups))
             {
                 continue;
             }
@@ -102,6 +112,9 @@ impl HolderStore {
             check_free_space(self.directory.root(), data_bytes + tree_bytes)?;
             staged.write_files(&download, written_bytes)?;
         }
+        staged
+            .unreachable_sources
+            .extend(download.unreachable_sources.into_inner());
         Ok(staged)
     }
 }

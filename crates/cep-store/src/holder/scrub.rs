@@ -1,12 +1,17 @@
 //! The check of whole segments on an operator's request, and the report of what the node lacks.
 
+pub(super) mod page_cache;
+
+use std::collections::BTreeMap;
 use std::fs::File;
-use std::num::NonZeroU64;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cep_layout::{RangeSet, SegmentId, VersionId};
-use cep_messages::replication::{CopyReport, SegmentKeys, get_group_keys};
-use rustix::fs::Advice;
+use cep_messages::replication::{CopyReport, FileIdentity, SegmentKeys, get_group_keys};
 
+use self::page_cache::evict_pages;
 use super::check::CheckScope;
 use super::error::HolderError;
 use super::groups::list_groups;
@@ -14,28 +19,78 @@ use super::progress::record_progress;
 use super::segment::HeldSegment;
 use super::stage::ignore_unsupported;
 use super::store::HolderStore;
+use super::version::HeldVersion;
 use crate::files::{get_parent_directory, sync_directory};
+use crate::io_error::IoContext;
 
 impl HolderStore {
-    /// Hashes all bytes of the node's copies of `segment`, and retires or restores their groups.
-    /// Returns the size of the segment, or 0 without a copy.
-    pub fn scrub_segment(
+    /// Hashes all bytes that the disks have of the node's copies of `segments`, and retires or
+    /// restores their groups. Adds the size of each copy to `checked_bytes`.
+    pub fn scrub_segments(
         &self,
         version: VersionId,
-        segment: SegmentId,
-    ) -> Result<u64, HolderError> {
-        let (held, mut byte_count) = (self.get_version(version), 0);
-        for copy in held.iter().flat_map(|held| held.iter_copies(segment)) {
+        segments: &RangeSet,
+        checked_bytes: &AtomicU64,
+    ) -> Result<(), HolderError> {
+        let Some(held) = self.get_version(version) else {
+            return Ok(());
+        };
+        flush_page_cache(held.select_copies(segments))?;
+        for copy in held.select_copies(segments) {
             record_progress();
-            copy.flush_page_cache()?;
-            self.check_segment(
-                version,
-                copy,
-                CheckScope::Groups(list_groups(&copy.bound.extent)),
-            );
-            byte_count = copy.bound.extent.byte_count();
+            let extent = &copy.bound.extent;
+            self.check_segment(version, copy, CheckScope::Groups(list_groups(extent)));
+            checked_bytes.fetch_add(extent.byte_count(), Ordering::Relaxed);
         }
-        Ok(byte_count)
+        Ok(())
+    }
+
+    /// Returns [`CopyReport::published_keys`] for `segments`.
+    pub fn identify_published_files(
+        &self,
+        version: VersionId,
+        segments: &RangeSet,
+    ) -> Result<BTreeMap<FileIdentity, RangeSet>, HolderError> {
+        let (held, mut files) = (self.get_version(version), BTreeMap::<_, RangeSet>::new());
+        let copies = held.iter().flat_map(|held| held.select_copies(segments));
+        let (pinned, published): (Vec<_>, Vec<_>) = copies.partition(|copy| copy.is_pinned());
+        let pinned_keys: RangeSet = pinned
+            .into_iter()
+            .flat_map(HeldSegment::list_served_keys)
+            .collect();
+        for copy in published {
+            let (keys, path) = (
+                copy.list_served_keys().subtract(&pinned_keys),
+                &copy.bound.source.path,
+            );
+            if keys.is_empty() {
+                continue;
+            }
+            record_progress();
+            let metadata = path.metadata().context("access", path)?;
+            let file_keys = files.entry(FileIdentity {
+                inode: metadata.ino(),
+                change_time: (metadata.ctime(), metadata.ctime_nsec()),
+            });
+            let file_keys = file_keys.or_default();
+            keys.into_iter().for_each(|run| file_keys.insert(run));
+        }
+        Ok(files)
+    }
+
+    /// Returns the segments of `version` that the node has in published files. Those of which it
+    /// serves nothing are left out, unless `includes_unserved` is set.
+    pub fn list_published_segments(&self, version: VersionId, includes_unserved: bool) -> RangeSet {
+        let held = self.get_version(version);
+        let copies = held.iter().flat_map(|held| held.segments.values());
+        let is_served =
+            |copy: &HeldSegment| copy.is_intact() || !copy.list_served_keys().is_empty();
+        let copies =
+            copies.filter(|copy| !copy.is_pinned() && (includes_unserved || is_served(copy)));
+        copies
+            .map(|copy| u64::from(copy.bound.id))
+            .map(|id| id..id + 1)
+            .collect()
     }
 
     /// Returns what the node lacks of `segments`, according to the latest checks. Does no I/O.
@@ -78,23 +133,33 @@ impl HolderStore {
     }
 }
 
+impl HeldVersion {
+    /// Iterates over the copies of `segments`.
+    pub(super) fn select_copies(&self, segments: &RangeSet) -> impl Iterator<Item = &HeldSegment> {
+        let ids = segments.iter().flatten();
+        ids.flat_map(|id| self.iter_copies(id as SegmentId))
+            .map(|copy| &**copy)
+    }
+}
+
 impl HeldSegment {
-    /// Syncs a file that has changed since its binding, and evicts the segment from the page cache,
-    /// so that a check reads what a power loss would leave. The check reports an inaccessible file.
-    fn flush_page_cache(&self) -> Result<(), HolderError> {
+    /// Syncs a file that has changed since its binding. The check reports an inaccessible file.
+    fn sync_changed_file(&self) -> Result<(), HolderError> {
         let source = &self.bound.source;
-        let Ok(file) = File::open(&source.path) else {
-            return Ok(());
-        };
-        if source.read_fingerprint() != Some(source.fingerprint) {
+        if source.read_fingerprint() != Some(source.fingerprint)
+            && let Ok(file) = File::open(&source.path)
+        {
             let directory = get_parent_directory(&source.path);
             ignore_unsupported(file.sync_data(), &source.path)?;
             ignore_unsupported(sync_directory(directory), directory)?;
         }
-        let positions = source.get_positions(self.bound.extent.bounds());
-        let length = NonZeroU64::new(positions.end - positions.start);
-        let _ = rustix::fs::fadvise(&file, positions.start, length, Advice::DontNeed);
         Ok(())
+    }
+
+    fn list_served_keys(&self) -> RangeSet {
+        let mut unserved = RangeSet::new();
+        self.append_keys(&self.list_unserved_groups(), &mut unserved);
+        RangeSet::from(SegmentKeys::new(self.bound.id, &self.bound.extent).keys).subtract(&unserved)
     }
 
     /// Appends the keys of `groups` to `keys`. All groups of a strided segment are one run of keys.
@@ -107,6 +172,28 @@ impl HeldSegment {
             .iter()
             .for_each(|run| keys.push(mapping.get_keys(run)));
     }
+}
+
+/// Evicts the bytes and the hashes of `copies` from the page cache, so that a check reads what a
+/// power loss would leave.
+fn flush_page_cache<'a>(copies: impl Iterator<Item = &'a HeldSegment>) -> Result<(), HolderError> {
+    let mut files = BTreeMap::<&Path, Vec<_>>::new();
+    for copy in copies {
+        let (source, tree) = (&copy.bound.source, copy.get_tree());
+        let positions = files.entry(&source.path).or_default();
+        if positions.is_empty() {
+            record_progress();
+            copy.sync_changed_file()?;
+        }
+        positions.push(source.get_positions(copy.bound.extent.bounds()));
+        let positions = files.entry(&copy.trees_path).or_default();
+        positions.push(tree.get_start_offset()..tree.get_end_offset());
+    }
+    for (path, positions) in files {
+        record_progress();
+        evict_pages(path, positions);
+    }
+    Ok(())
 }
 
 fn intersect_all(sets: impl Iterator<Item = RangeSet>) -> Option<RangeSet> {

@@ -85,7 +85,13 @@ impl HeldVersion {
 
     /// Returns an unused binding number, and the path of its tree file.
     pub(super) fn allocate_binding(&self) -> Result<(u64, PathBuf), HolderError> {
-        let number = list_bindings(&self.directory)?.pop_last().unwrap_or(0) + 1;
+        // A binding whose indexes have vanished from the disk is still served.
+        let last_loaded = self.binding_numbers.last().copied();
+        let number = list_bindings(&self.directory)?
+            .pop_last()
+            .max(last_loaded)
+            .unwrap_or(0)
+            + 1;
         Ok((number, self.get_binding_path(number, TREES_EXTENSION)))
     }
 

@@ -1,14 +1,19 @@
 //! The changes that publication, seal and removal make to a holder's files, one at a time.
 
+mod index_check;
+mod removal;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use cep_layout::{Extent, Hash, VersionId, VersionInfo};
 use cep_messages::publication::{PartIndex, PartPage, PublicationId, Replica};
 use rayon::prelude::*;
 
+use self::index_check::CheckedBindings;
+use self::removal::Orphans;
 use super::binding::{Assignments, Binding, SealedRecords};
 use super::error::HolderError;
 use super::fragment::FetchBlock;
@@ -22,7 +27,7 @@ use super::progress::record_progress;
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use super::{replica, run_on_all_cores};
-use crate::files::{create_directories, sync_directory};
+use crate::files::create_directories;
 use crate::io_error::IoContext;
 
 /// A page of parts ends with the part that exceeds this size.
@@ -31,6 +36,8 @@ const PART_PAGE_BYTES: usize = 2 << 20;
 /// The only writer of a store's publications and bindings.
 pub struct HolderWriter {
     store: Arc<HolderStore>,
+    checked_bindings: BTreeMap<VersionId, CheckedBindings>,
+    orphans: Orphans,
     /// The parts of the versions that are being sealed. A [`PartIndex`] refers to this table.
     tables: BTreeMap<VersionId, PartTable>,
 }
@@ -39,6 +46,8 @@ impl HolderWriter {
     pub fn new(store: Arc<HolderStore>) -> Self {
         Self {
             store,
+            checked_bindings: BTreeMap::new(),
+            orphans: Orphans::new(),
             tables: BTreeMap::new(),
         }
     }
@@ -226,36 +235,12 @@ impl HolderWriter {
         Ok(())
     }
 
-    /// Stops serving `version` and removes the node's own files of it, pinned copies included. The
-    /// published files stay.
-    pub fn remove_version(&mut self, version: VersionId) -> Result<(), HolderError> {
-        let directory = self.close_version(version);
-        Ok(fs::remove_dir_all(&directory).context("remove", &directory)?)
-    }
-
-    /// Frees the ID of a version that the catalog has lost. Nobody has confirmed the deletion of its
-    /// pinned copies, so a directory that has any is moved to `orphaned`.
-    pub fn release_version(&mut self, version: VersionId) -> Result<(), HolderError> {
-        if self.store.list_pinned_segments(version).is_empty() {
-            return self.remove_version(version);
-        }
-        let parent = self.store.directory.root().join("orphaned");
-        let target = parent.join(format!("{version}.{:016x}", rand::random::<u64>()));
-        let directory = self.store.directory.get_version_directory(version);
-        create_directories(&parent)
-            .and_then(|()| fs::rename(directory, &target))
-            .context("create", &target)?;
-        self.close_version(version);
-        tracing::warn!("moved pinned copies that the catalog has lost to {target:?}");
-        Ok(sync_directory(&parent).context("sync", &parent)?)
-    }
-
-    /// Stops serving `version`, and returns its directory.
-    fn close_version(&mut self, version: VersionId) -> PathBuf {
+    /// Stops serving `version`.
+    fn close_version(&mut self, version: VersionId) {
+        self.checked_bindings.remove(&version);
         self.tables.remove(&version);
         self.store.set_version(version, None);
         self.store.unbound_versions.lock().remove(&version);
-        self.store.directory.get_version_directory(version)
     }
 
     /// Creates the directory of `info`, and returns a copy of its segments for a new binding.
@@ -263,6 +248,12 @@ impl HolderWriter {
         let directory = self.store.directory.get_version_directory(info.id);
         create_directories(&directory).context("create", &directory)?;
         Ok(match self.store.get_version(info.id) {
+            Some(version) if version.info != *info => {
+                return Err(HolderError::Invalid(format!(
+                    "{directory:?} belongs to {}, not to {}",
+                    version.info.name, info.name
+                )));
+            }
             Some(version) => HeldVersion::clone(&version),
             None => HeldVersion::new(info.clone(), directory),
         })

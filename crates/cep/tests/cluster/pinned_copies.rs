@@ -1,5 +1,8 @@
 //! `cep drain`, `cep replicate`, `cep scrub`, `cep ls --node`, and the removal of pinned copies.
 
+mod counted_copies;
+mod restored_catalog;
+
 use std::fs;
 use std::path::PathBuf;
 

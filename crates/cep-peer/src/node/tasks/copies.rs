@@ -1,12 +1,11 @@
-//! The tasks that check a node's copies and add pinned ones.
+//! The tasks that check a node's copies and add pinned ones, and their records in the catalog.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 
-use cep_layout::{NodeId, RangeSet, SegmentId, VersionInfo};
-use cep_messages::catalog::RecordPage;
-use cep_messages::replication::{CopyReport, ReplicationCall, get_group_keys, get_key_segments};
+use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
+use cep_messages::replication::{CopyAction, CopyReport, CopyTask, ReplicationCall};
 use cep_store::holder::StagedCopies;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
@@ -15,81 +14,96 @@ use super::{BlockFetcher, RETRY_DELAY, TaskRunner, borrow_records};
 use crate::{Error, ErrorKind, catalog};
 
 impl TaskRunner {
-    pub(super) async fn check_copies(
+    pub(super) async fn run_copy_task(
         &self,
         version: VersionInfo,
-        segments: RangeSet,
+        CopyTask {
+            run,
+            segments,
+            action,
+        }: CopyTask,
         processed_bytes: Arc<AtomicU64>,
     ) -> Result<CopyReport, Error> {
         self.prepare_version(&version).await?;
+        let id = version.id;
+        if let CopyAction::ListKnownDamage = action {
+            return Ok(self.store.report_copies(id, &segments));
+        }
+        let selected = segments.clone();
+        self.write(move |writer| writer.repair_indexes(id, &selected, run))
+            .await?;
+        let (mut copied_bytes, mut unreachable_sources) = (0, Vec::new());
+        if let CopyAction::Pin {
+            sources,
+            shared_segments,
+        } = action
+        {
+            let staged = self
+                .stage_copies(id, &segments, sources, shared_segments, processed_bytes)
+                .await?;
+            (copied_bytes, unreachable_sources) =
+                (staged.count_bytes(), staged.unreachable_sources.clone());
+            self.commit_copies(version, &segments, staged).await?;
+        } else {
+            let (store, segments) = (self.store.clone(), segments.clone());
+            self.run_disk_operation(async {}, move |()| {
+                store.scrub_segments(id, &segments, &processed_bytes)
+            })
+            .await?;
+        }
         let store = self.store.clone();
         self.run_disk_operation(async {}, move |()| {
-            for segment in segments.iter().flatten() {
-                let byte_count = store.scrub_segment(version.id, segment as SegmentId)?;
-                processed_bytes.fetch_add(byte_count, Ordering::Relaxed);
-            }
-            Ok(store.report_copies(version.id, &segments))
+            Ok(CopyReport {
+                copied_bytes,
+                unreachable_sources,
+                published_keys: store.identify_published_files(id, &segments)?,
+                ..store.report_copies(id, &segments)
+            })
         })
         .await
     }
 
-    /// Returns once the catalog places on this node every segment that the report does not lack.
-    pub(super) async fn pin_copies(
-        &self,
-        version: VersionInfo,
-        segments: RangeSet,
-        sources: Vec<NodeId>,
-        processed_bytes: Arc<AtomicU64>,
-    ) -> Result<CopyReport, Error> {
-        self.prepare_version(&version).await?;
-        let page = catalog::fetch_segment_records(&self.client, version.id, &segments).await?;
-        let unplaced = page
-            .segments
-            .iter()
-            .filter(|record| !record.holders.contains(&self.node));
-        let unplaced: RangeSet = unplaced
-            .map(|record| record.id.into()..u64::from(record.id) + 1)
-            .collect();
-        let staged = self.stage_copies(page, sources, processed_bytes).await?;
-        let (info, copied_bytes) = (version.clone(), staged.count_bytes());
-        self.write(move |writer| writer.add_pinned_copies(&info, staged))
-            .await?;
-        // The version may have been removed during the download.
-        self.catalog_changed.notify_one();
-        let report = self.store.report_copies(version.id, &segments);
-        let served = get_key_segments(&get_group_keys(&segments).subtract(&report.missing_keys));
-        let pinned = self.store.list_pinned_segments(version.id);
-        self.record_copies(version, served.intersect(&pinned.union(&unplaced)))
-            .await?;
-        Ok(CopyReport {
-            copied_bytes,
-            ..report
-        })
-    }
-
-    /// Records the pinned copies that a crash has kept out of the catalog, or that the catalog lists
-    /// under an identity that the node has lost.
-    pub(super) async fn record_stored_copies(&self) -> Infallible {
-        for id in self.store.list_held_versions() {
-            let segments = self.store.list_pinned_segments(id);
-            while !segments.is_empty()
-                && let Some(version) = self.store.get_version_info(id)
-                && let Err(error) = self.record_copies(version, segments.clone()).await
-                && error.kind() == ErrorKind::Retry
-            {
+    /// Records the node's copies whenever the catalog may lack some: after a crash, a restored
+    /// backup of the schedulers, or the loss of the node's identity.
+    pub(super) async fn record_copies_forever(&self) -> Infallible {
+        loop {
+            self.placement_changed.notified().await;
+            // A deleted file of an interrupted publication would otherwise become damage.
+            while let Err(error) = self.record_stored_copies(false).await {
+                tracing::warn!("cannot record the node's copies: {error}");
                 sleep(RETRY_DELAY).await;
             }
         }
-        std::future::pending().await
     }
 
-    /// Downloads the segments of `page`. No other download starts until the result is dropped.
+    /// Has the catalog place on this node all that it stores of the sealed versions. That excludes
+    /// the published segments of which it serves nothing, unless `includes_unserved` is set.
+    pub(super) async fn record_stored_copies(&self, includes_unserved: bool) -> Result<(), Error> {
+        let ids = self.store.list_held_versions().into_iter();
+        for version in ids.filter_map(|id| self.store.get_version_info(id)) {
+            let pinned = self.store.list_pinned_segments(version.id);
+            let published = self
+                .store
+                .list_published_segments(version.id, includes_unserved);
+            match self.record_copies(version, pinned, published).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Downloads what the node needs of `segments`. No other download starts until the result is
+    /// dropped.
     async fn stage_copies(
         &self,
-        page: RecordPage,
+        version: VersionId,
+        segments: &RangeSet,
         sources: Vec<NodeId>,
+        shared_segments: RangeSet,
         processed_bytes: Arc<AtomicU64>,
     ) -> Result<StagedCopies, Error> {
+        let page = catalog::fetch_segment_records(&self.client, version, segments).await?;
         let (store, endpoint) = (self.store.clone(), self.endpoint.clone());
         let (runtime, limiter) = (Handle::current(), self.download_limiter.clone());
         self.run_disk_operation(self.staging_lock.clone().lock_owned(), move |exclusive| {
@@ -99,6 +113,7 @@ impl TaskRunner {
                 exclusive,
                 &borrow_records(&page),
                 &sources,
+                &shared_segments,
                 create_fetcher,
                 &processed_bytes,
             )
@@ -106,11 +121,47 @@ impl TaskRunner {
         .await
     }
 
-    async fn record_copies(&self, version: VersionInfo, segments: RangeSet) -> Result<(), Error> {
+    /// Binds `staged`, and returns once the catalog places on this node all that it serves of
+    /// `segments`.
+    async fn commit_copies(
+        &self,
+        version: VersionInfo,
+        segments: &RangeSet,
+        staged: StagedCopies,
+    ) -> Result<(), Error> {
+        // Once bound, copies outlast a removal that has not confirmed their deletion.
+        let probe = self.record_copies(version.clone(), RangeSet::new(), RangeSet::new());
+        if let Err(error) = probe.await
+            && error.kind() == ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+        let info = version.clone();
+        self.write(move |writer| writer.add_pinned_copies(&info, staged))
+            .await?;
+        // The version may have been removed meanwhile.
+        self.catalog_changed.notify_one();
+        let pinned = self.store.list_pinned_segments(version.id);
+        let published = self.store.list_published_segments(version.id, false);
+        self.record_copies(
+            version,
+            pinned.intersect(segments),
+            published.intersect(segments),
+        )
+        .await
+    }
+
+    async fn record_copies(
+        &self,
+        version: VersionInfo,
+        pinned: RangeSet,
+        published: RangeSet,
+    ) -> Result<(), Error> {
         let call = ReplicationCall::RecordCopies {
             version,
             node: self.node,
-            segments,
+            pinned,
+            published,
         };
         self.client.call_catalog(call.into()).await.map(drop)
     }

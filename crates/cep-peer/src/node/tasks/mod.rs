@@ -5,6 +5,7 @@
 //! downloads of [`copies`] take long, and run beside both.
 
 mod copies;
+mod reconciliation;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -12,8 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionId, VersionInfo};
-use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, RecordPage};
+use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionInfo};
+use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
 use cep_messages::publication::{PublicationId, Replica, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 use cep_store::holder::{HolderError, HolderStore, HolderWriter, SealedRecords, record_progress};
@@ -25,7 +26,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 use super::fetcher::BlockFetcher;
-use crate::catalog::{self, call_catalog};
+use crate::catalog;
 use crate::stall::wait_unless_stalled;
 use crate::{Error, ErrorKind, SchedulerClient};
 
@@ -49,6 +50,8 @@ pub(super) struct TaskRunner {
     /// The tasks that are queued or running, each with the bytes that it has checked or downloaded.
     running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
     catalog_changed: Notify,
+    /// Signalled when the catalog may lack copies that the node stores.
+    placement_changed: Notify,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,
 }
@@ -74,8 +77,15 @@ impl TaskRunner {
             store,
             running: Mutex::default(),
             catalog_changed: Notify::new(),
+            placement_changed: Notify::new(),
             holdings_changed: Notify::new(),
         }
+    }
+
+    /// The new leader may have a restored catalog, whose generation proves nothing.
+    pub(super) fn handle_attachment(&self) {
+        self.catalog_changed.notify_one();
+        self.placement_changed.notify_one();
     }
 
     pub(super) async fn run(&self) -> Infallible {
@@ -83,7 +93,7 @@ impl TaskRunner {
         let (copy_sender, mut copy_receiver) = mpsc::unbounded_channel();
         let enqueue = |id, task| {
             let queue = match task {
-                Task::CheckCopies { .. } | Task::PinCopies { .. } => &copy_sender,
+                Task::Copies { .. } => &copy_sender,
                 _ => &sender,
             };
             // The receivers live as long as this function.
@@ -93,7 +103,7 @@ impl TaskRunner {
             .for_each_concurrent(None, |(id, task)| self.complete_task(id, task));
         tokio::select! {
             () = copy_tasks => unreachable!("the sender outlives its receiver"),
-            never = self.record_stored_copies() => never,
+            never = self.record_copies_forever() => never,
             never = self.poll_forever(enqueue) => never,
             never = self.work_forever(receiver) => never,
         }
@@ -132,7 +142,7 @@ impl TaskRunner {
                 biased;
                 Some((id, task)) = queue.recv() => self.complete_task(id, task).await,
                 () = self.catalog_changed.notified() => {
-                    if let Err(error) = self.reconcile_versions().await {
+                    if let Err(error) = self.reconcile_versions(None).await {
                         tracing::warn!("cannot follow the catalog: {error}");
                         sleep(RETRY_DELAY).await;
                         self.catalog_changed.notify_one();
@@ -204,68 +214,18 @@ impl TaskRunner {
                 self.holdings_changed.notify_one();
                 Ok(TaskOutput::Done)
             }
-            Task::CheckCopies { version, segments } => self
-                .check_copies(version, segments, processed_bytes)
+            Task::Copies { version, task } => self
+                .run_copy_task(version, task, processed_bytes)
                 .await
                 .map(TaskOutput::Copies),
-            Task::PinCopies {
-                version,
-                segments,
-                sources,
-            } => self
-                .pin_copies(version, segments, sources, processed_bytes)
-                .await
-                .map(TaskOutput::Copies),
-        }
-    }
-
-    /// Binds the versions that were sealed, and removes those that were removed, in the node's
-    /// absence. The leader's answer is linearizable, so "absent" is never premature.
-    async fn reconcile_versions(&self) -> Result<(), Error> {
-        let _exclusive = self.reconciliation_lock.lock().await;
-        let local = self.write(|writer| writer.list_versions()).await?;
-        if local.is_empty() {
-            return Ok(());
-        }
-        let versions = local
-            .iter()
-            .map(|(id, bound)| (*id, bound.as_ref().map(|info| info.name.clone())))
-            .collect();
-        let states =
-            call_catalog!(self.client, CatalogCall::GetNodeVersions { versions } => NodeVersions);
-        let mut result = Ok(());
-        for ((id, bound), state) in local.into_iter().zip(states) {
-            result = result.and(match (state, bound) {
-                (NodeVersion::Open, None) => Ok(()),
-                (NodeVersion::Unknown, Some(VersionInfo { name, .. })) => {
-                    tracing::warn!(%id, "keeping the hashes of {name}, which the catalog has lost");
-                    Ok(())
-                }
-                (NodeVersion::Sealed(info), bound)
-                    if bound.as_ref().is_none_or(|own| *own == info) =>
-                {
-                    self.bind_parts(&info).await
-                }
-                (NodeVersion::Absent, _) => {
-                    tracing::info!(version = %id, "removing the files of a removed version");
-                    self.write(move |writer| writer.remove_version(id)).await
-                }
-                _ => self.write(move |writer| writer.release_version(id)).await,
-            });
-        }
-        result
-    }
-
-    /// Removes a version that the catalog has lost if a task uses its `id` for another version,
-    /// which is open or sealed as `expected`.
-    async fn release_version_id(
-        &self,
-        id: VersionId,
-        expected: Option<&VersionInfo>,
-    ) -> Result<(), Error> {
-        match self.store.get_version_info(id) {
-            Some(bound) if Some(&bound) != expected => self.reconcile_versions().await,
-            _ => Ok(()),
+            Task::RecordStoredCopies => {
+                let lost_directories = self.reconcile_versions(None).await;
+                self.record_stored_copies(true).await?;
+                let paths = lost_directories?
+                    .into_iter()
+                    .map(|path| path.display().to_string());
+                Ok(TaskOutput::UnrecordedCopies(paths.collect()))
+            }
         }
     }
 

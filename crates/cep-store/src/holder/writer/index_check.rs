@@ -1,0 +1,90 @@
+//! The check that the disk still has the indexes of the copies that a node serves from memory.
+//!
+//! A copy without an index would be gone after a restart, so such an index is written again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use cep_layout::{RangeSet, VersionId};
+use cep_messages::replication::RunId;
+
+use super::HolderWriter;
+use crate::files::{create_directories, get_parent_directory};
+use crate::holder::binding::{Binding, BoundSegment, MIRROR_EXTENSION, SEGMENTS_EXTENSION};
+use crate::holder::error::HolderError;
+use crate::holder::index_file::{read_index, write_index};
+use crate::holder::scrub::page_cache::evict_file;
+use crate::holder::segment::HeldSegment;
+use crate::holder::version::HeldVersion;
+use crate::io_error::IoContext;
+
+/// The number of runs from which the record of a version starts anew.
+const MAX_RECORDED_RUN_COUNT: usize = 16;
+
+/// The bindings of one version that each run has checked. An index can describe the segments of
+/// hundreds of tasks, so only the first of them reads it.
+pub(super) type CheckedBindings = BTreeMap<RunId, BTreeSet<u64>>;
+
+impl HolderWriter {
+    /// Makes sure that the disk has intact indexes of the node's copies of `segments`.
+    pub fn repair_indexes(
+        &mut self,
+        version: VersionId,
+        segments: &RangeSet,
+        run: RunId,
+    ) -> Result<(), HolderError> {
+        let Some(held) = self.store.get_version(version) else {
+            return Ok(());
+        };
+        let runs = self.checked_bindings.entry(version).or_default();
+        if runs.len() >= MAX_RECORDED_RUN_COUNT {
+            runs.clear();
+        }
+        let checked = runs.entry(run).or_default();
+        for copy in held.select_copies(segments) {
+            if !checked.contains(&copy.binding_number) {
+                repair_binding(&held, copy)?;
+                checked.insert(copy.binding_number);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn repair_binding(held: &HeldVersion, copy: &HeldSegment) -> Result<(), HolderError> {
+    let mirror = copy.is_pinned().then_some(MIRROR_EXTENSION);
+    for extension in [SEGMENTS_EXTENSION].into_iter().chain(mirror) {
+        let path = copy.trees_path.with_extension(extension);
+        evict_file(&path);
+        if let Err(error) = read_index::<Binding>(&path) {
+            tracing::warn!("writing an index again: {error}");
+            write_binding(held, copy.binding_number, &path)?;
+        }
+    }
+    Ok(())
+}
+
+fn write_binding(held: &HeldVersion, number: u64, path: &Path) -> Result<(), HolderError> {
+    let copies = held.segments.values();
+    let segments = copies
+        .filter(|copy| copy.binding_number == number)
+        .map(|copy| {
+            let (bound, mut source) = (&copy.bound, copy.bound.source.clone());
+            if copy.is_pinned() {
+                source.path = PathBuf::new();
+            }
+            BoundSegment {
+                extent: bound.extent.clone(),
+                fragment: bound.fragment.clone(),
+                source,
+                ..*bound
+            }
+        });
+    let binding = Binding {
+        version: held.info.clone(),
+        segments: segments.collect(),
+    };
+    let directory = get_parent_directory(path);
+    create_directories(directory).context("create", directory)?;
+    write_index(path, &binding)
+}

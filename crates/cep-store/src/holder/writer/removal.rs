@@ -1,0 +1,145 @@
+//! The removal of a version's files, and the directory `orphaned` for those that must be kept.
+//!
+//! A node deletes a version only after the catalog has removed exactly that version. Files that
+//! cannot stay in `versions/ID` for any other reason move to `orphaned/ID.RANDOM`, and move back if
+//! the catalog has their version again.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use cep_layout::{VersionId, VersionInfo};
+
+use super::HolderWriter;
+use crate::files::{create_directories, get_parent_directory, ignore_not_found, sync_directory};
+use crate::holder::binding::{DATA_EXTENSION, SEGMENTS_EXTENSION};
+use crate::holder::error::HolderError;
+use crate::holder::index_file::list_numbered;
+use crate::holder::parts::has_publications;
+use crate::holder::progress::record_progress;
+use crate::holder::version::HeldVersion;
+use crate::io_error::IoContext;
+
+/// The sealed version of each directory in `orphaned` that has been read, if it has one.
+pub(super) type Orphans = BTreeMap<PathBuf, Option<VersionInfo>>;
+
+impl HolderWriter {
+    /// Returns whether the directory of `version` has files of a sealed version, readable or not.
+    pub fn has_bindings(&self, version: VersionId) -> Result<bool, HolderError> {
+        let directory = self.store.directory.get_version_directory(version);
+        Ok(self.store.get_version(version).is_some()
+            || has_pinned_copies(&directory)?
+            || !list_numbered(&directory, SEGMENTS_EXTENSION)?.is_empty())
+    }
+
+    /// Returns the directory of `version` if it has pinned copies, with or without their indexes.
+    pub fn find_pinned_directory(
+        &self,
+        version: VersionId,
+    ) -> Result<Option<PathBuf>, HolderError> {
+        let directory = self.store.directory.get_version_directory(version);
+        Ok(has_pinned_copies(&directory)?.then_some(directory))
+    }
+
+    /// Stops serving `version` and removes the node's own files of it, pinned copies included. The
+    /// published files stay.
+    pub fn remove_version(&mut self, version: VersionId) -> Result<(), HolderError> {
+        let directory = self.store.directory.get_version_directory(version);
+        self.close_version(version);
+        self.orphan_subdirectories(&directory)?;
+        for path in list_entries(&directory)? {
+            record_progress();
+            ignore_not_found(fs::remove_file(&path)).context("remove", &path)?;
+        }
+        Ok(fs::remove_dir(&directory).context("remove", &directory)?)
+    }
+
+    /// Stops serving `version`, and frees its ID without deleting anything.
+    pub fn release_version(&mut self, version: VersionId) -> Result<(), HolderError> {
+        let directory = self.store.directory.get_version_directory(version);
+        self.orphan_subdirectories(&directory)?;
+        let result = self.orphan_directory(&directory);
+        // Files that stay must keep their identity, or another version would take them for its own.
+        if result.is_ok() || matches!(fs::exists(&directory), Ok(false)) {
+            self.close_version(version);
+        }
+        result
+    }
+
+    /// Returns the directories in `orphaned` that have a readable index, each with its version.
+    pub fn list_orphans(&mut self) -> Result<Vec<(PathBuf, VersionInfo)>, HolderError> {
+        let mut known = std::mem::take(&mut self.orphans);
+        for path in list_entries(&self.get_orphaned_directory())? {
+            let load = || Ok::<_, HolderError>(HeldVersion::load(&path)?.map(|held| held.info));
+            match known.remove(&path).map_or_else(load, Ok) {
+                Ok(info) => drop(self.orphans.insert(path, info)),
+                Err(error) => tracing::debug!("ignoring an orphaned directory: {error}"),
+            }
+        }
+        let orphans = self.orphans.iter();
+        Ok(orphans
+            .filter_map(|(path, info)| Some((path.clone(), info.clone()?)))
+            .collect())
+    }
+
+    /// Serves the directory `orphan` as `version` again, in place of any other files with its ID.
+    pub fn restore_orphan(&mut self, orphan: &Path, version: VersionId) -> Result<(), HolderError> {
+        let directory = self.store.directory.get_version_directory(version);
+        if fs::exists(&directory).context("access", &directory)? {
+            self.release_version(version)?;
+        }
+        move_directory(orphan, &directory)?;
+        tracing::info!("serving {orphan:?} again, since the catalog has its version");
+        if has_publications(&directory)? {
+            self.store.unbound_versions.lock().insert(version);
+        }
+        self.store
+            .set_version(version, HeldVersion::load(&directory)?);
+        Ok(())
+    }
+
+    /// A node creates no subdirectory, but `mv orphaned/ID.RANDOM versions/ID` can.
+    fn orphan_subdirectories(&self, directory: &Path) -> Result<(), HolderError> {
+        let mut subdirectories = list_entries(directory)?
+            .into_iter()
+            .filter(|path| path.is_dir());
+        subdirectories.try_for_each(|path| self.orphan_directory(&path))
+    }
+
+    fn orphan_directory(&self, directory: &Path) -> Result<(), HolderError> {
+        let (parent, stem) = (
+            self.get_orphaned_directory(),
+            directory.file_stem().unwrap_or_default(),
+        );
+        let target = parent.join(format!("{}.{:016x}", stem.display(), rand::random::<u64>()));
+        create_directories(&parent).context("create", &parent)?;
+        move_directory(directory, &target)?;
+        tracing::warn!("moved {directory:?} to {target:?}, since no removal confirms its deletion");
+        Ok(())
+    }
+
+    fn get_orphaned_directory(&self) -> PathBuf {
+        self.store.directory.root().join("orphaned")
+    }
+}
+
+fn has_pinned_copies(directory: &Path) -> Result<bool, HolderError> {
+    Ok(!list_numbered(directory, DATA_EXTENSION)?.is_empty())
+}
+
+/// Returns the paths in `directory`, which need not exist.
+fn list_entries(directory: &Path) -> Result<Vec<PathBuf>, HolderError> {
+    let entries = ignore_not_found(fs::read_dir(directory)).context("list", directory)?;
+    let entries = entries.into_iter().flatten();
+    entries
+        .map(|entry| Ok(entry.context("list", directory)?.path()))
+        .collect()
+}
+
+fn move_directory(source: &Path, target: &Path) -> Result<(), HolderError> {
+    fs::rename(source, target).context("create", target)?;
+    for parent in [target, source].map(get_parent_directory) {
+        sync_directory(parent).context("sync", parent)?;
+    }
+    Ok(())
+}

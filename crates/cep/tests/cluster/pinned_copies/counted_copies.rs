@@ -1,0 +1,84 @@
+//! Which copies a drain, a replication and a scrub count, and which they add.
+
+use super::*;
+
+#[test]
+fn node_with_a_new_identity_serves_and_drains_its_published_files() {
+    let content = generate_bytes(1, 100_000);
+    let cluster = start_with_one_copy(2, &content);
+    cluster.kill("node-0");
+    flip_byte(&cluster.get_path("cluster/node-0/identity"), 10);
+    fs::rename(
+        cluster.get_path("cluster/node-0"),
+        cluster.get_path("cluster/moved"),
+    )
+    .unwrap();
+    let node = start_node(&cluster, "moved", "");
+
+    cluster.cep("get ocean@v1 --output first").expect_success();
+    assert_eq!(
+        run_json(&cluster, "drain moved", 0)["copied_bytes"],
+        content.len()
+    );
+
+    drop(node);
+    cluster.assert_download(&content);
+}
+
+#[test]
+fn drain_writes_the_lost_indexes_of_the_copies_that_it_counts() {
+    let content = generate_bytes(2, 100_000);
+    let cluster = Cluster::start_with_parts(&content, &[0..100_000, 0..50_000]);
+    cluster
+        .cep("replicate ocean@v1 --copies 2")
+        .expect_success();
+    for path in list_node_files(&cluster, "node-1", "segments") {
+        flip_byte(&path, 30);
+    }
+    fs::remove_file(&list_node_files(&cluster, "node-1", "mirror")[0]).unwrap();
+
+    assert_eq!(run_json(&cluster, "drain node-0", 0)["copied_bytes"], 0);
+
+    cluster.kill("node-1");
+    cluster.restart_missing();
+    cluster.kill("node-0");
+    cluster.assert_download(&content);
+}
+
+#[test]
+fn file_that_two_nodes_publish_is_one_copy() {
+    let content = generate_bytes(3, 100_000);
+    let cluster = Cluster::start(2);
+    let path = cluster.write_file("a", &content);
+    for node in ["node-0", "node-1"] {
+        cluster
+            .cep(&format!("publish ocean@v1 a --node cluster/{node}"))
+            .expect_success();
+    }
+    cluster.cep("seal ocean@v1").expect_success();
+    let replicate =
+        || run_json(&cluster, "replicate ocean@v1 --copies 2", 0)["copied_bytes"].clone();
+
+    assert_eq!([replicate(), replicate()], [content.len(), 0]);
+
+    fs::remove_file(path).unwrap();
+    cluster.assert_download(&content);
+}
+
+#[test]
+fn replicate_repairs_surplus_copies() {
+    let content = generate_bytes(4, 100_000);
+    let cluster = Cluster::start_with_replicas(4, &content);
+    for index in 1..4 {
+        flip_byte(&cluster.get_path(format!("parts/{index}/ocean@v1/a.0")), 5);
+    }
+    cluster
+        .cep("scrub ocean@v1")
+        .expect_failure(1, &["`cep replicate` repairs"]);
+
+    cluster
+        .cep("replicate ocean@v1 --copies 1")
+        .expect_success();
+
+    cluster.cep("scrub ocean@v1").expect_success();
+}

@@ -1,0 +1,167 @@
+//! What nodes keep and record when the schedulers are restored from backups.
+
+use super::*;
+
+/// Runs the shell command `script` in the directory of the stopped cluster, and starts it again.
+fn run_while_stopped(cluster: &Cluster, script: &str) {
+    cluster.cep("cluster down cluster").expect_success();
+    cluster
+        .build_script(&format!("cd cluster && {script}"))
+        .expect_success();
+    cluster.restart_missing();
+}
+
+fn create_backup(cluster: &Cluster, name: &str) {
+    run_while_stopped(cluster, &format!("cp -a scheduler-0 ../{name}"));
+}
+
+fn restore_backup(cluster: &Cluster, name: &str) {
+    run_while_stopped(
+        cluster,
+        &format!("rm -r scheduler-0 && cp -a ../{name} scheduler-0"),
+    );
+}
+
+fn start_cluster() -> (Cluster, Vec<u8>) {
+    (
+        Cluster::start_with("--schedulers 1 --nodes 2"),
+        generate_bytes(1, 100_000),
+    )
+}
+
+fn publish_file(cluster: &Cluster, node_index: usize, content: &[u8]) {
+    cluster.publish_part("ocean@v1", "a", node_index, content, 0..content.len());
+}
+
+fn seal_file(cluster: &Cluster, content: &[u8]) {
+    publish_file(cluster, 0, content);
+    cluster.cep("seal ocean@v1").expect_success();
+}
+
+fn list_orphans(cluster: &Cluster, node: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.get_path(format!("cluster/{node}/orphaned")));
+    entries
+        .into_iter()
+        .flatten()
+        .map(|entry| entry.unwrap().path())
+        .collect()
+}
+
+#[test]
+fn earlier_removal_of_the_name_deletes_nothing_and_lost_pinned_copies_fail_a_drain() {
+    let (cluster, content) = start_cluster();
+    seal_file(&cluster, &content);
+    cluster.cep("rm ocean@v1").expect_success();
+    create_backup(&cluster, "older");
+    seal_file(&cluster, &content);
+    cluster.cep("drain node-0").expect_success();
+    create_backup(&cluster, "newer");
+
+    restore_backup(&cluster, "older");
+
+    cluster
+        .cep("drain node-1")
+        .expect_failure(1, &["the schedulers have lost", "node-1/versions/"]);
+    restore_backup(&cluster, "newer");
+    cluster.kill("node-0");
+    cluster.assert_download(&content);
+}
+
+#[test]
+fn backup_from_before_the_seal_deletes_no_hashes_even_after_a_removal() {
+    let (cluster, content) = start_cluster();
+    publish_file(&cluster, 0, &content);
+    create_backup(&cluster, "open");
+    cluster.cep("seal ocean@v1").expect_success();
+    create_backup(&cluster, "sealed");
+
+    restore_backup(&cluster, "open");
+    cluster.cep("rm ocean@v1").expect_success();
+    wait_until("the release", || {
+        list_node_files(&cluster, "node-0", "segments").is_empty()
+    });
+
+    restore_backup(&cluster, "sealed");
+    cluster.assert_download(&content);
+}
+
+#[test]
+fn two_versions_with_one_id_replace_each_other_without_loss() {
+    let (cluster, content) = start_cluster();
+    publish_file(&cluster, 0, &content);
+    create_backup(&cluster, "open");
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.cep("drain node-0").expect_success();
+    create_backup(&cluster, "first");
+    restore_backup(&cluster, "open");
+    publish_file(&cluster, 1, b"other");
+    seal_file(&cluster, b"other");
+    create_backup(&cluster, "second");
+
+    for (backup, expected) in [("first", &content[..]), ("second", b"other")] {
+        restore_backup(&cluster, backup);
+        cluster.kill("node-0");
+        cluster
+            .cep(&format!("get ocean@v1 --output {backup}.bin"))
+            .expect_success();
+        assert_content(&cluster.get_path(format!("{backup}.bin")), expected);
+    }
+}
+
+#[test]
+fn draining_node_records_the_pinned_copies_and_replicas_that_a_backup_lacks() {
+    for is_pinned in [true, false] {
+        let (cluster, content) = start_cluster();
+        seal_file(&cluster, &content);
+        cluster.cep("drain node-1").expect_success();
+        create_backup(&cluster, "draining");
+        cluster.cep("drain node-1 --cancel").expect_success();
+        if is_pinned {
+            cluster.cep("drain node-0").expect_success();
+        } else {
+            publish_file(&cluster, 1, &content);
+        }
+        restore_backup(&cluster, "draining");
+        cluster.kill("node-0");
+        let _spare = start_node(&cluster, "spare", "");
+
+        assert_eq!(
+            run_json(&cluster, "drain node-1", 0)["copied_bytes"],
+            content.len()
+        );
+
+        cluster.kill("node-1");
+        cluster.assert_download(&content);
+    }
+}
+
+#[test]
+fn unrecorded_copies_of_a_dead_node_fail_its_drain_and_outlast_a_plain_removal() {
+    let (cluster, content) = start_cluster();
+    cluster.cep("drain node-1").expect_success();
+    seal_file(&cluster, &content);
+    let target = start_node(&cluster, "target", "");
+    create_backup(&cluster, "older");
+    cluster.cep("drain node-0").expect_success();
+    drop(target);
+    restore_backup(&cluster, "older");
+    cluster.cep("drain target").expect_success();
+    cluster.kill("node-0");
+    wait_until("the loss", || {
+        cluster.get_status()["versions"][0]["unavailable_bytes"] == content.len()
+    });
+
+    cluster
+        .cep("drain target")
+        .expect_failure(1, &["ocean@v1 has bytes without a copy", "is dead"]);
+    cluster.cep("rm ocean@v1").expect_success();
+    let _target = start_node(&cluster, "target", "");
+
+    wait_until("the release", || {
+        list_node_files(&cluster, "target", "data").is_empty()
+    });
+    assert_content(
+        &list_orphans(&cluster, "target")[0].join("1.data"),
+        &content,
+    );
+}

@@ -1,0 +1,25 @@
+# After a damaged `identity`, a drain copied nothing and exited with 0
+
+**Found by.** The model tester `replication`. The model tester `operator` found the same for a replica that a restored
+backup lacks (T2).
+
+**Symptom.** The node had the only copy, and the version was lost with it. `cep get` failed even before, or waited
+without a report (bug 50).
+
+**Cause.** A drain listed the placement and never asked the node. A node recorded only its pinned copies again, and only
+at its start.
+
+**Fix.** A node records all its bound segments after each attachment to a leader. A drain ends by having the node do so,
+lists the placement again, and starts over if that has grown. It fails if the node has pinned copies of a version that
+the catalog has lost. If the node cannot be asked, the drain succeeds only if no version has unavailable bytes.
+
+**Alternatives.** A mirror of `identity` would have covered this trigger, but no other way in which the placement falls
+behind the disks.
+
+**Cost.** One call for each version and node after an election; it writes to the log only if something is missing. The
+drain of a dead node exits with 1 while any version has unavailable bytes, even unrelated ones. A replica whose `cep
+publish` was interrupted after the node had bound it is recorded later.
+
+**Tests.** `node_with_a_new_identity_serves_and_drains_its_published_files`,
+`draining_node_records_the_pinned_copies_and_replicas_that_a_backup_lacks`, `drain_after_identity_loss.py`,
+`get_hangs_after_identity_loss.py`.
