@@ -2,6 +2,7 @@
 //!
 //! Requests are pipelined and self-contained. Responses may arrive in any order.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
-use crate::dispatch::{Holdings, Rank};
+use crate::dispatch::Rank;
 
 /// The limit of the leaves of all blocks of one pull: 4 MiB of data.
 pub const MAX_PULL_LEAF_COUNT: u64 = 1 << 14;
@@ -28,6 +29,8 @@ pub const MAX_READ_AHEAD_BYTES: u64 = 8 << 20;
 pub const MAX_READ_THROUGH_BYTES: u64 = 512 << 10;
 /// A file is blocked while a system call on it has not returned for this long.
 pub const BLOCKED_READ_THRESHOLD: Duration = Duration::from_secs(5);
+/// For this long after it has found damage in a version, a holder verifies each block before sending.
+pub const DAMAGE_SUSPICION_DURATION: Duration = Duration::from_secs(30);
 
 /// Some leaves of one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +70,7 @@ impl BlockOutcome {
 }
 
 /// Why a source did not serve some leaves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Absence {
     /// The source does not have them.
     NotHeld,
@@ -79,6 +82,15 @@ pub enum Absence {
     Damaged,
     /// A system call on their file has not returned for [`BLOCKED_READ_THRESHOLD`].
     Blocked,
+}
+
+/// All that a holder knows it would not serve of one version, with the reasons that pulls would get.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absences {
+    /// The IDs of the segments of which it serves nothing. They need not exist.
+    pub segments: BTreeMap<Absence, RangeSet>,
+    /// The unserved leaves of other segments.
+    pub leaves: Vec<(SegmentId, Absence, RangeSet)>,
 }
 
 /// A request for some blocks of one version.
@@ -118,8 +130,8 @@ pub enum ToSource {
     Pull(Pull),
     /// Asks for a [`FromSource::ProbeReply`], which bypasses the send queue.
     Probe,
-    /// Asks for [`FromSource::Holdings`], which needs no disk and bypasses the send queue. A source
-    /// that is no holder, or has yet to learn of the seal, sends a [`FromSource::ProbeReply`].
+    /// Asks for [`FromSource::Absences`], which needs no disk and bypasses the send queue. A source
+    /// that is no holder sends a [`FromSource::ProbeReply`].
     ListHoldings {
         version: VersionId,
     },
@@ -157,7 +169,7 @@ pub enum FromSource {
         caches: Vec<Option<SocketAddr>>,
     },
     ProbeReply(ProbeReply),
-    Holdings(Holdings),
+    Absences(Absences),
 }
 
 /// A source's answer to a probe, or to a ping.

@@ -14,8 +14,8 @@ use super::positions::{PositionSet, Positions, SegmentPositions, clip};
 pub struct ClaimedBlock {
     pub segment: SegmentId,
     pub leaves: RangeSet,
-    /// False for leaves beyond the window of a stream, which only test their holder. The driver
-    /// verifies and drops them.
+    /// False for leaves beyond the window of a stream and for samples, which only test their holder.
+    /// The driver verifies and drops them.
     pub is_stored: bool,
     /// `leaves` and the unselected gaps between them.
     pub(super) positions: RangeSet,
@@ -247,6 +247,33 @@ impl Coverage {
                 }),
             }
         }
+        blocks
+    }
+
+    /// Returns one missing leaf of each of the first `block_limit` segments in `pending`, and removes
+    /// those segments from it. The leaves are not claimed, so several holders can be asked for one.
+    pub fn take_samples(&self, pending: &mut RangeSet, block_limit: usize) -> Vec<ClaimedBlock> {
+        let (mut blocks, mut end): (Vec<ClaimedBlock>, _) = (Vec::new(), u64::MAX);
+        let missing = self.intersect_missing(pending);
+        for (segment, range) in missing.iter().flat_map(|range| self.positions.split(range)) {
+            let (id, leaves) = (segment.record.id, segment.to_leaves(&range));
+            if blocks.last().is_none_or(|block| block.segment != id)
+                && let Some(leaf) = self.positions.layout().find_selected_leaf(id, leaves.start)
+                && leaf < leaves.end
+            {
+                if blocks.len() == block_limit {
+                    end = range.start;
+                    break;
+                }
+                blocks.push(ClaimedBlock {
+                    segment: id,
+                    leaves: (leaf..leaf + 1).into(),
+                    is_stored: false,
+                    positions: RangeSet::new(),
+                });
+            }
+        }
+        pending.remove(0..end);
         blocks
     }
 

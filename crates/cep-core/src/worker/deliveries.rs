@@ -92,8 +92,10 @@ impl Worker {
             self.coverage.add_held(block.segment, served);
         }
         let positions = self.coverage.positions.locate_leaves(block.segment, served);
+        let segment = self.coverage.positions.get_segment(block.segment);
+        let segment = segment.map_or(0..0, |segment| segment.get_range());
         self.availability
-            .handle_response(now, pull.sent_at, pull.node, positions);
+            .handle_response(now, pull.sent_at, pull.node, &segment, positions);
         if block.is_stored && !served.is_empty() {
             self.progress_at = now;
         }
@@ -116,11 +118,14 @@ impl Worker {
             .coverage
             .intersect_missing(&block.positions)
             .subtract(&served);
-        // A holder that lacks some leaves for these reasons has nothing of their segment.
+        // A holder that lacks some leaves for these reasons serves nothing of their segment.
         let segment = self.coverage.positions.get_segment(block.segment);
         let absent_segment = segment
             .filter(|_| {
-                matches!(absence, Absence::NotHeld | Absence::Unready) && pull.node.is_some()
+                matches!(
+                    absence,
+                    Absence::NotHeld | Absence::Unready | Absence::Blocked
+                ) && pull.node.is_some()
             })
             .map(|segment| segment.get_range());
         if let Some(node) = pull.node {
@@ -128,7 +133,7 @@ impl Worker {
                 .clone()
                 .map_or_else(|| unserved.clone(), Into::into);
             self.availability
-                .handle_negative_reply(now, node, &lacking, absence);
+                .handle_negative_reply(now, node, &lacking, absence, &self.coverage);
         }
         let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
             return;

@@ -60,7 +60,7 @@ pub enum Action {
     Pull(PlannedPull),
     /// Send a probe on the connection that has pulls.
     Probe(SocketAddr),
-    /// Ask the holder for its holdings of the version, after connecting if necessary.
+    /// Ask the holder what it lacks of the version, after connecting if necessary.
     ListHoldings(SocketAddr),
     /// Send a ping, which has a connection of its own and no TLS handshake.
     Ping(SocketAddr),

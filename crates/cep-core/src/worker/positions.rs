@@ -3,12 +3,14 @@
 //! The position of a leaf is its cell ID times the leaves per cell, plus its index in that cell.
 //! A run of cells is therefore one range of positions, across any number of files.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{
     LEAF_BYTES, MAX_SEGMENT_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord,
 };
+use cep_messages::pull::{Absence, Absences};
 
 /// A set of positions with logarithmic updates.
 pub(super) type PositionSet = rangemap::RangeSet<u64>;
@@ -92,6 +94,28 @@ impl Positions {
         leaves
             .iter()
             .filter_map(move |run| Some(segment?.to_positions(&run)))
+    }
+
+    /// Returns the positions of those `absences` that concern selected leaves.
+    pub fn locate_absences(&self, absences: &Absences) -> BTreeMap<Absence, RangeSet> {
+        let mut located: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (&reason, ids) in &absences.segments {
+            let records = self.layout.segments().iter();
+            let absent = records.filter(|record| ids.contains(record.id.into()));
+            let ranges = absent.map(|record| self.locate(record).get_range());
+            located.entry(reason).or_default().extend(ranges);
+        }
+        for (id, reason, leaves) in &absences.leaves {
+            if let Some(segment) = self.get_segment(*id) {
+                let ranges = self.locate_leaves(*id, leaves);
+                let selected = ranges.filter(|range| self.has_selected_leaf(segment, range));
+                located.entry(*reason).or_default().extend(selected);
+            }
+        }
+        let located = located.into_iter();
+        located
+            .map(|(reason, ranges)| (reason, ranges.into_iter().collect()))
+            .collect()
     }
 
     /// Returns the request's segments that overlap `positions`, each with its part of them.

@@ -8,14 +8,18 @@ use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, NodeId, PeerId};
 use cep_messages::dispatch::Rank;
+use cep_messages::pull::MAX_PULL_BLOCK_COUNT;
 
 use super::assignment::AssignmentKey;
+use super::availability::TEST_PRIORITY;
 use super::sources::SourceState;
 use super::window::{PullLimits, get_queue_extension};
 use super::{Action, ClaimedBlock, Worker};
 
 /// The limit of the outstanding pulls of one source.
 const MAX_SOURCE_PULL_COUNT: usize = 32;
+/// The limit for samples, which ignore the windows: those may be full of pulls for blocked files.
+const MAX_SAMPLED_SOURCE_PULL_COUNT: usize = MAX_SOURCE_PULL_COUNT + 4;
 /// The unused time that a download limit carries over.
 const LIMIT_BURST: Duration = Duration::from_millis(20);
 
@@ -77,6 +81,38 @@ impl Worker {
                     + self.get_limited_duration(byte_count);
             }
         }
+    }
+
+    /// Issues the next pull for the queued samples of the holder `node` at `address`, if possible.
+    pub(super) fn issue_samples(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        address: SocketAddr,
+    ) -> Option<()> {
+        if !self.sources.can_open(address)
+            || self.has_late_pull(address, true)
+            || self.open_source(now, address).pull_count >= MAX_SAMPLED_SOURCE_PULL_COUNT
+        {
+            return None;
+        }
+        let pending = self.availability.get_unsampled(node)?;
+        let blocks = self.coverage.take_samples(pending, MAX_PULL_BLOCK_COUNT);
+        if blocks.is_empty() {
+            return None;
+        }
+        self.start_pull(OutstandingPull {
+            address,
+            node: Some(node),
+            // No assignment has the sequence number 0.
+            assignment: (TEST_PRIORITY, 0),
+            source_index: 0,
+            blocks,
+            byte_count: 0,
+            sent_at: now,
+            is_deferred: false,
+            is_accepted: false,
+        })
     }
 
     /// Returns the time that the windows cover beyond a round trip and the basic queue target. A
@@ -181,23 +217,28 @@ impl Worker {
 
     /// Adds `pull` to every record, and queues it for the driver.
     fn start_pull(&mut self, pull: OutstandingPull) -> Option<()> {
-        let assignment = self.assignments.get_mut(&pull.assignment)?;
-        let assigned = &assignment.sources[pull.source_index];
         let source = self.sources.get_mut(pull.address)?;
-        source.is_holder |= assigned.node.is_some();
+        source.is_holder |= pull.node.is_some();
         source.pull_count += 1;
         source.outstanding_bytes += pull.byte_count;
-        assignment.pull_count += 1;
+        let (mut peer, mut rank) = (None, None);
+        if let Some(assignment) = self.assignments.get_mut(&pull.assignment) {
+            assignment.pull_count += 1;
+            (peer, rank) = (
+                assignment.sources[pull.source_index].peer,
+                assignment.get_rank(),
+            );
+        }
         self.pull_count += 1;
         self.actions.push_back(Action::Pull(PlannedPull {
             id: self.pull_count,
             address: pull.address,
-            source: assigned.peer,
-            is_from_holder: assigned.node.is_some(),
-            rank: assignment.get_rank(),
+            source: peer,
+            is_from_holder: pull.node.is_some(),
+            rank,
             // A fallback's pulls are small, and complete cells that children wait for.
             priority: match pull.source_index {
-                0 => assignment.priority,
+                0 => pull.assignment.0,
                 _ => 0,
             },
             blocks: pull.blocks.clone(),

@@ -96,19 +96,31 @@ impl Sources {
             || self.find_evictable().is_some()
     }
 
+    /// Returns whether a query of `address` closes no connection that recently got a request.
+    pub fn can_query(&self, now: Duration, address: SocketAddr) -> bool {
+        let evicted = self
+            .select_evicted(address)
+            .map(|evicted| &self.states[&evicted]);
+        self.can_open(address)
+            && evicted.is_none_or(|state| {
+                state.is_idle() && state.probe_count == 0 || now >= state.heard_at + PROBE_INTERVAL
+            })
+    }
+
     /// Returns the source that must be removed before `address` is opened, if any.
     pub fn select_evicted(&self, address: SocketAddr) -> Option<SocketAddr> {
         let is_full = self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address);
         is_full.then(|| self.find_evictable()).flatten()
     }
 
-    /// Returns the source that has been idle for longest, or else has had only late pulls.
+    /// Returns the source that has been idle for longest, or else owes only probes or late pulls.
     fn find_evictable(&self) -> Option<SocketAddr> {
         let unused = self
             .states
             .iter()
             .filter(|(_, state)| state.pull_count == 0);
-        let oldest = unused.min_by_key(|(_, state)| (!state.is_idle(), state.heard_at));
+        let oldest = unused
+            .min_by_key(|(_, state)| (!state.is_idle(), state.probe_count > 0, state.heard_at));
         oldest.map(|(&address, _)| address)
     }
 

@@ -3,10 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cep_layout::RangeSet;
-use cep_messages::dispatch::Holdings;
 use cep_messages::liveness::LivenessReply;
-use cep_messages::pull::ProbeReply;
+use cep_messages::pull::{Absences, ProbeReply};
 
 use super::assignment::ActiveAssignment;
 use super::availability::DirectPull;
@@ -60,15 +58,10 @@ impl Worker {
     }
 
     /// The holder at `address` has answered an [`Action::ListHoldings`].
-    pub fn handle_holdings(&mut self, now: Duration, address: SocketAddr, holdings: &Holdings) {
-        let positions = &self.coverage.positions;
-        let records = positions.layout().segments().iter();
-        let held: RangeSet = records
-            .filter(|record| holdings.segments.contains(record.id.into()))
-            .map(|record| positions.locate(record).get_range())
-            .collect();
-        let intact = held.subtract(&positions.expand_cells(&holdings.damaged_cells));
-        self.availability.handle_holdings(address, &intact);
+    pub fn handle_absences(&mut self, now: Duration, address: SocketAddr, absences: &Absences) {
+        let absences = self.coverage.positions.locate_absences(absences);
+        self.availability
+            .handle_absences(now, address, &absences, &self.coverage);
         self.handle_probe_reply(now, address);
     }
 
@@ -78,10 +71,8 @@ impl Worker {
         let Some(source) = source.filter(|source| !source.is_idle()) else {
             return self.sources.remove(address);
         };
-        if error != PathError::Local {
-            self.availability
-                .handle_pull_error(now, source.heard_at, address, error);
-        }
+        self.availability
+            .handle_pull_error(now, source.heard_at, address, error);
         self.release_source(address);
         self.drop_pulls(address);
         self.sources.remove(address);
@@ -134,13 +125,17 @@ impl Worker {
         // Pulls may have become overdue, which frees window.
         self.may_pull |= !self.assignments.is_empty();
         let plan = self.availability.plan_probes(now, &self.coverage);
-        for action in plan.actions {
-            if let Action::ListHoldings(address) = action
-                && !self.open_source(now, address).take_probe(now)
-            {
-                continue;
+        self.actions.extend(plan.actions);
+        for address in plan.queried_holders {
+            if self.sources.can_query(now, address) {
+                self.availability.record_query(now, address);
+                if self.open_source(now, address).take_probe(now) {
+                    self.actions.push_back(Action::ListHoldings(address));
+                }
             }
-            self.actions.push_back(action);
+        }
+        for (node, address) in self.availability.list_sampled_holders() {
+            while self.issue_samples(now, node, address).is_some() {}
         }
         self.update_direct_pulls(plan.direct_pulls);
         if self.is_acknowledged {

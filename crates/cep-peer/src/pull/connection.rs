@@ -11,6 +11,7 @@ use bytes::Bytes;
 use cep_core::worker::{Completion, PathError, PlannedPull};
 use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
+use cep_proof::Anchors;
 use cep_transport::{Connection, FrameReader, FrameWriter};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -214,7 +215,11 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
     });
     let is_stored = planned.blocks.iter().all(|block| block.is_stored);
     let blocks = planned.blocks.into_iter().map(|block| BlockRequest {
-        anchors: receiver.store.select_anchors(block.segment, &block.leaves),
+        // A stream does not wait for a test, and may discard its neighbors before the response.
+        anchors: match is_stored {
+            true => receiver.store.select_anchors(block.segment, &block.leaves),
+            false => Anchors::root(),
+        },
         segment: block.segment,
         leaves: block.leaves,
     });
@@ -263,8 +268,8 @@ fn handle_message(
         FromSource::ProbeReply(_) => {
             receiver.update(|worker, now| worker.handle_probe_reply(now, address));
         }
-        FromSource::Holdings(holdings) => {
-            receiver.update(|worker, now| worker.handle_holdings(now, address, &holdings));
+        FromSource::Absences(absences) => {
+            receiver.update(|worker, now| worker.handle_absences(now, address, &absences));
         }
         FromSource::Deferred { .. } | FromSource::Busy { .. } | FromSource::Referred { .. } => {
             return Err(MalformedResponse.into());

@@ -76,12 +76,10 @@ impl ServerState {
 
     /// Returns the reply to [`ToSource::ListHoldings`](cep_messages::pull::ToSource::ListHoldings).
     async fn list_holdings(&self, version: VersionId) -> FromSource {
-        if let Some((_, disk)) = self.holder.get()
-            && let Some(holdings) = disk.list_holdings(version).await
-        {
-            return FromSource::Holdings(holdings);
+        match self.holder.get() {
+            Some((_, disk)) => FromSource::Absences(disk.list_absences(version).await),
+            None => FromSource::ProbeReply(self.get_probe_reply()),
         }
-        FromSource::ProbeReply(self.get_probe_reply())
     }
 
     fn get_probe_reply(&self) -> ProbeReply {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use cep_layout::NodeId;
 use cep_messages::dispatch::{Holdings, StageCommand};
+use cep_messages::pull::{Absence, Absences};
 use cep_messages::session::{
     HolderRegistration, HolderReport, Registration, Report, StageRegistration,
 };
 
-use super::dataset::get_segment_keys;
+use super::dataset::{get_segment_keys, select_segment_leaves};
 use super::host::get_address;
 use super::network::{HostId, ProcessId, Timer};
 use super::scheduler::VERSION;
@@ -36,7 +37,25 @@ impl World {
         self.send_report(process, Report::Holder(HolderReport::Holdings(holdings)));
     }
 
-    pub fn get_holdings(&self, host: HostId) -> Holdings {
+    pub fn list_absences(&self, host: HostId) -> Absences {
+        let (store, mut absences) = (&self.hosts[host].store, Absences::default());
+        for segment in self.dataset.iter_placed_segments(host) {
+            let reason = if self.hosts[host].is_blocked(self.network.now) {
+                Absence::Blocked
+            } else if !store.held.overlaps(&get_segment_keys(segment)) {
+                Absence::NotHeld
+            } else {
+                let retired = select_segment_leaves(segment, &store.retired);
+                absences.leaves.push((segment, Absence::Damaged, retired));
+                continue;
+            };
+            let ids = absences.segments.entry(reason).or_default();
+            ids.push(segment.into()..u64::from(segment) + 1);
+        }
+        absences
+    }
+
+    fn get_holdings(&self, host: HostId) -> Holdings {
         let is_blocked = self.hosts[host].is_blocked(self.network.now);
         let store = &self.hosts[host].store;
         let segments = self

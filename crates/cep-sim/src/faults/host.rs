@@ -23,6 +23,8 @@ pub struct Store {
     pub corrupt: Leaves,
     /// The leaves that a holder has found corrupt, and no longer serves.
     pub retired: Leaves,
+    /// Until when a holder verifies each block before sending it.
+    pub suspect_until: Duration,
     /// The leaves in a worker's synced journal.
     pub durable: Leaves,
     /// The leaves that a stream no longer stores. They stay in `held`.

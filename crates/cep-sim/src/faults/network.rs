@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_core::worker::{Delivery, PlannedPull};
-use cep_messages::dispatch::Holdings;
 use cep_messages::liveness::PATH_TIMEOUT;
+use cep_messages::pull::Absences;
 use cep_messages::pull::ProbeReply;
 use cep_messages::session::{FromScheduler, ToScheduler};
 use rand::Rng;
@@ -64,7 +64,7 @@ pub enum FromSource {
     Fragment,
     Deferred(u64),
     ProbeReply,
-    Holdings(Holdings),
+    Absences(Absences),
 }
 
 /// A process has at most one pending timer of each kind.

@@ -284,7 +284,7 @@ impl World {
             FromSource::Fragment => worker.handle_activity(now, address),
             FromSource::Deferred(id) => worker.handle_deferred(now, id),
             FromSource::ProbeReply => worker.handle_probe_reply(now, address),
-            FromSource::Holdings(holdings) => worker.handle_holdings(now, address, &holdings),
+            FromSource::Absences(absences) => worker.handle_absences(now, address, &absences),
             FromSource::Blocks { delivery, .. } if !worker.accept_response(delivery.id) => {}
             FromSource::Blocks { corrupt, .. } if is_verifying && !corrupt.is_empty() => {
                 self.increment(Counter::FailedProofs);

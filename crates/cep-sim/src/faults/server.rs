@@ -5,7 +5,7 @@ use std::time::Duration;
 use cep_core::worker::{Delivery, MAX_DEFERRAL, PlannedPull, RelayState, UNASSIGNED_GRACE};
 use cep_layout::LEAF_BYTES;
 use cep_messages::cache::is_cache_peer;
-use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, DAMAGE_SUSPICION_DURATION};
 use cep_proof::Anchors;
 
 use super::Counter;
@@ -58,18 +58,21 @@ impl World {
                 );
             }
             ToSource::ListHoldings => {
-                let reply = FromSource::Holdings(self.get_holdings(host));
+                let reply = FromSource::Absences(self.list_absences(host));
                 self.network
                     .send(connection, process, Message::FromSource(reply));
             }
-            ToSource::Check(leaves) => {
-                let store = &mut self.hosts[host].store;
-                let groups = extend_to_groups(&store.corrupt.intersect(&extend_to_groups(&leaves)));
-                if host < self.holder_count && !groups.is_empty() {
-                    store.retired = store.retired.union(&groups);
-                    self.announce_holdings(process);
-                }
-            }
+            ToSource::Check(leaves) => self.check_leaves(host, &leaves),
+        }
+    }
+
+    fn check_leaves(&mut self, id: HostId, leaves: &Leaves) {
+        let host = &mut self.hosts[id];
+        let groups = extend_to_groups(&host.store.corrupt.intersect(&extend_to_groups(leaves)));
+        if id < self.holder_count && !groups.subtract(&host.store.retired).is_empty() {
+            host.store.retired = host.store.retired.union(&groups);
+            host.store.suspect_until = self.network.now + DAMAGE_SUSPICION_DURATION;
+            self.announce_holdings(self.hosts[id].process);
         }
     }
 
@@ -216,6 +219,14 @@ impl World {
 
     fn answer_pull(&mut self, host: HostId, queued: &QueuedPull) {
         let now = self.network.now;
+        if now < self.hosts[host].store.suspect_until
+            && queued.relay.is_none()
+            && !queued.is_cached()
+        {
+            for block in &queued.blocks {
+                self.check_leaves(host, &join_leaves(block.segment, &block.leaves));
+            }
+        }
         let (outcomes, served, corrupt) = self.read_blocks(host, queued);
         if let Some(receiver) = queued
             .relay

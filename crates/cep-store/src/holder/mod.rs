@@ -11,6 +11,7 @@
 //! | Serve | node | [`HolderStore`] | blocks with proofs |
 //! | Check | node | [`Monitor`] | retired or restored groups |
 
+mod absences;
 mod binding;
 mod check;
 mod directory;
@@ -31,6 +32,7 @@ mod replica;
 mod scan;
 mod scrub;
 mod segment;
+mod self_test;
 mod source_file;
 mod stage;
 mod store;

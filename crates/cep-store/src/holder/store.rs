@@ -92,20 +92,14 @@ impl HolderStore {
             .collect()
     }
 
-    /// Returns what the node serves of `version`, or none if it has yet to bind its parts.
-    pub fn get_holdings(&self, version: VersionId) -> Option<Holdings> {
+    /// Returns why the node lacks a segment of `version`. Call it before looking the segment up: a
+    /// binding adds its segments before it changes the result.
+    pub(super) fn get_unheld_reason(&self, version: VersionId) -> Absence {
         if self.unbound_versions.lock().contains(&version) {
-            return None;
+            Absence::Unready
+        } else {
+            Absence::NotHeld
         }
-        let blocked_files = self.blocked_files.lock().clone();
-        Some(match self.get_version(version) {
-            Some(held) => held.get_holdings(&blocked_files),
-            None => Holdings {
-                version,
-                segments: RangeSet::new(),
-                damaged_cells: RangeSet::new(),
-            },
-        })
     }
 
     /// Announces the segments in the files at `paths` as unserved, until the next call.
@@ -224,12 +218,7 @@ impl HolderStore {
         version: VersionId,
         block: &BlockRequest,
     ) -> Result<Arc<HeldSegment>, Absence> {
-        // A binding adds its segments before it clears this.
-        let reason = if self.unbound_versions.lock().contains(&version) {
-            Absence::Unready
-        } else {
-            Absence::NotHeld
-        };
+        let reason = self.get_unheld_reason(version);
         let get_rank = |copy: &HeldSegment| {
             let outcome = copy.select_intact_leaves(&block.leaves);
             let served_count = outcome.get_served(block).count();

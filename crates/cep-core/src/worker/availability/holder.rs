@@ -25,7 +25,8 @@ pub enum PathError {
     Rejection,
     /// A block has failed verification, and the source has been asked to check its copy.
     FailedProof,
-    /// This process lacks a resource, such as a descriptor. That says nothing about the source.
+    /// This process lacks a resource, such as a descriptor or an address. If that lasts, the source
+    /// is unreachable, but it confirms no loss.
     Local,
 }
 
@@ -47,12 +48,18 @@ pub(super) struct Holder {
     pub address: Option<SocketAddr>,
     pub positions: RangeSet,
     pub negative_replies: NegativeReplies,
-    /// Those of `positions` that its last list of holdings lacks, rounded out to cells.
-    pub unlisted: RangeSet,
+    /// Those of `positions` that its last list of absences had, and when that arrived.
+    pub listed_absent: RangeSet,
+    listed_at: Duration,
+    /// The segments of which it has yet to be asked for one leaf, and those with a recent sample.
+    pub unsampled: RangeSet,
+    pub sampled: RangeSet,
+    pub sampled_at: Duration,
     /// The end of its current or last period as a source of direct transfers.
     pub direct_until: Duration,
-    /// When it may next be asked for its holdings, and for the positions that it lacks.
-    pub next_query_at: Duration,
+    /// When it was last asked for its absences.
+    pub queried_at: Option<Duration>,
+    /// When it may next get a pull for the positions that it lacks.
     pub next_test_at: Duration,
     path: PathState,
     evidence_at: Duration,
@@ -74,8 +81,8 @@ pub(super) struct Holder {
     /// Whether a proof has failed since its last valid response.
     has_failed_proof: bool,
     probe_phase: Duration,
-    /// The last evidence before the first failure since its last verified block.
-    unserved_since: Option<Duration>,
+    /// The period of its failures since its last verified block.
+    outage: Option<Range<Duration>>,
 }
 
 impl Holder {
@@ -149,14 +156,16 @@ impl Holder {
         &mut self,
         now: Duration,
         pulled_at: Duration,
+        segment: &Range<u64>,
         served: impl Iterator<Item = Range<u64>>,
     ) {
         self.response_period = pulled_at.max(now.saturating_sub(PROBE_INTERVAL))..now;
         (self.path, self.has_failed_proof) = (PathState::Open, false);
         self.add_evidence(now, now);
         for run in served {
-            self.unserved_since = None;
-            self.negative_replies.withdraw(&run);
+            self.outage = None;
+            self.negative_replies
+                .withdraw(run, segment, &self.listed_absent);
         }
     }
 
@@ -167,16 +176,33 @@ impl Holder {
         }
     }
 
-    /// A negative reply is final at once if the holder has served nothing since a long outage, so
-    /// that the two waits do not add up.
+    /// A negative reply is final at once if the holder has served nothing since a long, recent outage,
+    /// so that the two waits do not add up.
     pub fn handle_negative_reply(&mut self, now: Duration, positions: &RangeSet, reason: Absence) {
-        let outage_limit = self.unserved_since.map(|time| time + UNAVAILABLE_THRESHOLD);
+        let outage_limit = self
+            .get_outage_start(now)
+            .map(|time| time + UNAVAILABLE_THRESHOLD);
         let final_at = outage_limit
             .unwrap_or(Duration::MAX)
             .min(now + CONFIRMATION_DELAY);
         // An assignment's fallbacks are also asked for each other's segments.
         let lacking = positions.intersect(&self.positions);
         self.negative_replies.add(now, &lacking, reason, final_at);
+    }
+
+    /// Replaces the last list of absences by one with the positions `absent`.
+    pub fn set_listed_absent(&mut self, now: Duration, absent: RangeSet) {
+        self.negative_replies
+            .remove(&self.listed_absent.subtract(&absent));
+        (self.listed_absent, self.listed_at) = (absent, now);
+    }
+
+    /// Returns the positions with a final negative reply, and with one that the holder has had time
+    /// to repeat or withdraw, if it no longer answers. No further wait starts when it fails.
+    pub fn select_overdue(&self, now: Duration) -> RangeSet {
+        let is_answering = now < self.listed_at + 2 * PROBE_TIMEOUT;
+        let due_at = now.checked_sub(PROBE_TIMEOUT).filter(|_| !is_answering);
+        self.negative_replies.select_final(due_at)
     }
 
     /// A kernel delivers responses after their process has stopped, so one that directly precedes a
@@ -204,8 +230,11 @@ impl Holder {
             _ => failed_at,
         };
         self.suspect_path(now, since);
+        if error == PathError::Local {
+            self.error_count = 0;
+        }
         self.path = PathState::Failed(self.evidence_at);
-        self.mark_unserved(self.evidence_at);
+        self.mark_unserved(now, self.evidence_at);
     }
 
     /// Discards the evidence since `time`, at which a connection that may share this path failed.
@@ -215,15 +244,22 @@ impl Holder {
         self.evidence_at = self.evidence_at.min(time);
     }
 
-    pub fn mark_unserved(&mut self, time: Duration) {
-        self.unserved_since.get_or_insert(time);
+    /// Records that the holder has served nothing from `start` until `now`.
+    pub fn mark_unserved(&mut self, now: Duration, start: Duration) {
+        self.outage = Some(self.get_outage_start(now).unwrap_or(start)..now);
+    }
+
+    fn get_outage_start(&self, now: Duration) -> Option<Duration> {
+        let outage = self.outage.as_ref()?;
+        (now < outage.end + UNAVAILABLE_THRESHOLD).then_some(outage.start)
     }
 
     /// Postpones the report by `pause` and no more: the probes that have failed stay failed.
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         let shift = |time: Duration| now.min(time + pause);
         self.evidence_at = shift(self.evidence_at);
-        self.unserved_since = self.unserved_since.map(shift);
+        self.listed_at = shift(self.listed_at);
+        self.outage = (self.outage.take()).map(|outage| shift(outage.start)..shift(outage.end));
         if let PathState::Failed(since) = &mut self.path {
             *since = shift(*since);
         }
@@ -271,7 +307,7 @@ impl Holder {
             && self.probed_at.is_none_or(|time| now >= time + spacing);
         if is_due {
             if self.probe_count > 0 {
-                self.mark_unserved(self.evidence_at);
+                self.mark_unserved(now, self.evidence_at);
             }
             (self.probe_count, self.probed_at) = (self.probe_count + 1, Some(now));
             self.probe_deadline = now + PROBE_TIMEOUT;
@@ -309,7 +345,7 @@ fn late_response_before_an_error_is_dated_by_its_pull() {
     let seconds = Duration::from_secs;
     for (pulled_s, expected_s) in [(1, 3), (9, 9)] {
         let mut holder = Holder::new(Duration::ZERO, 0, false);
-        holder.handle_response(seconds(11), seconds(pulled_s), std::iter::empty());
+        holder.handle_response(seconds(11), seconds(pulled_s), &(0..0), std::iter::empty());
         assert_eq!(holder.evidence_at, seconds(11));
         holder.handle_error(seconds(12));
         holder.handle_error(seconds(13));

@@ -8,11 +8,13 @@
 //! | Can this worker reach it? | Errors of the kernel and failed proofs, never an application timeout |
 //! | Does it have the bytes? | Its [`negative_replies`] |
 //!
-//! [`probing`] seeks the evidence that is lacking, and [`verdict`] reports what stays without.
+//! [`probing`] and [`sampling`] seek the evidence that is lacking, and [`verdict`] reports what stays
+//! without.
 
 mod holder;
 mod negative_replies;
 mod probing;
+mod sampling;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -71,6 +73,8 @@ pub(super) struct Availability {
     lost: RangeSet,
     repeatedly_lost: RangeSet,
     next_refresh_at: Duration,
+    /// When a holder was last asked for its absences without a sign of any.
+    surveyed_at: Duration,
     /// The missing positions that had no holder with evidence at the last check.
     unsupported: RangeSet,
     /// When a byte of `unsupported` last arrived.
@@ -130,7 +134,7 @@ impl Availability {
         self.handle_lost_cells(now, RangeSet::new());
         if is_first && now >= self.started_at + PROBE_INTERVAL {
             for holder in self.holders.values_mut() {
-                holder.mark_unserved(self.started_at);
+                holder.mark_unserved(now, self.started_at);
             }
         }
     }
@@ -238,13 +242,14 @@ impl Availability {
         }
     }
 
-    /// Records that a source has answered a pull, and has served the positions `served`. It is
-    /// the holder `node`, or else a relay.
+    /// Records that a source has answered a pull, and has served the positions `served` of the
+    /// positions `segment`. It is the holder `node`, or else a relay.
     pub fn handle_response(
         &mut self,
         now: Duration,
         pulled_at: Duration,
         node: Option<NodeId>,
+        segment: &Range<u64>,
         served: impl Iterator<Item = Range<u64>> + Clone,
     ) {
         if !self.unsupported.is_empty() && served.clone().any(|run| self.unsupported.overlaps(&run))
@@ -253,7 +258,7 @@ impl Availability {
         }
         if let Some(node) = node {
             self.find_aliases(node)
-                .for_each(|holder| holder.handle_response(now, pulled_at, served.clone()));
+                .for_each(|holder| holder.handle_response(now, pulled_at, segment, served.clone()));
         }
     }
 
@@ -263,19 +268,34 @@ impl Availability {
         node: NodeId,
         positions: &RangeSet,
         reason: Absence,
+        coverage: &Coverage,
     ) {
+        if reason == Absence::Blocked {
+            self.queue_samples(now, node, positions, coverage);
+        }
         self.find_aliases(node)
             .for_each(|holder| holder.handle_negative_reply(now, positions, reason));
     }
 
-    /// Records the positions that the holder at `address` lists as intact.
-    pub fn handle_holdings(&mut self, address: SocketAddr, intact: &RangeSet) {
+    /// Records the list of all positions that the holder at `address` lacks. It counts as a negative
+    /// reply for each, and withdraws those of its previous list that it no longer has.
+    pub fn handle_absences(
+        &mut self,
+        now: Duration,
+        address: SocketAddr,
+        absences: &BTreeMap<Absence, RangeSet>,
+        coverage: &Coverage,
+    ) {
+        let mut holders = self.holders.iter();
+        let Some((&node, _)) = holders.find(|(_, holder)| holder.address == Some(address)) else {
+            return;
+        };
+        let absent: RangeSet = absences.values().flatten().collect();
         for holder in self.find_holders(address) {
-            // A pull would show the recovery too, but may wait in a long queue.
-            for run in holder.unlisted.intersect(intact) {
-                holder.negative_replies.withdraw(&run);
-            }
-            holder.unlisted = holder.positions.subtract(intact);
+            holder.set_listed_absent(now, absent.intersect(&holder.positions));
+        }
+        for (&reason, positions) in absences {
+            self.handle_negative_reply(now, node, positions, reason, coverage);
         }
     }
 

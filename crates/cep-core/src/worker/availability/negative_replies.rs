@@ -1,5 +1,6 @@
 //! The replies of one holder that it lacks some positions.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use cep_layout::RangeSet;
 use cep_messages::pull::Absence;
 use rangemap::RangeMap;
 
-use super::PROBE_TIMEOUT;
+use super::{PROBE_INTERVAL, PROBE_TIMEOUT};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct NegativeReply {
@@ -26,8 +27,8 @@ impl NegativeReplies {
     }
 
     /// Records a reply for `positions`. Those without an earlier one can be final from `final_at`,
-    /// or with their repetition once the holder has given the same reason for that long. Otherwise
-    /// each range of one failed disk would add its own wait.
+    /// or together with the current replies of the same reason. Otherwise each range of one failed
+    /// disk would add its own wait.
     pub fn add(
         &mut self,
         now: Duration,
@@ -37,7 +38,8 @@ impl NegativeReplies {
     ) {
         let earlier = self.0.iter().filter(|(_, reply)| reply.reason == reason);
         let final_at_s = earlier
-            .map(|(_, reply)| reply.final_at_s.unwrap_or(0))
+            .filter_map(|(_, reply)| reply.final_at_s)
+            .filter(|&time_s| now.as_secs() < time_s + PROBE_INTERVAL.as_secs())
             .map(|time_s| time_s.max((now + PROBE_TIMEOUT).as_secs()))
             .fold(final_at.as_secs(), u64::min);
         for range in positions.ranges() {
@@ -54,23 +56,29 @@ impl NegativeReplies {
         }
     }
 
-    /// Removes the replies that `served` contradicts, and all others of the same reason: what has
-    /// repaired these positions has probably repaired those, and they are asked for again if not.
-    pub fn withdraw(&mut self, served: &Range<u64>) {
-        while let Some((_, reply)) = self.0.overlapping(served).next() {
-            let withdrawn = self.select_by_reason(reply.reason);
-            withdrawn.iter().for_each(|range| self.0.remove(range));
+    /// Removes the replies that `served` contradicts. What has repaired those positions has probably
+    /// repaired the others of their `segment` with the same reason, unless they are `listed_absent`.
+    pub fn withdraw(&mut self, served: Range<u64>, segment: &Range<u64>, listed_absent: &RangeSet) {
+        let contradicted = self.0.overlapping(&served);
+        let reasons: BTreeSet<_> = contradicted.map(|(_, reply)| reply.reason).collect();
+        for reason in reasons {
+            let related = self.select_by_reason(reason).clip(segment.clone());
+            self.remove(&related.subtract(listed_absent));
+            self.0.remove(served.clone());
         }
+    }
+
+    pub fn remove(&mut self, positions: &RangeSet) {
+        positions.iter().for_each(|range| self.0.remove(range));
     }
 
     pub fn select_all(&self) -> RangeSet {
         self.select(|_| true)
     }
 
-    /// Returns the positions with a final reply, and with one that was due by `failed_at`, the time
-    /// at which the holder is known not to answer any more.
-    pub fn select_final(&self, failed_at: Option<Duration>) -> RangeSet {
-        self.select(|reply| reply.final_at_s <= failed_at.map(|time| time.as_secs()))
+    /// Returns the positions with a final reply, and with one that was due by `due_at`.
+    pub fn select_final(&self, due_at: Option<Duration>) -> RangeSet {
+        self.select(|reply| reply.final_at_s <= due_at.map(|time| time.as_secs()))
     }
 
     pub fn select_by_reason(&self, reason: Absence) -> RangeSet {

@@ -16,6 +16,11 @@ use crate::worker::coverage::Coverage;
 /// The limit of the holders from which a worker transfers without an assignment at one time. They
 /// alternate with the others every [`PROBE_INTERVAL`].
 const MAX_DIRECT_SOURCE_COUNT: usize = 8;
+/// The limit of the holders that one check asks for their absences: 400 within four seconds.
+const MAX_QUERY_COUNT: usize = 48;
+/// Without a leader, a stream asks one holder beyond its window at this interval. All workers lose
+/// their leader at once, and each query can cost a handshake.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(800);
 /// A pull that tests a holder precedes all others, because it decides a report.
 pub const TEST_PRIORITY: u8 = 0;
 /// A transfer without an assignment must not delay the first copies that a leader has ordered.
@@ -38,6 +43,8 @@ pub struct DirectPull {
 pub struct ProbePlan {
     pub actions: Vec<Action>,
     pub direct_pulls: Vec<DirectPull>,
+    /// The holders to ask for their absences. Each stays due until [`Availability::record_query`].
+    pub queried_holders: Vec<SocketAddr>,
     /// The positions that no pull has claimed, and no test of this plan will claim.
     unclaimed: RangeSet,
 }
@@ -63,12 +70,8 @@ impl Availability {
         plan.actions.extend(self.take_refresh(now));
         let sought = self.unsupported.union(&unplanned);
         plan.unclaimed = sought.subtract(&coverage.intersect_in_flight(&sought));
-        // Without a leader, the holders of a stream's window must not wait for their time slot.
-        let sources = if self.has_leader(now) {
-            self.select_direct_sources(now, &unplanned)
-        } else {
-            self.select_direct_sources(now, &unplanned.subtract(&coverage.deferred))
-        };
+        let sources = self.select_direct_sources(now, &unplanned.subtract(&coverage.deferred));
+        plan.queried_holders = self.select_queried_holders(now, &sources, &unplanned, coverage);
         let mut holders: Vec<_> = self.holders.iter_mut().collect();
         holders.sort_by_key(|(_, holder)| holder.next_test_at);
         for (&node, holder) in holders {
@@ -77,6 +80,61 @@ impl Availability {
             plan.add_holder(now, node, holder, &unsupported, unplanned);
         }
         plan
+    }
+
+    /// Returns the holders that are due for a query, those that have waited longest first.
+    ///
+    /// The direct `sources` are asked, and the holders whose negative replies decide a report. Other
+    /// holders of `unplanned` positions are asked less often, in case they lack some.
+    fn select_queried_holders(
+        &mut self,
+        now: Duration,
+        sources: &[NodeId],
+        unplanned: &RangeSet,
+        coverage: &Coverage,
+    ) -> Vec<SocketAddr> {
+        let (surveyed, mut survey_count) = if self.has_leader(now) {
+            (unplanned.clone(), MAX_QUERY_COUNT)
+        } else {
+            let is_due = now >= self.surveyed_at + SURVEY_INTERVAL;
+            (unplanned.intersect(&coverage.deferred), is_due.into())
+        };
+        let mut holders = Vec::from_iter(
+            self.holders
+                .iter()
+                .filter(|(_, holder)| !holder.is_failing()),
+        );
+        holders.sort_by_key(|(node, holder)| (holder.queried_at, node.0 ^ self.seed));
+        let mut addresses = Vec::new();
+        for (node, holder) in holders {
+            let is_due = |interval| holder.queried_at.is_none_or(|time| now >= time + interval);
+            if addresses.len() == MAX_QUERY_COUNT || !is_due(PROBE_TIMEOUT) {
+                break;
+            }
+            let refused = holder.negative_replies.select_all();
+            if !sources.contains(node) && refused.intersect(&self.unsupported).is_empty() {
+                if survey_count == 0
+                    || !is_due(PROBE_INTERVAL)
+                    || holder.is_suspect(now)
+                    || holder.positions.intersect(&surveyed).is_empty()
+                {
+                    continue;
+                }
+                (survey_count, self.surveyed_at) = (survey_count - 1, now);
+            }
+            addresses.extend(
+                holder
+                    .address
+                    .filter(|address| !addresses.contains(address)),
+            );
+        }
+        addresses
+    }
+
+    /// Records that the holder at `address` has been asked for its absences.
+    pub fn record_query(&mut self, now: Duration, address: SocketAddr) {
+        self.find_holders(address)
+            .for_each(|holder| holder.queried_at = Some(now));
     }
 
     fn take_query(&mut self, now: Duration) -> Option<Action> {
@@ -158,24 +216,19 @@ impl ProbePlan {
         if is_probe_due {
             self.actions.push(Action::Ping(address));
         }
-        let is_query_due = now >= holder.next_query_at && !holder.is_failing();
-        if is_query_due {
-            holder.next_query_at = now + PROBE_TIMEOUT;
-        }
         let refused = holder.negative_replies.select_all();
         let mut tested = refused.intersect(unsupported);
-        if is_query_due && (unplanned.is_some() || !tested.is_empty()) {
-            self.actions.push(Action::ListHoldings(address));
-        }
         if let Some(unplanned) = unplanned {
             if now >= holder.direct_until {
                 holder.direct_until = now + PROBE_INTERVAL;
             }
             let needed = holder.positions.intersect(unplanned);
-            let lacking = needed.intersect(&holder.unlisted.union(&refused));
+            let lacking = needed.intersect(&refused);
             add_pull(needed.subtract(&lacking), TRANSFER_PRIORITY, true);
             tested = tested.union(&lacking);
         }
+        // The next list repeats or withdraws its own entries.
+        let tested = tested.subtract(&holder.listed_absent);
         // A leaf is in one pull at a time, so a test stays due until it has one to ask for.
         let is_test_due = now >= holder.next_test_at
             && !holder.is_failing()

@@ -72,13 +72,13 @@ impl Availability {
         }
     }
 
-    /// Returns the missing positions of which every holder has sent a final negative reply, or is
-    /// unreachable.
+    /// Returns the missing positions of which every holder has a final or overdue negative reply,
+    /// or is unreachable.
     fn find_reported(&self, now: Duration, coverage: &Coverage) -> RangeSet {
         self.find_without_holder(
             coverage,
             |holder| holder.is_unreachable(now),
-            |holder| select_final(holder, now),
+            |holder| holder.select_overdue(now),
         )
     }
 
@@ -96,13 +96,12 @@ impl Availability {
             |holder| {
                 // A holder that has yet to bind its parts may only be slow, or lack a leader.
                 let unready = holder.negative_replies.select_by_reason(Absence::Unready);
-                select_final(holder, now).subtract(&unready)
+                let lacking = match is_lost(holder) {
+                    true => holder.select_overdue(now),
+                    false => holder.negative_replies.select_final(None),
+                };
+                lacking.subtract(&unready)
             },
         )
     }
-}
-
-fn select_final(holder: &Holder, now: Duration) -> RangeSet {
-    let failed_at = (holder.count_failed_probes(now) > 0).then_some(now);
-    holder.negative_replies.select_final(failed_at)
 }

@@ -285,7 +285,9 @@ fn negative_reply_is_reported_when_the_holder_fails_before_repeating_it() {
 fn damage_behind_a_backlog_is_reported_in_time() {
     for lost_cells in [Some(RangeSet::from(60..65)), None] {
         let mut scenario = Scenario::new();
-        (scenario.lost_cells, scenario.damaged_cells) = (lost_cells, (60..65).into());
+        scenario.lost_cells = lost_cells;
+        let damaged = (59 << CELL_SHIFT) / 256..FILE_BYTES / 256;
+        scenario.absences.leaves = vec![(1, Absence::Damaged, damaged.into())];
         // The intact cells then outlast the limit of silence.
         scenario.worker.download_limit = Some(1500);
         scenario.assign(1, 0..60, &[2]);
@@ -337,7 +339,7 @@ fn holder_that_returns_without_its_data_is_reported_in_time() {
     for outage_s in 1..20 {
         for mut scenario in list_scenarios() {
             scenario.lost_cells = scenario.lost_cells.map(|_| SECOND_CELLS.into());
-            scenario.damaged_cells = SECOND_CELLS.into();
+            scenario.absences.segments = [(Absence::NotHeld, (1..2).into())].into();
             scenario.set_fault(1, Fault::Dead);
             scenario.run(Duration::from_secs(outage_s), &serve_all);
             scenario.set_fault(1, None);

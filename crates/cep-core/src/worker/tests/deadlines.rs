@@ -78,3 +78,97 @@ fn cache_that_never_answers_delays_neither_its_cells_nor_the_files_of_its_node()
     scenario.run(Duration::from_secs(1), &block_cache);
     scenario.assert_complete();
 }
+
+#[test]
+fn local_errors_that_last_are_reported_but_end_no_request() {
+    for mut scenario in list_scenarios().filter(|scenario| scenario.lost_cells.is_some()) {
+        scenario.set_fault(1, Fault::NoLocalAddress);
+        scenario.wait_for_report(&serve_all);
+        scenario.run(Duration::from_secs(30), &serve_all);
+        assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+        assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
+    }
+}
+
+#[test]
+fn file_that_blocks_at_times_does_not_hide_one_that_stays_blocked() {
+    let mut scenario = Scenario::new();
+    let block_all = |_, _: &ClaimedBlock| Some(BlockOutcome::absent(Absence::Blocked));
+    let serve_one_leaf = |_, block: &ClaimedBlock| {
+        let first = block.leaves.bounds()?.start;
+        Some(BlockOutcome::Partial {
+            served: (first..first + u64::from(block.segment == 0)).into(),
+            reason: Absence::Blocked,
+        })
+    };
+    scenario.add_replicas(0..2);
+    scenario.assign(1, ALL_CELLS, &[0]);
+    for _ in 0..3 {
+        scenario.run(Duration::from_secs(4), &block_all);
+        scenario.worker.download_limit = Some(2000);
+        scenario.run(Duration::from_secs(5), &serve_one_leaf);
+        scenario.worker.download_limit = None;
+    }
+    let expected = scenario.layout.get_selected_bytes(1, 0..FILE_BYTES);
+    assert_eq!(scenario.list_unavailable().0.intersect(&expected), expected);
+}
+
+#[test]
+fn blocked_segment_reveals_the_others_of_its_disk_before_their_assignment() {
+    let mut scenario = Scenario::new();
+    scenario.add_replicas(0..2);
+    (0..2).for_each(|source| scenario.set_fault(source, Fault::BlockedDisk));
+    scenario.assign(1, 0..1, &[0]);
+    scenario.run(Duration::from_secs(30), &serve_all);
+    let reported_bytes = scenario.list_unavailable().0.count();
+    assert_eq!(reported_bytes, scenario.layout.requested_bytes());
+}
+
+#[test]
+fn holders_of_a_blocked_file_are_tested_in_parallel() {
+    let mut scenario = Scenario::new();
+    scenario.add_replicas(1..=16);
+    (1..=16).for_each(|source| scenario.set_fault(source, Fault::BlockedDisk));
+    // The rest fits one pull.
+    scenario.assign(1, 0..63, &[20]);
+    scenario.assign(2, 63..65, &[1]);
+    scenario.wait_for_report(&serve_all);
+}
+
+#[test]
+fn pause_of_a_holder_does_not_postpone_the_report_of_its_blocked_file() {
+    for pause_s in 6..20 {
+        let mut scenario = Scenario::new();
+        scenario.set_fault(1, Fault::BlockedDisk);
+        scenario.assign(1, SECOND_CELLS, &[1]);
+        scenario.run(Duration::from_secs(pause_s), &serve_all);
+        scenario.set_fault(1, Fault::Paused);
+        assert!(scenario.wait_for_report(&serve_all) < Duration::from_secs(24));
+    }
+}
+
+#[test]
+fn stream_reports_a_loss_on_400_holders_beyond_its_window_without_a_pull() {
+    let mut scenario = Scenario::new();
+    scenario.worker.start_stream(1 << 14);
+    scenario.add_replicas(1..=400);
+    scenario.lost_cells = Some(SECOND_CELLS.into());
+    scenario.absences.segments = [(Absence::Damaged, (1..2).into())].into();
+    scenario.wait_for_report(&|source, _| panic!("source {source} got a pull"));
+    assert_second_segment_reported(&scenario, UnavailableReason::Corrupt);
+}
+
+#[test]
+fn old_outage_does_not_make_a_short_stall_of_the_disk_final() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Dead);
+    scenario.wait_for_report(&serve_all);
+    scenario.set_fault(1, None);
+    scenario.run(Duration::from_secs(60), &serve_all);
+    let report_count = count_reports(&scenario);
+
+    scenario.assign(1, SECOND_CELLS, &[1]);
+    let block_all = |_, _: &ClaimedBlock| Some(BlockOutcome::absent(Absence::Blocked));
+    scenario.run(Duration::from_secs(8), &block_all);
+    assert_eq!(count_reports(&scenario), report_count);
+}

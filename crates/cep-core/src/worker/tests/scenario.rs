@@ -10,10 +10,10 @@ use cep_layout::{
     SelectionItem, VersionId, VersionInfo,
 };
 use cep_messages::dispatch::{
-    Assignment, AssignmentId, Holdings, Rank, ShortfallCause, Source, WorkerCommand, WorkerReport,
+    Assignment, AssignmentId, Rank, ShortfallCause, Source, WorkerCommand, WorkerReport,
 };
 use cep_messages::liveness::{NodeHeartbeat, PATH_TIMEOUT};
-use cep_messages::pull::{Absence, BlockOutcome, ProbeReply};
+use cep_messages::pull::{Absence, Absences, BLOCKED_READ_THRESHOLD, BlockOutcome, ProbeReply};
 
 use crate::heartbeats::HeartbeatTable;
 use crate::worker::*;
@@ -59,6 +59,10 @@ pub enum Fault {
     Slow(Duration),
     /// It runs, but has not bound its parts.
     Unready,
+    /// No read of its disk returns. Each segment is a file.
+    BlockedDisk,
+    /// The worker's host has no address from which to connect to it.
+    NoLocalAddress,
 }
 
 /// A request that has reached its source, or its failure.
@@ -78,9 +82,11 @@ pub struct Scenario {
     pub lost_cells: Option<RangeSet>,
     /// The round trip to the replica, or `None` if it does not answer.
     pub replica_round_trip: Option<Duration>,
-    /// The cells that every holder lists as damaged.
-    pub damaged_cells: RangeSet,
+    /// What every holder lists as absent.
+    pub absences: Absences,
     faults: BTreeMap<u16, Fault>,
+    /// The time from which each source knows a segment to be blocked.
+    blocked_at: BTreeMap<(SocketAddr, u32), Duration>,
     heartbeats: HeartbeatTable,
     actions: Vec<Action>,
     exchanges: Vec<(Duration, SocketAddr, Exchange)>,
@@ -134,8 +140,9 @@ impl Scenario {
             served: Default::default(),
             lost_cells: Some(RangeSet::new()),
             replica_round_trip: Some(Duration::ZERO),
-            damaged_cells: RangeSet::new(),
+            absences: Absences::default(),
             faults: BTreeMap::new(),
+            blocked_at: BTreeMap::new(),
             heartbeats: HeartbeatTable::new(Duration::ZERO),
             actions: Vec::new(),
             exchanges: Vec::new(),
@@ -257,10 +264,26 @@ impl Scenario {
             Some(Fault::DropsLargePackets) if !is_ping => {
                 (PATH_TIMEOUT + MIN_STALL_TIMEOUT, fail(PathError::Rejection))
             }
+            Some(Fault::NoLocalAddress) => (Duration::ZERO, fail(PathError::Local)),
+            Some(Fault::BlockedDisk) => {
+                (self.start_blocked_reads(&action), Exchange::Request(action))
+            }
             Some(&Fault::Slow(delay)) => (delay, Exchange::Request(action)),
             _ => (Duration::ZERO, Exchange::Request(action)),
         };
         self.exchanges.push((self.now + delay, address, exchange));
+    }
+
+    /// Returns the time until a blocked disk's holder answers `action`.
+    fn start_blocked_reads(&mut self, action: &Action) -> Duration {
+        let Action::Pull(pull) = action else {
+            return Duration::ZERO;
+        };
+        let times = pull.blocks.iter().map(|block| {
+            let entry = self.blocked_at.entry((pull.address, block.segment));
+            *entry.or_insert(self.now + BLOCKED_READ_THRESHOLD)
+        });
+        times.max().unwrap_or_default().saturating_sub(self.now)
     }
 
     fn finish_exchanges(&mut self, behavior: Behavior) {
@@ -270,10 +293,14 @@ impl Scenario {
             .position(|(time, ..)| *time <= self.now)
         {
             let (now, (_, address, exchange)) = (self.now, self.exchanges.remove(index));
-            let is_unready = self.faults.get(&(address.port() - 1000)) == Some(&Fault::Unready);
+            let fault = self.faults.get(&(address.port() - 1000)).copied();
+            let is_unready = fault == Some(Fault::Unready);
             match exchange {
                 Exchange::Request(Action::Pull(pull)) if is_unready => {
                     self.answer_pull(&pull, &|_, _| Some(BlockOutcome::absent(Absence::Unready)));
+                }
+                Exchange::Request(Action::Pull(pull)) if fault == Some(Fault::BlockedDisk) => {
+                    self.answer_pull(&pull, &|_, _| Some(BlockOutcome::absent(Absence::Blocked)));
                 }
                 Exchange::Request(Action::Pull(pull)) => self.answer_pull(&pull, behavior),
                 Exchange::Request(Action::Ping(_)) => {
@@ -282,13 +309,18 @@ impl Scenario {
                     };
                     self.worker.handle_ping_result(now, address, Ok(reply));
                 }
-                Exchange::Request(Action::ListHoldings(_)) if !is_unready => {
-                    let holdings = Holdings {
-                        version: VersionId(1),
-                        segments: (0..2).into(),
-                        damaged_cells: self.damaged_cells.clone(),
-                    };
-                    self.worker.handle_holdings(now, address, &holdings);
+                Exchange::Request(Action::ListHoldings(_)) => {
+                    let mut absences = self.absences.clone();
+                    absences
+                        .segments
+                        .extend(is_unready.then(|| (Absence::Unready, (0..2).into())));
+                    for (&(_, id), &time) in self.blocked_at.range((address, 0)..(address, 2)) {
+                        if time <= now {
+                            let ids = absences.segments.entry(Absence::Blocked).or_default();
+                            ids.push(id.into()..u64::from(id) + 1);
+                        }
+                    }
+                    self.worker.handle_absences(now, address, &absences);
                 }
                 Exchange::Request(_) => self.worker.handle_probe_reply(now, address),
                 Exchange::PingError(error) => {
@@ -316,7 +348,8 @@ impl Scenario {
             return;
         }
         let mut has_data = false;
-        for (block, outcome) in pull.blocks.iter().zip(&outcomes) {
+        let blocks = pull.blocks.iter().zip(&outcomes);
+        for (block, outcome) in blocks.filter(|(block, _)| block.is_stored) {
             let leaves = match outcome {
                 BlockOutcome::Complete => &block.leaves,
                 BlockOutcome::Partial { served, .. } => served,

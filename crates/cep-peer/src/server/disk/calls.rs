@@ -27,12 +27,14 @@ pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 const MAX_LANE_THREAD_COUNT: usize = 256;
 /// A lane in which this many files are blocked may have used up its threads.
 const MIN_BLOCKED_FILE_COUNT: usize = MAX_LANE_THREAD_COUNT / SLOT_COUNT as usize - 1;
+/// The limit of the files that are listed as blocked only because their lane is.
+const MAX_REFUSED_FILE_COUNT: usize = 1 << 16;
 
 /// The file of an operation is blocked.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Blocked;
 
-/// A bound on the concurrent calls for one version or one device.
+/// A bound on the concurrent calls for one file system of a version, or for one device.
 pub(super) struct Lane {
     slots: Arc<Semaphore>,
     returned_at: Mutex<Instant>,
@@ -75,6 +77,8 @@ pub(super) struct Calls(Arc<Mutex<CallTable>>);
 struct CallTable {
     calls: FxHashMap<u64, Call>,
     call_count: u64,
+    /// The files that got no call because their lane was blocked, and when.
+    refused_files: FxHashMap<Arc<Path>, (Arc<Lane>, Instant)>,
 }
 
 /// Removes a call when it returns, panics or is never started.
@@ -166,18 +170,30 @@ impl Calls {
             if let Ok(result) = timeout(STALL_THRESHOLD, &mut operation).await {
                 return Ok(result);
             }
-            if self.inspect_lane(lane) && started_at.elapsed() >= BLOCKED_READ_THRESHOLD {
+            if self.inspect_lane(lane, started_at) {
+                let refused_files = &mut self.0.lock().refused_files;
+                if refused_files.len() < MAX_REFUSED_FILE_COUNT {
+                    refused_files.insert(path.into(), (lane.clone(), Instant::now()));
+                }
                 break;
             }
         }
         Err(Blocked)
     }
 
+    /// Returns the files with a blocked call, and those that a lane has refused since its last return.
     pub fn list_blocked_files(&self) -> BTreeSet<Arc<Path>> {
-        let (table, now) = (self.0.lock(), Instant::now());
+        let (mut table, now) = (self.0.lock(), Instant::now());
+        (table.refused_files)
+            .retain(|_, (lane, refused_at)| *lane.returned_at.lock() < *refused_at);
         let calls = table.calls.values();
         let blocked = calls.filter(|call| call.get_age(now) >= BLOCKED_READ_THRESHOLD);
-        blocked.map(|call| call.path.clone()).collect()
+        let paths = blocked
+            .map(|call| &call.path)
+            .chain(table.refused_files.keys());
+        let paths: Vec<_> = paths.cloned().collect();
+        drop(table);
+        paths.into_iter().collect()
     }
 
     pub fn is_stalled(&self, path: &Path) -> bool {
@@ -196,8 +212,9 @@ impl Calls {
     }
 
     /// Frees the slots of the calls of `lane` that delay others without loading the device. Returns
-    /// whether its whole file system is blocked: the calls on many files are, and none returns.
-    fn inspect_lane(&self, lane: &Arc<Lane>) -> bool {
+    /// whether its whole file system is blocked: the calls on many files are, and none returns. An
+    /// operation that has waited since `started_at` first gets its own attempt if a thread is free.
+    fn inspect_lane(&self, lane: &Arc<Lane>, started_at: Instant) -> bool {
         let (mut table, now) = (self.0.lock(), Instant::now());
         let calls = table.calls.values_mut();
         let mut calls: Vec<_> = calls.filter(|call| Arc::ptr_eq(&call.lane, lane)).collect();
@@ -218,7 +235,10 @@ impl Calls {
         }
         blocked_paths.sort();
         blocked_paths.dedup();
-        idle_duration >= BLOCKED_READ_THRESHOLD && blocked_paths.len() >= MIN_BLOCKED_FILE_COUNT
+        idle_duration >= BLOCKED_READ_THRESHOLD
+            && blocked_paths.len() >= MIN_BLOCKED_FILE_COUNT
+            && (lane.slots.available_permits() == 0 && !has_free_threads
+                || now >= started_at + BLOCKED_READ_THRESHOLD)
     }
 }
 

@@ -9,15 +9,19 @@ mod depth;
 mod device;
 mod elevator;
 mod inline;
+mod lanes;
 
 use std::ops::Range;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cep_layout::VersionId;
-use cep_messages::dispatch::Holdings;
-use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
+use cep_layout::{LEAF_BYTES, VersionId};
+use cep_messages::pull::{
+    Absence, Absences, BlockOutcome, BlockRequest, DAMAGE_SUSPICION_DURATION, MAX_READ_AHEAD_BYTES,
+    Pull,
+};
 use cep_store::BlockSource;
 use cep_store::holder::{CacheMiss, HolderStore, ReadMode, UncachedBlock};
 use futures_util::future::join_all;
@@ -31,6 +35,7 @@ use crate::transfer::run_blocking;
 use calls::{Blocked, Calls, Lane, STALL_THRESHOLD};
 use device::Device;
 use inline::InlineReader;
+use lanes::Lanes;
 
 /// The proof of each run hashes up to two groups, so a block with more runs gets its own thread.
 const MAX_INLINE_RUN_COUNT: usize = 512;
@@ -41,6 +46,7 @@ const MAX_UNQUEUED_BYTES: u64 = 128 << 10;
 /// A read makes the holder busy once it misses the page cache or has lasted this long, as on a file
 /// server. If every read counted, idle nodes would cache each small file that has to be opened.
 const MAX_CACHED_READ_DURATION: Duration = Duration::from_millis(20);
+const READ_AHEAD_LEAF_COUNT: u64 = MAX_READ_AHEAD_BYTES / LEAF_BYTES;
 
 /// The outcome and the payload of one block.
 type BlockResult = (BlockOutcome, Vec<u8>);
@@ -49,8 +55,10 @@ pub(super) struct DiskSource {
     store: Arc<HolderStore>,
     calls: Calls,
     inline_reader: InlineReader,
-    /// A file's device is unknown until it is open, so the calls that may open one are per version.
-    lanes: Mutex<FxHashMap<VersionId, Arc<Lane>>>,
+    /// For the calls that may open a file.
+    lanes: Mutex<FxHashMap<VersionId, Lanes>>,
+    /// When a block of each version last failed its proof.
+    damaged_at: Mutex<FxHashMap<VersionId, Instant>>,
     devices: Mutex<FxHashMap<u64, Arc<Device>>>,
 }
 
@@ -62,6 +70,7 @@ impl DiskSource {
             inline_reader: InlineReader::start(calls.clone()),
             calls,
             lanes: Mutex::default(),
+            damaged_at: Mutex::default(),
             devices: Mutex::default(),
         }
     }
@@ -69,6 +78,15 @@ impl DiskSource {
     /// Reads the blocks of `pull` concurrently, however long that takes. The time that they wait for
     /// a disk is busy time of `queue`.
     pub async fn read(&self, pull: Arc<Pull>, queue: &SendQueue) -> Response {
+        // Damage is seldom alone, and each failed proof would cost the receiver its connection.
+        let damaged_at = self.damaged_at.lock().get(&pull.version).copied();
+        if damaged_at.is_some_and(|time| time.elapsed() < DAMAGE_SUSPICION_DURATION) {
+            let blocks = pull.blocks.iter().cloned();
+            join_all(
+                blocks.map(|block| self.retire_damage(pull.version, block, READ_AHEAD_LEAF_COUNT)),
+            )
+            .await;
+        }
         let mut cached = self.read_cached_blocks(&pull).await.into_iter();
         let reads = (0..pull.blocks.len()).map(|index| {
             let (cached, pull) = (cached.next().flatten(), &pull);
@@ -90,22 +108,37 @@ impl DiskSource {
             .set_blocked_files(self.calls.list_blocked_files());
     }
 
-    /// Returns what the holder serves of `version`, or none while it has yet to bind its parts.
-    pub async fn list_holdings(&self, version: VersionId) -> Option<Holdings> {
-        let store = self.store.clone();
+    /// Returns what the holder does not serve of `version`.
+    pub async fn list_absences(&self, version: VersionId) -> Absences {
+        let (store, calls) = (self.store.clone(), self.calls.clone());
         // This visits every segment of the version.
-        run_blocking(move || store.get_holdings(version)).await
+        run_blocking(move || store.list_absences(version, &calls.list_blocked_files())).await
     }
 
     /// Verifies the holder's own copy of `block`, unless its file is blocked.
     pub async fn check_block(&self, version: VersionId, block: BlockRequest) {
+        self.retire_damage(version, block, 1).await;
+    }
+
+    /// If `block` fails its proof, checks its leaves, extended to multiples of `alignment` leaves.
+    async fn retire_damage(&self, version: VersionId, mut block: BlockRequest, alignment: u64) {
         if let Ok(path) = self.store.get_block_path(version, &block) {
-            let store = self.store.clone();
-            let check = move || store.check_block(version, &block);
-            let _ = self
-                .calls
-                .run_call(&self.get_lane(version), &path, check)
-                .await;
+            let (store, lane) = (self.store.clone(), self.get_lane(version, &path));
+            let find_damage = move || {
+                let is_damaged = store.has_invalid_proof(version, &block);
+                if is_damaged {
+                    let runs = block.leaves.iter();
+                    let extend = |run: Range<u64>| {
+                        run.start - run.start % alignment..run.end.next_multiple_of(alignment)
+                    };
+                    block.leaves = runs.map(extend).collect();
+                    store.check_block(version, &block);
+                }
+                is_damaged
+            };
+            if self.calls.run_call(&lane, &path, find_damage).await == Ok(true) {
+                self.damaged_at.lock().insert(version, Instant::now());
+            }
         }
     }
 
@@ -115,8 +148,11 @@ impl DiskSource {
         if pull.blocks.len() < MIN_BATCH_BLOCK_COUNT {
             return Vec::new();
         }
+        let Ok(first_path) = self.store.get_block_path(pull.version, &pull.blocks[0]) else {
+            return Vec::new();
+        };
         let (store, calls, pull) = (self.store.clone(), self.calls.clone(), pull.clone());
-        let (lane, (sender, results)) = (self.get_lane(pull.version), mpsc::channel());
+        let (lane, (sender, results)) = (self.get_lane(pull.version, &first_path), mpsc::channel());
         let batch = async move {
             let _slot = lane.acquire_slots(1).await;
             let read_block = move |block: &BlockRequest, version| {
@@ -160,7 +196,7 @@ impl DiskSource {
                 return Ok(result);
             }
         }
-        let (lane, block) = (self.get_lane(pull.version), &pull.blocks[index]);
+        let (lane, block) = (self.get_lane(pull.version, &path), &pull.blocks[index]);
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_or_locate(&store, &request, index);
         let mut cached_read = pin!(self.calls.run_call(&lane, &path, read));
@@ -187,8 +223,10 @@ impl DiskSource {
         self.calls.run_call(&lane, &path, read).await
     }
 
-    fn get_lane(&self, version: VersionId) -> Arc<Lane> {
-        self.lanes.lock().entry(version).or_default().clone()
+    fn get_lane(&self, version: VersionId, path: &Path) -> Arc<Lane> {
+        let mut versions = self.lanes.lock();
+        let lanes = versions.entry(version).or_insert_with(Lanes::read_mounts);
+        lanes.get_lane(path)
     }
 
     fn get_device(&self, id: u64) -> Arc<Device> {
