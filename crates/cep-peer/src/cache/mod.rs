@@ -94,11 +94,12 @@ impl Memory {
             self.used_bytes += byte_count;
         }
         // A chunk that is in use stays, or its leaves would be fetched again.
-        for _ in 0..self.chunks.len().min(MAX_CONCURRENT_CHUNK_COUNT) {
+        let mut used_chunk_count = 0;
+        while self.used_bytes > self.capacity_bytes && used_chunk_count < self.chunks.len() {
             match self.chunks.peek_lru() {
-                _ if self.used_bytes <= self.capacity_bytes => return,
                 Some((&key, (loaded, _))) if Arc::strong_count(loaded) > 1 => {
                     self.chunks.promote(&key);
+                    used_chunk_count += 1;
                 }
                 _ => self.used_bytes -= self.chunks.pop_lru().map_or(0, |(_, (_, size))| size),
             }
@@ -422,5 +423,40 @@ impl Cache {
     ) -> Option<T> {
         let store = self.store.clone()?;
         Some(self.disk.run_operation(move || operation(&store)).await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_chunk_evicts_any_number_of_small_ones_that_are_not_in_use() {
+        let mut memory = Memory {
+            chunks: LruCache::unbounded(),
+            used_bytes: 0,
+            capacity_bytes: 1000,
+        };
+        let mut insert = |segment, byte_count| {
+            let chunk = Chunk {
+                version: VersionId(1),
+                segment,
+                line_shift: 20,
+                index: 0,
+            };
+            let loaded = memory
+                .chunks
+                .get_or_insert(chunk, Default::default)
+                .0
+                .clone();
+            memory.add_bytes(&chunk, byte_count);
+            loaded
+        };
+        let in_use = insert(0, 1);
+        (1..1000).for_each(|segment| drop(insert(segment, 1)));
+
+        insert(1000, 900);
+
+        assert_eq!((memory.used_bytes, Arc::strong_count(&in_use)), (1000, 2));
     }
 }
