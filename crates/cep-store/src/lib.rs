@@ -4,6 +4,7 @@ pub mod cache;
 pub mod checksummed_record;
 pub mod file_lock;
 pub mod files;
+mod fork_guard;
 pub mod holder;
 mod io_error;
 mod source;

@@ -19,6 +19,7 @@ use crate::files::{
     append_suffix, create_directories, get_parent_directory, ignore_not_found, write_atomically,
     write_file,
 };
+use crate::fork_guard::UninheritedFile;
 use crate::io_error::IoContext;
 
 /// The version of all formats in the state directory. The request file records it.
@@ -188,7 +189,7 @@ pub struct OutputLock {
     /// Whether a run of another request may still write to the payload's path.
     pub(super) has_displaced_writer: bool,
     /// `None` after [`Self::release`].
-    file: Mutex<Option<File>>,
+    file: Mutex<Option<UninheritedFile>>,
 }
 
 impl OutputLock {
@@ -276,7 +277,7 @@ impl Drop for OutputLock {
     }
 }
 
-fn lock_directory(paths: &StatePaths) -> Result<File, StoreError> {
+fn lock_directory(paths: &StatePaths) -> Result<UninheritedFile, StoreError> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         if let Some(file) = try_lock_directory(paths)? {
@@ -291,12 +292,12 @@ fn lock_directory(paths: &StatePaths) -> Result<File, StoreError> {
 }
 
 /// The previous owner may remove the directory and the lock file between any two steps.
-fn try_lock_directory(paths: &StatePaths) -> Result<Option<File>, StoreError> {
+fn try_lock_directory(paths: &StatePaths) -> Result<Option<UninheritedFile>, StoreError> {
     let lock_path = paths.get_lock_path();
     fs::create_dir_all(&paths.directory).context("create", &paths.directory)?;
     let file = match open_for_update(&lock_path) {
         Err(StoreError::Io(error)) if error.cause.kind() == ErrorKind::NotFound => return Ok(None),
-        result => result?,
+        result => UninheritedFile::new(result?),
     };
     let is_locked = try_lock_file(&file, LockMode::Exclusive).context("lock", &lock_path)?;
     Ok((is_locked && is_file_at(&file, &lock_path)?).then_some(file))
