@@ -35,7 +35,7 @@ pub use frame::{FrameReader, FrameWriter};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
 pub use identity::{Identity, Role, validate_name};
 pub use idle::IdleConnections;
-pub use listener::{bind_listener, get_descriptor_limit};
+pub use listener::{bind_listener, get_descriptor_limit, raise_descriptor_limit};
 pub use local_address::{
     AddressError, find_reachable_ip, is_loopback_text, resolve_local_address,
     resolve_server_address,

@@ -44,3 +44,13 @@ pub(crate) fn get_wildcard_address(address: SocketAddr) -> SocketAddr {
 pub fn get_descriptor_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
+
+/// Raises the soft limit of this process's descriptors to the hard limit.
+pub fn raise_descriptor_limit() -> io::Result<()> {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let limit = rustix::process::Rlimit {
+        current: maximum,
+        maximum,
+    };
+    Ok(rustix::process::setrlimit(Resource::Nofile, limit)?)
+}

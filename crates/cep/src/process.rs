@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::process::Command;
 
 use anyhow::{Context as _, Result};
-use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::process::{Pid, Signal};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{self, SignalKind};
 use tracing::level_filters::LevelFilter;
@@ -135,7 +135,9 @@ fn run_server(
     default_worker_count: usize,
     server: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    raise_descriptor_limit();
+    if let Err(error) = cep_transport::raise_descriptor_limit() {
+        tracing::warn!("cannot raise the descriptor limit: {error}");
+    }
     let worker_count = match std::env::var(THREAD_COUNT_VARIABLE) {
         Ok(text) if !text.is_empty() => text.parse().map(NonZeroUsize::get).map_err(|error| {
             build_invalid_error(format_args!(
@@ -192,17 +194,6 @@ fn is_session_leader() -> bool {
     // SAFETY: `getsid` takes no pointer.
     let session_id = unsafe { libc::getsid(0) };
     session_id == rustix::process::getpid().as_raw_pid()
-}
-
-fn raise_descriptor_limit() {
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    let limit = Rlimit {
-        current: maximum,
-        maximum,
-    };
-    if let Err(error) = rustix::process::setrlimit(Resource::Nofile, limit) {
-        tracing::warn!("cannot raise the descriptor limit to {maximum:?}: {error}");
-    }
 }
 
 /// Receives SIGTERM and SIGINT, which no longer end the process once this exists.
