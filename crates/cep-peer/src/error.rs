@@ -3,6 +3,7 @@
 use std::error::Error as StandardError;
 use std::fmt::Display;
 
+use cep_layout::VersionName;
 use cep_store::worker::{StoreError, StoreErrorKind};
 
 /// The class of an [`Error`]. Each has its own exit status.
@@ -28,16 +29,31 @@ pub enum ErrorKind {
 pub struct Error {
     kind: ErrorKind,
     message: String,
+    /// The path that a sealed version lacks, if that is the cause.
+    pub(crate) absent_path: Option<Box<(VersionName, String)>>,
 }
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Display) -> Self {
         let message = message.to_string();
-        Self { kind, message }
+        Self {
+            kind,
+            message,
+            absent_path: None,
+        }
     }
 
     pub fn invalid(message: impl Display) -> Self {
         Self::new(ErrorKind::Invalid, message)
+    }
+
+    pub(crate) fn from_absent_path(version: &VersionName, path: &str) -> Self {
+        Self {
+            absent_path: Some(Box::new((version.clone(), path.to_owned()))),
+            ..Self::invalid(format_args!(
+                "version {version} has no file or directory {path:?}"
+            ))
+        }
     }
 
     pub fn retry(message: impl Display) -> Self {

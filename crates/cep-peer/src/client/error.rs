@@ -38,7 +38,10 @@ impl ClientError {
                 message: error.to_string(),
                 ranges: summary.unavailable.clone(),
             }),
-            Some(error) => Err(error.clone().into()),
+            Some(error) => Err(match error.absent_path.as_deref().cloned() {
+                Some((version, path)) => Self::PathNotFound { version, path },
+                None => error.clone().into(),
+            }),
         }
     }
 }

@@ -79,14 +79,10 @@ impl Query {
         let path_count = paths.len();
         paths.extend(patterns.keys().flatten().map(|&file| file.to_owned()));
         let resolution = catalog::resolve(client, &self.version, &paths).await?;
-        let entries = paths.iter().zip(resolution.entries).map(|(path, entry)| {
-            entry.ok_or_else(|| {
-                Error::invalid(format_args!(
-                    "version {} has no file or directory {path:?}",
-                    self.version
-                ))
-            })
-        });
+        let entries = paths
+            .iter()
+            .zip(resolution.entries)
+            .map(|(path, entry)| entry.ok_or_else(|| Error::from_absent_path(&self.version, path)));
         let entries = entries.collect::<Result<Vec<PathEntry>, Error>>()?;
 
         let file_count = resolution.version.file_count;
