@@ -97,6 +97,8 @@ pub(crate) struct Receiver {
     endpoint: Endpoint,
     runtime: Handle,
     offload_permits: Arc<Semaphore>,
+    /// Signalled when the reader of a stream has reached its end.
+    pub stream_consumed: Notify,
     origin: Instant,
     change: Notify,
     events: mpsc::UnboundedSender<ReceiverEvent>,
@@ -137,6 +139,7 @@ impl Receiver {
             version,
             endpoint,
             offload_permits: storing::create_offload_permits(&runtime),
+            stream_consumed: Notify::new(),
             runtime,
             origin,
             change: Notify::new(),

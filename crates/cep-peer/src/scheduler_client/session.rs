@@ -14,10 +14,13 @@ use cep_messages::session::{
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::discovery::LeaderLink;
 use super::link::{Channel, Link, Route, SessionInput, UNAWAITED_CALL_ID};
-use super::{MIN_RETRY_DELAY, SchedulerClient, check_call_size, describe_wrong_reply};
+use super::{
+    LEADER_TIMEOUT, MIN_RETRY_DELAY, SchedulerClient, check_call_size, describe_wrong_reply,
+};
 use crate::Error;
 
 /// The delay before a superseded session registers again. It limits the log writes of two
@@ -71,6 +74,7 @@ pub struct Session {
     /// Each event comes with the link that is attached after it.
     events: mpsc::UnboundedReceiver<(SessionEvent, Attached)>,
     leader: Attached,
+    refusal: watch::Receiver<Option<String>>,
     task: JoinHandle<()>,
 }
 
@@ -89,7 +93,9 @@ impl Session {
             incarnation: incarnation.clone(),
             events: sender,
             attached: None,
+            refusal: watch::Sender::default(),
         };
+        let refusal = task.refusal.subscribe();
         let task = tokio::spawn(task.run());
         Self {
             client,
@@ -97,6 +103,7 @@ impl Session {
             incarnation,
             events,
             leader: None,
+            refusal,
             task,
         }
     }
@@ -116,6 +123,12 @@ impl Session {
         view.leader
             .as_ref()
             .is_some_and(|leader| leader.link.last_received().elapsed() < LEASE_TIMEOUT)
+    }
+
+    /// Returns the reason if the leader has refused the registration for [`LEADER_TIMEOUT`], as it
+    /// does at one of its limits.
+    pub fn get_refusal(&self) -> Option<String> {
+        self.refusal.borrow().clone()
     }
 
     /// Sends `report` if the events returned so far leave the session attached.
@@ -190,6 +203,7 @@ struct SessionTask {
     incarnation: watch::Sender<Incarnation>,
     events: mpsc::UnboundedSender<(SessionEvent, Attached)>,
     attached: Attached,
+    refusal: watch::Sender<Option<String>>,
 }
 
 impl SessionTask {
@@ -228,6 +242,8 @@ impl SessionTask {
         let (sender, mut inputs) = mpsc::unbounded_channel();
         let channel = leader.link.open_channel(Route::Session(sender));
         let mut retry_delay = MIN_RETRY_DELAY;
+        let mut first_refused_at = None;
+        self.refusal.send_replace(None);
         self.request_attachment(&channel);
         while let Some(input) = inputs.recv().await {
             match (input, self.attached.is_some()) {
@@ -235,6 +251,12 @@ impl SessionTask {
                     self.handle_attach_reply(&channel, reply)?;
                 }
                 (SessionInput::AttachReply(Err(error)), false) => {
+                    if let CallError::Retry(reason) = &error
+                        && first_refused_at.get_or_insert_with(Instant::now).elapsed()
+                            >= LEADER_TIMEOUT
+                    {
+                        self.refusal.send_replace(Some(reason.clone()));
+                    }
                     match error {
                         CallError::NotFound(_) | CallError::IncarnationEnded(_)
                             if self.can_reattach =>

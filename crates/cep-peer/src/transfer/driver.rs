@@ -7,6 +7,7 @@ use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, StallReason, Wor
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_store::worker::{StoreError, WorkerStore};
+use futures_util::FutureExt;
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -172,6 +173,7 @@ impl Driver {
         drop(stream_sender);
         self.emit(TransferEvent::Finished);
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
+            None if self.is_stream() => self.wait_for_consumer(&mut stop).await,
             None => Outcome::Complete,
             Some(ErrorKind::Unavailable) => Outcome::Unavailable,
             Some(ErrorKind::Other) => Outcome::Failed,
@@ -183,7 +185,7 @@ impl Driver {
             Some(_) => return self.summary,
         };
         let commit = tokio::spawn(self.attachment.session.finish(outcome));
-        if outcome == Outcome::Complete {
+        if outcome == Outcome::Complete && !stop.is_terminated() {
             self.relay(stop).await;
         }
         let limit = match outcome {
@@ -294,6 +296,10 @@ impl Driver {
                     .update(|worker, _| worker.handle_earlier_acknowledgement());
                 self.is_registered = true;
                 self.announce_acknowledgement()?;
+            } else if let Some(reason) = self.attachment.session.get_refusal() {
+                return Err(Error::retry(format_args!(
+                    "the leader refuses the request: {reason}"
+                )));
             } else if !self.attachment.session.has_leader() {
                 return Err(Error::retry(format_args!(
                     "no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}"
@@ -479,6 +485,28 @@ impl Driver {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
             Err(error) if is_partial => self.summary.error = Some(error.into()),
             Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),
+        }
+    }
+
+    /// Returns the outcome of a stream that has received every byte, and relays meanwhile.
+    async fn wait_for_consumer(&mut self, stop: &mut oneshot::Receiver<StopReason>) -> Outcome {
+        let receiver = self.attachment.receiver.clone();
+        loop {
+            tokio::select! {
+                biased;
+                () = receiver.stream_consumed.notified() => return Outcome::Complete,
+                reason = &mut *stop => {
+                    let is_taken = receiver.inspect(Worker::get_readable_offsets).is_empty();
+                    return match reason {
+                        Ok(StopReason::Cancellation) if is_taken => Outcome::Complete,
+                        Ok(StopReason::Cancellation) => Outcome::Cancelled,
+                        // The reader may have ended since it was polled.
+                        _ if receiver.stream_consumed.notified().now_or_never().is_some() => Outcome::Complete,
+                        _ => Outcome::Failed,
+                    };
+                }
+                _ = self.attachment.next_event() => {}
+            }
         }
     }
 

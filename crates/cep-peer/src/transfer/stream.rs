@@ -90,6 +90,9 @@ impl StreamReader {
                 return Ok(Some(block));
             }
             if has_ended {
+                if let Some(receiver) = &receiver {
+                    receiver.stream_consumed.notify_one();
+                }
                 return Ok(None);
             }
             tokio::select! {
