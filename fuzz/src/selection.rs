@@ -12,7 +12,7 @@ pub fn check_selection(input: &[u8]) {
             check_extent(item.get_extent());
         }
     }
-    if let Ok(rows) = parse_selection_file(input)
+    if let Ok(rows) = parse_selection_file(input).map(|file| file.patterns)
         && let Ok(extent) = Extent::from_patterns(rows.iter().map(|row| &row.pattern))
     {
         check_extent(&extent);

@@ -35,7 +35,8 @@ pub use location::Location;
 pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry, trim_path};
 pub use names::{VersionName, validate_file_name};
 pub use parse::{
-    MAX_SELECTION_FILE_BYTES, ParseError, parse_duration, parse_selection_file, parse_size,
+    MAX_SELECTION_FILE_BYTES, ParseError, SelectionFile, parse_duration, parse_selection_file,
+    parse_size,
 };
 pub use pattern::{NamedPattern, Pattern};
 pub use placement::{ClassId, Placement};

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_layout::{MAX_SELECTION_FILE_BYTES, NamedPattern};
+use cep_layout::{MAX_SELECTION_FILE_BYTES, SelectionFile};
 use cep_peer::{PeerOptions, PeerSettings, SchedulerClient};
 use cep_transport::Config;
 
@@ -111,7 +111,7 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
 }
 
 /// Reads the JSON or CSV selection file at `path`, where `-` stands for stdin.
-pub fn read_selection_file(path: &Path) -> Result<Vec<NamedPattern>> {
+pub fn read_selection_file(path: &Path) -> Result<SelectionFile> {
     let describe = |cause: &dyn std::fmt::Display| {
         build_invalid_error(format_args!("selection file {}: {cause}", path.display()))
     };
@@ -126,14 +126,14 @@ pub fn read_selection_file(path: &Path) -> Result<Vec<NamedPattern>> {
     reader
         .read_to_end(&mut content)
         .map_err(|error| describe(&error))?;
-    let patterns = cep_layout::parse_selection_file(&content).map_err(|error| describe(&error))?;
+    let file = cep_layout::parse_selection_file(&content).map_err(|error| describe(&error))?;
     // Further down, an empty list would stand for whole files.
-    if patterns.is_empty() {
+    if file.patterns.is_empty() {
         return Err(describe(
             &"the selection is empty: no row has an offset and a length",
         ));
     }
-    Ok(patterns)
+    Ok(file)
 }
 
 /// Parses the ID of a request or a node.

@@ -1,6 +1,8 @@
 //! Text that users write: sizes, durations, `--range` values and selection files.
 
+mod header;
 mod number;
+mod rows;
 mod table;
 
 use std::str::FromStr;
@@ -46,10 +48,25 @@ pub enum ParseError {
         "column {column:?} has the number {value:?}; rename it to stride or count, or remove it"
     )]
     UnknownColumn { column: String, value: String },
+    #[error(
+        "ambiguous row {0:?}: the delimiter may be the comma or the space; write the numbers without separators"
+    )]
+    AmbiguousDelimiter(String),
+    #[error(
+        "the comment {0:?} above this row may name another order of the columns; remove it, or \
+         start the file with a header such as offset,length"
+    )]
+    AmbiguousComment(String),
     #[error("a quoted field continues over rows of ranges; close or remove its quote")]
     UnclosedQuote,
+    #[error("file name {0:?} has an unpaired quote; put no space before a quoted field")]
+    UnpairedQuote(String),
     #[error("the header follows a row that is a range; move that row down, or remove it")]
     RangeBeforeHeader,
+    #[error(
+        "row {0:?} of the selection file names a file or directory, but has no offset and length"
+    )]
+    PathWithoutRange(String),
     #[error("a stride and a count of 0 select nothing; for a single run, leave both empty")]
     ZeroStrideAndCount,
     #[error("file name {0:?} is not UTF-8; save the selection file as UTF-8")]
@@ -70,8 +87,17 @@ pub enum ParseError {
     Layout(#[from] LayoutError),
 }
 
+/// The content of a selection file.
+#[derive(Debug, Default)]
+pub struct SelectionFile {
+    pub patterns: Vec<NamedPattern>,
+    /// The first cell of each row that was skipped as a title. The caller must refuse one that is
+    /// the name of a file.
+    pub titles: Vec<String>,
+}
+
 /// Parses a JSON or CSV selection file, in UTF-8 or with a byte order mark.
-pub fn parse_selection_file(bytes: &[u8]) -> Result<Vec<NamedPattern>, ParseError> {
+pub fn parse_selection_file(bytes: &[u8]) -> Result<SelectionFile, ParseError> {
     if bytes.len() > MAX_SELECTION_FILE_BYTES {
         return Err(ParseError::FileTooLarge(bytes.len()));
     }
@@ -84,7 +110,10 @@ pub fn parse_selection_file(bytes: &[u8]) -> Result<Vec<NamedPattern>, ParseErro
     }
     let items: Vec<JsonItem> =
         serde_json::from_str(&text).map_err(|error| ParseError::Json(error.to_string()))?;
-    Ok(items.into_iter().map(|item| item.0).collect())
+    Ok(SelectionFile {
+        patterns: items.into_iter().map(|item| item.0).collect(),
+        titles: Vec::new(),
+    })
 }
 
 /// Parses `OFFSET:LENGTH[:STRIDE:COUNT]...`.

@@ -58,7 +58,8 @@ fn parse_number(text: &str, is_point_decimal: bool) -> Result<u64, ParseError> {
 /// Returns the digits of `mantissa` times 10^`exponent` if that is an integer and the mantissa has
 /// all of them, as `numpy.savetxt` writes it. A shorter mantissa may have been rounded.
 fn expand_exponent(mantissa: &str, exponent: i32) -> Option<String> {
-    let (integer, fraction) = split_fraction(mantissa)?;
+    let (integer, fraction) =
+        split_fraction(mantissa).or_else(|| Some((remove_grouping(mantissa)?, "")))?;
     let (shifted, rest) = fraction.split_at_checked(exponent.try_into().ok()?)?;
     rest.bytes()
         .all(|digit| digit == b'0')

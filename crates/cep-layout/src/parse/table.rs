@@ -3,73 +3,160 @@
 //! A row is skipped only if it cannot be a range: it is empty, a comment, or a title before the
 //! first range. Any other row that does not parse is an error, and so is one that could be misread.
 
-use std::collections::BTreeMap;
+use super::header::{Header, is_header, parse_commented_header};
+use super::rows::{
+    DELIMITERS, count_numbers, get_fields, is_number, parse_comment, parse_row, read_records,
+};
+use super::{ParseError, SelectionFile};
 
-use super::number::parse_spreadsheet_size;
-use super::{ParseError, name_pattern, parse_pattern};
-use crate::NamedPattern;
-
-/// The number of rows in which the delimiter and the header are detected.
+/// The number of rows, without comments, in which the delimiter and the header are detected.
 const SAMPLE_ROW_COUNT: usize = 64;
-/// A later delimiter wins a tie, since a comma also occurs inside numbers.
-const DELIMITERS: [u8; 4] = *b",|;\t";
 
-pub(super) fn parse_table(text: &str) -> Result<Vec<NamedPattern>, ParseError> {
+pub(super) fn parse_table(text: &str) -> Result<SelectionFile, ParseError> {
     let delimiter = DELIMITERS
         .into_iter()
         .max_by_key(|&delimiter| score_delimiter(text, delimiter));
     let delimiter = delimiter.unwrap_or(b',');
     let (has_header, [range_count, _]) = score_delimiter(text, delimiter);
-    // A space also occurs in titles, names and numbers, so it is the delimiter only if no other is.
-    if !has_header && range_count == 0 && text.contains(' ') {
-        let tabulated = replace_spaces(text);
-        if score_delimiter(&tabulated, b'\t').1[0] > 0 {
-            return parse_table(&tabulated);
+    // A space also occurs in titles, names and numbers, so it competes only with the comma, which
+    // occurs in numbers too.
+    if has_header || !text.contains(' ') || (range_count > 0 && delimiter != b',') {
+        return parse_rows(text, delimiter);
+    }
+    let tabulated = replace_spaces(text);
+    let has_spaced_numbers = sample_records(&tabulated, b'\t').any(|record| {
+        let words = get_fields(&record);
+        count_numbers(&words) >= 2 && !words.iter().any(|word| word.ends_with(','))
+    });
+    if range_count == 0 && has_spaced_numbers {
+        return parse_rows(&tabulated, b'\t');
+    }
+    let spaced_ranges: Vec<_> = sample_records(&tabulated, b'\t')
+        .filter(|record| is_spaced_range(&get_fields(record)))
+        .collect();
+    match parse_rows(text, delimiter) {
+        result if spaced_ranges.len() < range_count.max(1) => result,
+        Ok(_) if !score_delimiter(&tabulated, b'\t').0 => {
+            let row = get_fields(&spaced_ranges[0]).join(" ");
+            Err(locate_error(
+                &tabulated,
+                &spaced_ranges[0],
+                ParseError::AmbiguousDelimiter(row),
+            ))
         }
+        _ => parse_rows(&tabulated, b'\t'),
     }
-    let mut header: Option<Header> = None;
-    let mut patterns = Vec::new();
-    for record in read_records(text, delimiter) {
-        let record = record?;
-        let row = get_fields(&record);
-        let may_be_title = header.is_none() && patterns.is_empty();
-        let result = if row.iter().any(|field| has_quoted_range(field, delimiter)) {
-            Err(ParseError::UnclosedQuote)
-        } else if is_header(&row) && header.is_none() && !patterns.is_empty() {
-            Err(ParseError::RangeBeforeHeader)
-        } else if is_header(&row) {
-            Header::parse(&row).map(|parsed| header = Some(parsed))
-        } else if is_ignored(&row, may_be_title, has_header) {
-            Ok(())
-        } else {
-            let pattern = header
-                .as_ref()
-                .map_or_else(|| parse_row(&row), |header| header.parse_row(&row));
-            pattern.map(|pattern| patterns.push(pattern))
-        };
-        result.map_err(|cause| {
-            let offset = record
-                .position()
-                .map_or(0, |position| position.byte() as usize);
-            ParseError::AtLine {
-                line: find_line(text, offset),
-                cause: cause.into(),
-            }
-        })?;
-    }
-    Ok(patterns)
 }
 
-/// Replaces each run of spaces between two fields with a tab. A leading `# ` is not a field.
+fn parse_rows(text: &str, delimiter: u8) -> Result<SelectionFile, ParseError> {
+    let mut table = Table {
+        delimiter,
+        has_header_row: score_delimiter(text, delimiter).0,
+        ..Table::default()
+    };
+    for item in read_records(text, delimiter) {
+        let (comments, record) = item?;
+        table
+            .comments
+            .extend(comments.into_iter().map(str::to_owned));
+        let result = table.add_row(&get_fields(&record));
+        result.map_err(|cause| locate_error(text, &record, cause))?;
+    }
+    Ok(table.file)
+}
+
+#[derive(Default)]
+struct Table {
+    delimiter: u8,
+    /// Whether the file has a header that is not a comment. No comment is a header then.
+    has_header_row: bool,
+    header: Option<Header>,
+    /// The comments since the last range.
+    comments: Vec<String>,
+    file: SelectionFile,
+}
+
+impl Table {
+    fn add_row(&mut self, row: &[&str]) -> Result<(), ParseError> {
+        let may_be_title = self.header.is_none() && self.file.patterns.is_empty();
+        if row
+            .iter()
+            .any(|field| has_quoted_range(field, self.delimiter))
+        {
+            return Err(ParseError::UnclosedQuote);
+        } else if is_comment_or_empty(row) {
+            let line = row.join(&char::from(self.delimiter).to_string());
+            self.comments.push(line.replacen("# ", "", 1));
+        } else if is_header(row) {
+            if self.header.is_none() && !may_be_title {
+                return Err(ParseError::RangeBeforeHeader);
+            }
+            (self.header, self.has_header_row) = (Some(Header::parse(row)?), true);
+        } else if is_ignored(row, may_be_title, self.has_header_row) {
+            let first = row.iter().find(|field| !field.is_empty());
+            self.file
+                .titles
+                .extend(first.map(|&title| title.to_owned()));
+        } else {
+            self.apply_comments(row)?;
+            let pattern = self
+                .header
+                .as_ref()
+                .map_or_else(|| parse_row(row), |header| header.parse_row(row));
+            self.file.patterns.push(pattern?);
+        }
+        Ok(())
+    }
+
+    /// Adopts the header among the comments above the range `row`, if they have one.
+    fn apply_comments(&mut self, row: &[&str]) -> Result<(), ParseError> {
+        // Only a file that starts with a header can be a concatenation of several orders.
+        let has_standard_order = self.header.is_none() && !self.file.patterns.is_empty();
+        let mut expected = None;
+        for comment in self.comments.drain(..).filter(|_| !self.has_header_row) {
+            let Some(header) = parse_commented_header(&comment, self.delimiter, row)? else {
+                continue;
+            };
+            let pattern = header.parse_row(row)?;
+            if has_standard_order {
+                expected = Some(parse_row(row)?);
+            }
+            if *expected.get_or_insert_with(|| pattern.clone()) != pattern {
+                return Err(ParseError::AmbiguousComment(comment));
+            }
+            self.header = Some(header);
+        }
+        Ok(())
+    }
+}
+
+/// Replaces each run of spaces between two fields with a tab, except in comments and quotes.
 fn replace_spaces(text: &str) -> String {
-    let join_fields = |line: &str| {
-        let line = line.split_whitespace().collect::<Vec<_>>().join("\t") + "\n";
-        line.strip_prefix("#\t")
-            .map(|rest| format!("# {rest}"))
-            .unwrap_or(line)
+    let join_fields = |line: &str| match parse_comment(line) {
+        Some(_) => format!("{line}\n"),
+        None => split_at_spaces(line).join("\t") + "\n",
     };
     let lines = text.lines().flat_map(|line| line.split('\r'));
     lines.map(join_fields).collect()
+}
+
+/// A no-break space is no delimiter, since it groups digits.
+fn split_at_spaces(line: &str) -> Vec<&str> {
+    let mut is_quoted = false;
+    let fields = line.split(|c: char| {
+        is_quoted ^= c == '"';
+        !is_quoted && c.is_ascii_whitespace()
+    });
+    fields.filter(|field| !field.trim().is_empty()).collect()
+}
+
+/// Returns whether `words` are a range in which no comma separates a number from a name or a space.
+fn is_spaced_range(words: &[&str]) -> bool {
+    let (numbers, names): (Vec<&str>, Vec<&str>) = words.iter().partition(|word| is_number(word));
+    !numbers.is_empty()
+        && names.len() == words.len() % 2
+        && names.iter().all(|name| !name.split(',').any(is_number))
+        && numbers.iter().all(|number| !number.ends_with(','))
 }
 
 /// Returns whether a later line of `field` is a range: a stray quote has swallowed the next rows.
@@ -78,57 +165,39 @@ fn has_quoted_range(field: &str, delimiter: u8) -> bool {
     later_lines.is_some_and(|(_, lines)| score_delimiter(lines, delimiter).1[0] > 0)
 }
 
-fn read_records(text: &str, delimiter: u8) -> csv::StringRecordsIntoIter<&[u8]> {
-    let mut builder = csv::ReaderBuilder::new();
-    builder
-        .has_headers(false)
-        .flexible(true)
-        .delimiter(delimiter);
-    builder.from_reader(text.as_bytes()).into_records()
-}
-
-/// Returns the line of the record at `offset`. The reader's own position precedes empty lines.
-fn find_line(text: &str, offset: usize) -> usize {
+/// Returns `cause` with the line of `record`. The reader's own position precedes empty lines.
+fn locate_error(text: &str, record: &csv::StringRecord, cause: ParseError) -> ParseError {
+    let offset = record
+        .position()
+        .map_or(0, |position| position.byte() as usize);
     let record = text
         .get(offset..)
         .unwrap_or_default()
         .trim_start_matches(['\r', '\n']);
     let before = &text[..text.len() - record.len()];
-    1 + before
+    let line = 1 + before
         .matches('\n')
         .count()
-        .max(before.matches('\r').count())
+        .max(before.matches('\r').count());
+    ParseError::AtLine {
+        line,
+        cause: cause.into(),
+    }
 }
 
-/// Returns the trimmed fields without trailing empty ones. The reader keeps the quotes of a field
-/// that starts with a space, and the byte order marks of concatenated files.
-fn get_fields(record: &csv::StringRecord) -> Vec<&str> {
-    let mut fields: Vec<_> = record
-        .iter()
-        .map(|field| field.trim_start_matches('\u{feff}').trim())
-        .map(|field| {
-            field
-                .strip_prefix('"')
-                .and_then(|rest| rest.strip_suffix('"'))
-                .unwrap_or(field)
-        })
-        .collect();
-    fields.truncate(
-        fields
-            .iter()
-            .rposition(|field| !field.is_empty())
-            .map_or(0, |last| last + 1),
-    );
-    fields
+fn sample_records(text: &str, delimiter: u8) -> impl Iterator<Item = csv::StringRecord> {
+    let records = read_records(text, delimiter)
+        .map_while(Result::ok)
+        .map(|(_, record)| record);
+    records
+        .filter(|record| !is_comment_or_empty(&get_fields(record)))
+        .take(SAMPLE_ROW_COUNT)
 }
 
 /// Returns whether `delimiter` yields a header, and how many rows with two numbers and with one.
 fn score_delimiter(text: &str, delimiter: u8) -> (bool, [usize; 2]) {
     let (mut has_header, mut row_counts) = (false, [0; 2]);
-    for record in read_records(text, delimiter)
-        .take(SAMPLE_ROW_COUNT)
-        .flatten()
-    {
+    for record in sample_records(text, delimiter) {
         let row = get_fields(&record);
         has_header |= is_header(&row);
         let number_count = count_numbers(&row);
@@ -138,15 +207,10 @@ fn score_delimiter(text: &str, delimiter: u8) -> (bool, [usize; 2]) {
     (has_header, row_counts)
 }
 
-fn is_number(field: &str) -> bool {
-    !matches!(
-        parse_spreadsheet_size(field),
-        Err(ParseError::InvalidNumber(_))
-    )
-}
-
-fn count_numbers(row: &[&str]) -> usize {
-    row.iter().filter(|field| is_number(field)).count()
+/// A spreadsheet may have put a comment in quotes, or in a later column.
+fn is_comment_or_empty(row: &[&str]) -> bool {
+    let first = row.iter().find(|field| !field.is_empty());
+    first.is_none_or(|field| parse_comment(field).is_some())
 }
 
 fn is_ignored(row: &[&str], may_be_title: bool, has_header: bool) -> bool {
@@ -158,147 +222,11 @@ fn is_ignored(row: &[&str], may_be_title: bool, has_header: bool) -> bool {
     // single field may be a range with another delimiter.
     let is_single_text = fields.next().is_none()
         && !first.starts_with(|c: char| c.is_ascii_digit())
+        && !is_spaced_range(&split_at_spaces(first))
         && DELIMITERS
             .iter()
             .all(|&other| score_delimiter(first, other).1[0] == 0);
     let is_title = may_be_title && (has_header || is_single_text);
     // `#a.bin,0,10` may be a range of the file `#a.bin`.
-    first.starts_with("# ") || ((is_title || first.starts_with('#')) && count_numbers(row) < 2)
-}
-
-/// Parses a row whose columns are in the standard order.
-fn parse_row(row: &[&str]) -> Result<NamedPattern, ParseError> {
-    let row = &row[row.iter().take_while(|field| field.is_empty()).count()..];
-    if count_numbers(row) == 0 {
-        return Err(ParseError::InvalidRow(row.join(",")));
-    }
-    let (file, numbers) = match row {
-        [file, numbers @ ..] if numbers.len() % 2 == 0 && file.parse::<u64>().is_err() => {
-            (*file, numbers)
-        }
-        numbers => ("", numbers),
-    };
-    parse_range(file, numbers)
-}
-
-fn parse_range(file: &str, numbers: &[&str]) -> Result<NamedPattern, ParseError> {
-    let pattern = parse_pattern(numbers, parse_spreadsheet_size)?;
-    // Zeros are a common filler of unused columns, and would drop the row.
-    if pattern.length() > 0 && pattern.dimensions().contains(&(0, 0)) {
-        return Err(ParseError::ZeroStrideAndCount);
-    }
-    name_pattern(file, pattern)
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Column {
-    File,
-    Offset,
-    Length,
-    Stride,
-    Count,
-}
-
-/// Returns the meaning of a column name, and the digits that pair a stride with its count.
-fn parse_column(name: &str) -> Option<(Column, String)> {
-    let letters: String = name.chars().filter(|c| c.is_alphabetic()).collect();
-    let letters = letters.to_lowercase();
-    let column = match letters.trim_end_matches("bytes").trim_start_matches("byte") {
-        "file" | "filename" | "path" => Column::File,
-        "offset" | "start" => Column::Offset,
-        "length" | "len" | "size" => Column::Length,
-        "stride" => Column::Stride,
-        "count" => Column::Count,
-        _ => return None,
-    };
-    Some((column, name.chars().filter(char::is_ascii_digit).collect()))
-}
-
-fn is_header(row: &[&str]) -> bool {
-    let has_column = |expected| {
-        let mut names = row
-            .iter()
-            .filter(|field| !field.starts_with(|c: char| c.is_ascii_digit()));
-        names.any(|name| parse_column(name).is_some_and(|(column, _)| column == expected))
-    };
-    has_column(Column::Offset) && has_column(Column::Length)
-}
-
-/// The positions of the columns that a header names.
-struct Header {
-    names: Vec<String>,
-    file: Option<usize>,
-    /// The offset and the length, then each stride and its count.
-    pairs: Vec<[usize; 2]>,
-    /// Columns of notes. A leading column without a name holds row numbers, and is not listed.
-    unknown: Vec<usize>,
-}
-
-impl Header {
-    fn parse(row: &[&str]) -> Result<Self, ParseError> {
-        let mut columns: BTreeMap<Column, Vec<(String, usize)>> = BTreeMap::new();
-        let mut unknown = Vec::new();
-        for (index, name) in row
-            .iter()
-            .enumerate()
-            .skip_while(|(_, name)| name.is_empty())
-        {
-            match parse_column(name) {
-                Some((column, digits)) => columns.entry(column).or_default().push((digits, index)),
-                None => unknown.push(index),
-            }
-        }
-        let [files, offsets, lengths, strides, counts] = [
-            Column::File,
-            Column::Offset,
-            Column::Length,
-            Column::Stride,
-            Column::Count,
-        ]
-        .map(|column| {
-            let mut entries = columns.remove(&column).unwrap_or_default();
-            entries.sort();
-            entries
-                .into_iter()
-                .map(|(_, index)| index)
-                .collect::<Vec<_>>()
-        });
-        if files.len() > 1
-            || offsets.len() != 1
-            || lengths.len() != 1
-            || strides.len() != counts.len()
-        {
-            return Err(ParseError::InvalidHeader(format!("the columns {row:?}")));
-        }
-        let mut pairs = vec![[offsets[0], lengths[0]]];
-        pairs.extend(strides.into_iter().zip(counts).map(<[usize; 2]>::from));
-        let names = row.iter().map(|&name| name.to_owned()).collect();
-        Ok(Self {
-            names,
-            file: files.first().copied(),
-            pairs,
-            unknown,
-        })
-    }
-
-    fn parse_row(&self, row: &[&str]) -> Result<NamedPattern, ParseError> {
-        let get_field = |index: usize| row.get(index).copied().unwrap_or_default();
-        let unnamed = self.names.len()..row.len();
-        let mut others = self.unknown.iter().copied().chain(unnamed);
-        if let Some(index) = others.find(|&index| is_number(get_field(index))) {
-            let column = self
-                .names
-                .get(index)
-                .cloned()
-                .unwrap_or_else(|| (index + 1).to_string());
-            return Err(ParseError::UnknownColumn {
-                column,
-                value: get_field(index).to_owned(),
-            });
-        }
-        let mut pairs = self.pairs.iter().map(|pair| pair.map(get_field));
-        let mut numbers = Vec::from(pairs.next().unwrap_or_default());
-        numbers.extend(pairs.filter(|pair| *pair != ["", ""]).flatten());
-        parse_range(self.file.map_or("", get_field), &numbers)
-    }
+    (is_title || first.starts_with('#')) && count_numbers(row) < 2
 }

@@ -96,7 +96,9 @@ fn mutated_selection_files_fail_or_parse_within_limits() {
     ];
     check_seeds(3000, |rng| {
         let file = files.choose(rng).unwrap();
-        let patterns = parse_selection_file(&mutate(rng, file.as_bytes())).unwrap_or_default();
+        let patterns = parse_selection_file(&mutate(rng, file.as_bytes()))
+            .unwrap_or_default()
+            .patterns;
         assert!(
             patterns
                 .iter()

@@ -7,3 +7,4 @@ mod manifest;
 mod oracle;
 mod parse;
 mod range_set;
+mod selection_files;

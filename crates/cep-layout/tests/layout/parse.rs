@@ -8,7 +8,8 @@ fn format_patterns(bytes: &[u8]) -> String {
     let format =
         |named: NamedPattern| format!("{}={}", named.file.unwrap_or_default(), named.pattern);
     match parse_selection_file(bytes) {
-        Ok(patterns) => patterns
+        Ok(file) => file
+            .patterns
             .into_iter()
             .map(format)
             .collect::<Vec<_>>()
@@ -52,8 +53,33 @@ fn equivalent_files_give_the_same_patterns() {
 }
 
 #[test]
+fn comments_change_nothing_unless_they_are_the_header() {
+    for file in [
+        "# levels 1,2,3\n100 4096",
+        "# offset and length of each basin\n100 4096",
+        "# size=4096,start=100\n100,4096",
+        "# a,\"b\n100,4096",
+        &("# provenance\n".repeat(64) + "100,4096"),
+        &(",,\n".repeat(64) + "100,4096"),
+        "offset,length\n# length,offset\n100,4096",
+        "# length,offset\n4096,100",
+        "# length offset\n4096,100",
+        "# columns: length (bytes), offset (bytes)\n4096 100",
+        "\"# length\",\"offset\"\n4096,100",
+    ] {
+        assert_eq!(format_patterns(file.as_bytes()), "=100:4096", "{file:?}");
+    }
+}
+
+#[test]
+fn mantissa_needs_no_point() {
+    assert_eq!(format_patterns(b"0E+00,5e0"), "=0:5");
+    assert!(format_patterns(b"0,1E+03").contains("scientific notation"));
+}
+
+#[test]
 fn ambiguous_or_invalid_files_name_line_and_value() {
-    let cases: [(&[u8], &str); 19] = [
+    let cases: [(&[u8], &str); 23] = [
         (b"PK\x03\x04\x14\0", "not a text file"),
         (b"0 5\n\n7 many", "line 3: invalid number \"many\""),
         (
@@ -86,7 +112,11 @@ fn ambiguous_or_invalid_files_name_line_and_value() {
             b"offset,length,note\n0,1,\"a\n5,1,b",
             "line 2: a quoted field",
         ),
-        (b"0,1\n# a,\"b\n5,1", "line 2: a quoted field"),
+        (b"354,716 640", "line 1: ambiguous row \"354,716 640\""),
+        (b"1,073,741,824 512", "line 1: ambiguous row"),
+        (b"0,1\n# length,offset\n5,1", "line 3: the comment"),
+        (b"# length and offset of a run\n5 1", "line 2: the comment"),
+        (b"a.nc 0 10\nb.nc,0,10\nc.nc,0,10", "line 1: row"),
         (b"120,26\noffset,length\n0,1", "line 2: the header follows"),
         (b"0,1,4,2\n9,1,0,0", "line 2: a stride and a count of 0"),
         (b"\xe9.nc,0,1", "line 1: file name"),

@@ -52,6 +52,20 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let client = Client::new(config.load()?)?;
+    let selection = arguments
+        .selection
+        .as_deref()
+        .map(read_selection_file)
+        .transpose()?;
+    let mut titles = selection.iter().flat_map(|file| &file.titles);
+    if let Some(title) = titles.find(|&title| {
+        arguments.path.ends_with(title) || arguments.file_name.as_ref() == Some(title)
+    }) {
+        return Err(
+            cep_peer::Error::invalid(cep_layout::ParseError::PathWithoutRange(title.clone()))
+                .into(),
+        );
+    }
     let options = PublishOptions {
         name: arguments.version.clone(),
         node_directory: arguments.node_directory,
@@ -60,11 +74,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
             file_name: arguments.file_name,
             offset: arguments.offset,
             file_size: arguments.file_size,
-            selection: arguments
-                .selection
-                .as_deref()
-                .map(read_selection_file)
-                .transpose()?,
+            selection: selection.map(|file| file.patterns),
             part: arguments.part,
             follow_external_links: arguments.follow_external_links,
         },

@@ -84,6 +84,31 @@ fn csv_saved_by_a_spreadsheet_equals_clean_csv_on_stdin() {
 }
 
 #[test]
+fn first_row_that_names_a_file_is_not_a_title() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    cluster.write_file("file.csv", "a\na,0,3\n");
+    cluster.write_file("title.csv", "Basins\na,0,3\n");
+    cluster.write_file("a", "content");
+
+    for command in [
+        "get ocean@v1 --output output",
+        "get ocean@v1 --dry-run",
+        "publish ocean@v2 a --node cluster/node-0",
+    ] {
+        cluster
+            .cep(&format!("{command} --selection file.csv"))
+            .expect_failure(2, &["row \"a\"", "no offset and length"]);
+        cluster
+            .cep(&format!("{command} --selection title.csv"))
+            .expect_success();
+    }
+    cluster.cep("cluster down cluster").expect_success();
+    cluster
+        .cep("get ocean@v1 --output output --selection title.csv")
+        .expect_success();
+}
+
+#[test]
 fn directories_are_fetched_as_trees_and_ranges_apply_to_each_file() {
     let cluster = Cluster::start(1);
     let files = [

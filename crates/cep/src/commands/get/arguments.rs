@@ -140,23 +140,27 @@ impl Arguments {
         }
     }
 
-    /// Returns the requested bytes, after reading the selection file.
-    pub async fn load_query(&self) -> Result<Query> {
-        let mut patterns = match self.selection.clone() {
+    /// Returns the requested bytes and the titles of the selection file, after reading that.
+    pub async fn load_query(&self) -> Result<(Query, Vec<String>)> {
+        let cep_layout::SelectionFile {
+            mut patterns,
+            titles,
+        } = match self.selection.clone() {
             // Reading stdin can block, and signals must still be handled.
             Some(path) => tokio::task::spawn_blocking(move || read_selection_file(&path)).await??,
-            None => Vec::new(),
+            None => Default::default(),
         };
         let ranges = self.ranges.iter().cloned();
         patterns.extend(ranges.map(|pattern| NamedPattern {
             file: None,
             pattern,
         }));
-        Ok(Query {
+        let query = Query {
             version: self.version.clone(),
             paths: self.files.clone(),
             patterns,
-        })
+        };
+        Ok((query, titles))
     }
 
     /// Returns the network options, after reading the environment.

@@ -7,6 +7,7 @@ mod json;
 mod reporter;
 mod runtime;
 mod stdout;
+mod titles;
 
 use std::ffi::OsString;
 use std::time::Duration;
@@ -118,10 +119,11 @@ async fn download(
     arguments.check_output_options()?;
     let peer = arguments.resolve_peer_options()?;
     let config = config.load()?;
-    let query = arguments.load_query().await?;
+    let (query, titles) = arguments.load_query().await?;
     if arguments.batch.wait_for_version {
         wait_for_version(&SchedulerClient::new(&config)?, &query.version, reporter).await?;
     }
+    titles::check_titles(&config, arguments, titles).await?;
     let Some(output) = arguments
         .output
         .clone()
