@@ -189,7 +189,19 @@ impl Endpoint {
         service: Service,
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
-        let socket = connect_socket(resolve_address(address.to_string()).await?).await?;
+        let addresses = resolve_address(address.to_string()).await?;
+        self.connect_resolved(addresses, service, max_frame_bytes)
+            .await
+    }
+
+    /// Like [`Self::connect`], for the `addresses` of a name that is already resolved.
+    pub async fn connect_resolved(
+        &self,
+        addresses: Vec<SocketAddr>,
+        service: Service,
+        max_frame_bytes: usize,
+    ) -> Result<Connection, Error> {
+        let socket = connect_socket(addresses).await?;
 
         service.check_client_role(self.identity.role)?;
         socket.set_nodelay(true)?;

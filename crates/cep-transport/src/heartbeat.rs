@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{io::AsyncRead, sync::mpsc, time::timeout};
 
 use crate::{Error, FrameReader, FrameWriter};
 
@@ -12,7 +12,7 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 
 /// Reads one message. Returns `None` if no byte of it arrives during a whole `idle_timeout`.
 pub async fn read_unless_idle<T: DeserializeOwned>(
-    reader: &mut FrameReader,
+    reader: &mut FrameReader<impl AsyncRead + Unpin>,
     idle_timeout: Duration,
 ) -> Option<Result<T, Error>> {
     loop {

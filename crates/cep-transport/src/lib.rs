@@ -40,6 +40,7 @@ pub use local_address::{
     AddressError, find_reachable_ip, is_loopback_text, resolve_local_address,
     resolve_server_address,
 };
+pub use lookup::resolve_address;
 pub use ping::{answer_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;

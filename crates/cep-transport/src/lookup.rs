@@ -8,7 +8,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use crate::run_on_thread;
 
 /// Returns the addresses of `HOST:PORT`. Only a host name needs a thread.
-pub(crate) async fn resolve_address(address: String) -> io::Result<Vec<SocketAddr>> {
+pub async fn resolve_address(address: String) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
         return Ok(vec![address]);
     }

@@ -26,6 +26,8 @@ pub fn convert_error(error: &anyhow::Error) -> cep_peer::Error {
     };
     let default_kind = if is_invalid {
         ErrorKind::Invalid
+    } else if let Some(cep_scheduler::Error::NoLeader) = error.downcast_ref() {
+        ErrorKind::Retry
     } else {
         ErrorKind::Other
     };

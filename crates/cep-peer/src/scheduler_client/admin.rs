@@ -1,5 +1,6 @@
 //! The operator's calls: cluster status, the list of requests, and cancellation.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RequestId};
@@ -7,12 +8,11 @@ use cep_messages::admin::{
     AdminCall, AdminReply, MAX_REQUESTS_PER_PAGE, Overview, ReplicaState, ReplicaStatus,
     RequestStatus, SchedulerStatus,
 };
-use cep_messages::session::{Call, FromScheduler, Reply, ToScheduler};
-use cep_transport::{Config, Endpoint};
+use cep_messages::session::{Call, FromScheduler, MAX_FRAME_BYTES, Reply, ToScheduler};
+use cep_transport::{Config, Endpoint, Service, resolve_address};
 use futures_util::future::join_all;
 use serde::Serialize;
 
-use super::link::connect_replica;
 use super::{SchedulerClient, describe_wrong_reply};
 use crate::{Error, ErrorKind};
 
@@ -77,7 +77,11 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
 }
 
 async fn query_status(endpoint: &Endpoint, address: &str) -> Result<SchedulerStatus, Error> {
-    let query = call_replica(endpoint, address, AdminCall::GetStatus);
+    // A slow resolver says nothing about the replica.
+    let addresses = resolve_address(address.to_owned())
+        .await
+        .map_err(Error::retry)?;
+    let query = call_replica(endpoint, addresses, AdminCall::GetStatus);
     match tokio::time::timeout(STATUS_TIMEOUT, query).await {
         Ok(Ok(AdminReply::Status(status))) => Ok(*status),
         Ok(Ok(_)) => Err(describe_wrong_reply("status")),
@@ -88,14 +92,16 @@ async fn query_status(endpoint: &Endpoint, address: &str) -> Result<SchedulerSta
     }
 }
 
-/// Executes `call` once on the replica at `address`, whether or not it leads.
+/// Executes `call` once on the replica at `addresses`, whether or not it leads.
 async fn call_replica(
     endpoint: &Endpoint,
-    address: &str,
+    addresses: Vec<SocketAddr>,
     call: AdminCall,
 ) -> Result<AdminReply, Error> {
     let exchange = async {
-        let mut connection = connect_replica(endpoint, address).await?;
+        let mut connection = endpoint
+            .connect_resolved(addresses, Service::Session, MAX_FRAME_BYTES)
+            .await?;
         // The first read reports a rejected credential, which a write could mask with a reset.
         connection.reader.read::<FromScheduler>().await?;
         connection

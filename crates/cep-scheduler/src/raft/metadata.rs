@@ -18,6 +18,8 @@ pub(super) enum MetadataChange {
         old_address: String,
         new_address: String,
     },
+    /// Adopts the moves in the leader's metadata, which has those of a rebuild too.
+    MergeAddresses(ClusterMetadata),
 }
 
 /// Committed facts that a replica needs before it has caught up with the log.
@@ -42,6 +44,7 @@ impl ClusterMetadata {
                 history.extend([old_address, new_address]);
                 history.dedup();
             }
+            MetadataChange::MergeAddresses(other) => self.merge_addresses(&other),
         }
     }
 

@@ -19,7 +19,7 @@ mod types;
 
 use std::{path::Path, sync::Arc};
 
-use cep_transport::{Config, Connection, Endpoint, SchedulerAddress};
+use cep_transport::{Config, Connection, Endpoint, SchedulerAddress, build_parallel_runtime};
 use tokio::{net::TcpStream, runtime};
 
 use self::{
@@ -72,11 +72,8 @@ impl RaftNode {
         })?;
         revocations::enforce_stored_revocations(&endpoint, &storage);
         let context = ReplicaContext::new(id as u64, &replicas, &endpoint, storage);
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(RUNTIME_THREAD_COUNT)
-            .thread_name("raft")
-            .enable_all()
-            .build()
+        let mut builder = runtime::Builder::new_multi_thread();
+        let runtime = build_parallel_runtime(builder.thread_name("raft"), RUNTIME_THREAD_COUNT)
             .map_err(Error::from_raft)?;
         Ok(Self {
             replica: Arc::new(Replica::new(context)),

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use cep_transport::{Config, Endpoint, Role, SchedulerAddress};
+use futures_util::future::select_all;
 
 use super::{
     metadata::ClusterMetadata,
-    network::{Hello, Refusal, Request, RpcConnection, RpcError},
+    network::{Hello, Request, RpcConnection, RpcError},
 };
 use crate::Error;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a command waits for a leader, like those of clients.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Makes every other replica finish its recovery without the replicas named in `excluded`.
 ///
@@ -42,15 +46,27 @@ pub async fn replace_replica(config: &Config, replacement: &SchedulerAddress) ->
     super::find_replica(&config.schedulers, &replacement.name)?;
     let endpoint = Endpoint::new(config)?;
     let request = Request::ReplaceReplica(replacement.clone());
-    for replica in &config.schedulers {
-        match call_replica(config, &endpoint, replica, &request).await {
+    let attempts = (config.schedulers.iter())
+        .map(|replica| Box::pin(call_until_leader(config, &endpoint, replica, &request)));
+    let result = tokio::time::timeout(LEADER_TIMEOUT, select_all(attempts)).await;
+    result.map_or(Err(Error::NoLeader), |(result, ..)| result)
+}
+
+/// Repeats `request` until `replica` executes it, or refuses it permanently.
+async fn call_until_leader(
+    config: &Config,
+    endpoint: &Endpoint,
+    replica: &SchedulerAddress,
+    request: &Request,
+) -> Result<(), Error> {
+    loop {
+        match call_replica(config, endpoint, replica, request).await {
             Ok(()) => return Ok(()),
             Err(cause) if cause.is_permanent() => return Err(Error::from_replica(replica, cause)),
-            Err(RpcError::Refused(Refusal::NotLeader)) => {}
-            Err(error) => tracing::debug!(%replica, %error, "replica did not answer"),
+            Err(error) => tracing::debug!(%replica, %error, "replica did not execute the request"),
         }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
-    Err(Error::NoLeader)
 }
 
 async fn call_replica(

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use cep_transport::Config;
+
 use crate::harness::{Cluster, wait_until};
 use crate::scheduler_recovery::{
-    assert_readable, publish_version, remove_disk, start_cluster, start_replica,
-    wait_until_caught_up,
+    assert_readable, list_replicas, move_replica, publish_version, remove_disk, start_cluster,
+    start_replica, wait_until_caught_up,
 };
 
 const NAMES: [&str; 3] = ["scheduler-0", "scheduler-1", "scheduler-2"];
@@ -112,4 +114,25 @@ fn majority_of_disks_from_before_a_restore_does_not_overwrite_the_survivor() {
         .for_each(|name| remove_disk(&cluster, name));
     cluster.restart_missing();
     assert_readable(&cluster, "ocean@new");
+}
+
+#[test]
+fn replaced_leader_returns_to_its_former_address_in_a_rebuild() {
+    let cluster = start_cluster(3);
+    let [moved, survivor, lost] = list_replicas(&cluster);
+    let mut config = Config::load(cluster.get_path("cluster/scheduler.toml")).unwrap();
+    cluster.kill(&moved);
+    // The command must wait for the election.
+    cluster
+        .cep(&move_replica(&mut config, &moved))
+        .expect_success();
+    wait_until_caught_up(&cluster, &survivor);
+    cluster.kill(&survivor);
+    cluster.kill(&lost);
+    remove_disk(&cluster, &moved);
+    remove_disk(&cluster, &lost);
+
+    cluster.restart_missing();
+
+    assert_readable(&cluster, "ocean@v1");
 }

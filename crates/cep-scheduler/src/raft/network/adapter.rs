@@ -26,7 +26,7 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(3);
 const VOTE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The constant delay after a failed request, so that a restarted replica catches up at once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The timeout of a large request assumes at least this rate.
+/// The timeout of a large request assumes that the receiver stores it at least at this rate.
 const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
 

@@ -4,14 +4,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use cep_messages::admin::PeerReplicaStatus;
-use cep_transport::{Connection, Endpoint, SchedulerAddress, Service};
+use cep_transport::{
+    Connection, Endpoint, SchedulerAddress, Service, is_loopback_text, resolve_address,
+};
+use futures_util::{FutureExt, future::select_ok};
 use parking_lot::Mutex;
 
+use super::exchange::send_request;
 use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{metadata::ClusterMetadata, storage::IdentityFile};
 
 /// The timeout of the TCP connect, the TLS handshake and [`Hello`] together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the last IP address of a host name is tried before the name is resolved again.
+const LOOKUP_DELAY: Duration = Duration::from_millis(50);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Heartbeats, replication, votes and probes each use a connection of their own.
 const MAX_IDLE_CONNECTIONS: usize = 4;
@@ -58,10 +64,24 @@ impl RpcConnection {
         address: &str,
         hello: Hello,
     ) -> Result<(Self, ClusterMetadata), RpcError> {
+        // The resolver has timeouts of its own, and takes 5 s if its first server is down.
+        let targets = resolve_address(address.to_owned())
+            .await
+            .map_err(cep_transport::Error::from)?;
+        Self::open_resolved(endpoint, address, targets, hello).await
+    }
+
+    /// Like [`Self::open`], for an `address` that resolves to `targets`.
+    async fn open_resolved(
+        endpoint: &Endpoint,
+        address: &str,
+        targets: Vec<SocketAddr>,
+        hello: Hello,
+    ) -> Result<(Self, ClusterMetadata), RpcError> {
         apply_timeout(CONNECT_TIMEOUT, async {
             let mut connection = Self {
                 connection: endpoint
-                    .connect(address, Service::Raft, MAX_FRAME_BYTES)
+                    .connect_resolved(targets, Service::Raft, MAX_FRAME_BYTES)
                     .await?,
                 address: address.to_owned(),
             };
@@ -82,12 +102,8 @@ impl RpcConnection {
         request: &Request,
         timeout: Duration,
     ) -> Result<Response, RpcError> {
-        apply_timeout(timeout, async {
-            self.connection.writer.send(request).await?;
-            let result: Result<Response, Refusal> = self.connection.reader.read().await?;
-            Ok(result?)
-        })
-        .await
+        let Connection { reader, writer, .. } = &mut self.connection;
+        send_request(reader, writer, request, timeout).await
     }
 }
 
@@ -113,6 +129,8 @@ pub(in crate::raft) struct PeerClient {
     /// The result of the last connection attempt, so that only changes are logged.
     last_error: Mutex<Option<String>>,
     is_stopped: AtomicBool,
+    /// The address of the last connection if it has a host name, and what it resolved to.
+    last_lookup: Mutex<Option<(String, SocketAddr)>>,
     /// The name in the peer's credential, once it has been connected.
     credential_name: Mutex<Option<String>>,
     /// Whether the latest ping was answered, and the HTTP address in the latest answer.
@@ -134,9 +152,15 @@ impl PeerClient {
             idle_connections: Mutex::default(),
             last_error: Mutex::default(),
             is_stopped: AtomicBool::new(false),
+            last_lookup: Mutex::default(),
             credential_name: Mutex::default(),
             ping_result: Mutex::default(),
         }
+    }
+
+    /// Returns the peer as the configuration names it.
+    pub fn target(&self) -> &SchedulerAddress {
+        &self.target
     }
 
     /// Returns the peer's current address, which differs from the configured one after a move.
@@ -160,16 +184,11 @@ impl PeerClient {
     pub fn get_status(&self) -> PeerReplicaStatus {
         let address = self.get_address();
         let (is_reachable, http_address) = *self.ping_result.lock();
-        let format_url = |http_address: SocketAddr| match address.rsplit_once(':') {
-            Some((host, _)) if http_address.ip().is_unspecified() => {
-                format!("http://{host}:{}/", http_address.port())
-            }
-            _ => format!("http://{http_address}/"),
-        };
         PeerReplicaStatus {
             name: self.target.name.clone(),
             is_reachable,
-            status_page: http_address.map(format_url),
+            status_page: http_address
+                .and_then(|http_address| format_page_url(&address, http_address)),
             address,
         }
     }
@@ -182,7 +201,7 @@ impl PeerClient {
             replica_names: self.identity.owner().replica_names.clone(),
             metadata: self.identity.get_metadata(),
         };
-        let result = RpcConnection::open(&self.endpoint, &self.get_address(), hello).await;
+        let result = self.open_connection(hello).await;
         let is_refused = result.as_ref().is_err_and(RpcError::is_connection_refused);
         self.is_stopped.store(is_refused, Ordering::Relaxed);
         self.log_change(result.as_ref().err().map(RpcError::to_string));
@@ -221,6 +240,28 @@ impl PeerClient {
         }
     }
 
+    /// Connects without waiting for a slow resolver, if the peer's IP address is unchanged.
+    async fn open_connection(
+        &self,
+        hello: Hello,
+    ) -> Result<(RpcConnection, ClusterMetadata), RpcError> {
+        let (endpoint, address) = (&self.endpoint, self.get_address());
+        let last_lookup = self.last_lookup.lock().clone();
+        let open = RpcConnection::open(endpoint, &address, hello.clone());
+        let opened = match last_lookup.filter(|(known, _)| *known == address) {
+            None => open.await?,
+            Some((_, target)) => {
+                let reopen = RpcConnection::open_resolved(endpoint, &address, vec![target], hello);
+                let open = tokio::time::sleep(LOOKUP_DELAY).then(|()| open);
+                select_ok([reopen.boxed(), open.boxed()]).await?.0
+            }
+        };
+        if address.parse::<SocketAddr>().is_err() {
+            *self.last_lookup.lock() = Some((address.clone(), opened.0.connection.peer_address));
+        }
+        Ok(opened)
+    }
+
     fn log_change(&self, error: Option<String>) {
         let mut last_error = self.last_error.lock();
         if *last_error != error {
@@ -249,5 +290,38 @@ impl PeerClient {
             idle_connections.push(connection);
         }
         result
+    }
+}
+
+/// Returns the URL of the status page that the replica at `address` serves on `http_address`, unless
+/// only its own, remote host can reach it.
+fn format_page_url(address: &str, http_address: SocketAddr) -> Option<String> {
+    let (host, _) = address.rsplit_once(':')?;
+    match http_address.ip() {
+        ip if ip.is_unspecified() => Some(format!("http://{host}:{}/", http_address.port())),
+        ip if ip.is_loopback() && !is_loopback_text(address) => None,
+        _ => Some(format!("http://{http_address}/")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_page_on_the_loopback_of_another_host_has_no_url() {
+        for (address, http_address, expected) in [
+            ("head:7400", "127.0.0.1:80", None),
+            ("10.0.0.1:7400", "[::1]:80", None),
+            ("head:7400", "0.0.0.0:80", Some("http://head:80/")),
+            (
+                "127.0.0.2:7400",
+                "127.0.0.1:80",
+                Some("http://127.0.0.1:80/"),
+            ),
+        ] {
+            let url = format_page_url(address, http_address.parse().unwrap());
+            assert_eq!(url.as_deref(), expected);
+        }
     }
 }

@@ -57,6 +57,8 @@ pub(in crate::raft) enum Response {
         http_address: Option<std::net::SocketAddr>,
     },
     Done,
+    /// Another part of the request has arrived. The actual response follows.
+    Receiving,
     Hello(ClusterMetadata),
     Probe(ProbeReply, History),
     Revocations(Revocations),

@@ -1,9 +1,8 @@
 //! The receiving side of the Raft service. It enforces the recovery rule on inbound requests.
 
-use std::time::Duration;
-
 use cep_transport::{Connection, Service};
 
+use super::exchange::read_request;
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{
     replica::Replica, revocations::enforce_revocation, snapshot_install::install_snapshot,
@@ -11,8 +10,6 @@ use crate::raft::{
 
 /// The maximum size of a snapshot.
 const MAX_SNAPSHOT_BYTES: usize = 32 << 30;
-/// A connection without a request for this long is closed. Its peer may have lost power.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Answers the requests on `connection` until it fails.
 pub(in crate::raft) async fn serve_connection(
@@ -29,8 +26,8 @@ pub(in crate::raft) async fn serve_connection(
         hello: None,
         snapshot: Vec::new(),
     };
-    while let Ok(request) = tokio::time::timeout(IDLE_TIMEOUT, connection.reader.read()).await {
-        let result = handler.handle_request(request?).await;
+    while let Some(request) = read_request(&mut connection.reader, &mut connection.writer).await? {
+        let result = handler.handle_request(request).await;
         connection.writer.send(&result).await?;
     }
     Ok(())
@@ -57,8 +54,11 @@ impl RequestHandler<'_> {
                 context
                     .storage
                     .identity
-                    .learn_addresses(hello.metadata)
+                    .learn_addresses(hello.metadata.clone())
                     .await;
+                if let (Some(sender), None) = (&hello.sender, hello.metadata.cluster_id) {
+                    replica.admit_rebuilt_replica(sender).await?;
+                }
                 Response::Hello(context.storage.identity.get_metadata())
             }
             Request::Ping => Response::Ping {

@@ -7,7 +7,7 @@ use std::{
     ops::RangeBounds,
     path::Path,
     sync::{Arc, mpsc},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use cep_messages::raft::ReplicaPosition;
@@ -27,6 +27,29 @@ use crate::raft::types::{
 const MAX_REPLICATION_BYTES: u64 = 1 << 20;
 /// An election takes about this many sequential vote syncs, over all replicas.
 const VOTE_SYNCS_PER_ELECTION: u32 = 4;
+/// The longest that a slow vote sync delays the next campaign.
+const MAX_ELECTION_DURATION: Duration = Duration::from_secs(15);
+
+/// Estimates how long an election waits for disks.
+struct ElectionTimer {
+    pending_until: Instant,
+    last_sync_duration: Duration,
+}
+
+impl ElectionTimer {
+    fn new(now: Instant) -> Self {
+        Self {
+            pending_until: now,
+            last_sync_duration: Duration::MAX,
+        }
+    }
+
+    /// Uses the shorter of the last two syncs, because a single slow one is a stall that has ended.
+    fn record_vote_sync(&mut self, now: Instant, duration: Duration) {
+        let expected = duration.min(std::mem::replace(&mut self.last_sync_duration, duration));
+        self.pending_until = now + MAX_ELECTION_DURATION.min(expected * VOTE_SYNCS_PER_ELECTION);
+    }
+}
 
 /// The content of the log.
 #[derive(Default)]
@@ -70,7 +93,7 @@ impl LogContent {
 pub(in crate::raft) struct LogStore {
     content: Arc<Mutex<LogContent>>,
     writer: mpsc::Sender<WriteRequest>,
-    election_pending_until: Arc<Mutex<Instant>>,
+    election_timer: Arc<Mutex<ElectionTimer>>,
 }
 
 impl LogStore {
@@ -79,7 +102,7 @@ impl LogStore {
         Ok(Self {
             writer: log_file::start_writer(path, &content.to_operations(), is_only_copy)?,
             content: Arc::new(Mutex::new(content)),
-            election_pending_until: Arc::new(Mutex::new(Instant::now())),
+            election_timer: Arc::new(Mutex::new(ElectionTimer::new(Instant::now()))),
         })
     }
 
@@ -129,7 +152,7 @@ impl LogStore {
     /// On a disk whose sync is slower than the election timeout, campaigning during that time
     /// would interrupt every election.
     pub fn is_election_pending(&self) -> bool {
-        Instant::now() < *self.election_pending_until.lock()
+        Instant::now() < self.election_timer.lock().pending_until
     }
 
     fn submit(
@@ -225,8 +248,9 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         let start = Instant::now();
         self.submit_and_wait(vec![LogOperation::SaveVote(*vote)])
             .await?;
-        *self.election_pending_until.lock() =
-            Instant::now() + start.elapsed() * VOTE_SYNCS_PER_ELECTION;
+        self.election_timer
+            .lock()
+            .record_vote_sync(Instant::now(), start.elapsed());
         Ok(())
     }
 
@@ -247,5 +271,20 @@ impl RaftLogStorage<TypeConfig> for LogStore {
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         self.submit(vec![LogOperation::Purge(log_id)], IOFlushed::noop())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_disk_that_stays_slow_delays_campaigns() {
+        let now = Instant::now();
+        let mut timer = ElectionTimer::new(now);
+        for (sync_s, expected_s) in [(60, 15), (0, 0), (60, 0), (0, 0), (2, 0), (2, 8)] {
+            timer.record_vote_sync(now, Duration::from_secs(sync_s));
+            assert_eq!((timer.pending_until - now).as_secs(), expected_s);
+        }
     }
 }
