@@ -17,3 +17,6 @@ the released text.
 
 **Tests.** `removal_keeps_an_orphan_that_was_moved_into_the_directory`,
 `two_versions_with_one_id_replace_each_other_without_loss`, `orphan_recovery_deletes_pinned_copies.py`.
+
+Log indexes no longer make version IDs collide, so that script was replaced. It seals one open version differently
+before and after a restore, and now also requires that the download succeeds.

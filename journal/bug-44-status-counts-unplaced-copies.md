@@ -8,7 +8,9 @@ with 0 and `cep get` with 3.
 **Cause.** The status and the planner counted announcements, but readers ask the nodes in the placement. In the planner
 this also kept workers from learning of the loss (bug 50).
 
-**Fix.** Both count only the announced segments that are placed on the announcing node.
+**Fix.** Both count only the announced segments that are placed on the announcing node. A node withdraws the
+announcement of a version that it releases. Log indexes no longer make version IDs collide, so
+`released_version_counts_in_status.py` was replaced: it seals one open version differently before and after a restore.
 
 **Cost.** The status makes one more pass over the placement of each version.
 

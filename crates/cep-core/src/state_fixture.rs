@@ -36,6 +36,13 @@ impl StateFixture {
             log_index: 0,
             time: 1_000_000,
         };
+        fixture.seal_version(create_version_name());
+        fixture
+    }
+
+    /// Seals `name` with the content and the placement of [`VERSION`].
+    pub fn seal_version(&mut self, name: VersionName) {
+        let version = VersionId(self.log_index + 1);
         let segments = [0..SEGMENT_BYTES, SEGMENT_BYTES..2 * SEGMENT_BYTES];
         let mut builder = ManifestBuilder::new();
         builder
@@ -54,25 +61,22 @@ impl StateFixture {
         };
         let (bytes, digest) = (cep_messages::encode(&content), content.manifest.digest());
         for command in [
-            CatalogCommand::Open {
-                name: create_version_name(),
-            },
+            CatalogCommand::Open { name },
             CatalogCommand::AddManifestChunk {
-                version: VERSION,
+                version,
                 attempt: TaskId::default(),
                 index: 0,
                 bytes,
             },
             CatalogCommand::CommitSeal {
-                version: VERSION,
+                version,
                 attempt: TaskId::default(),
-                revision: 1,
+                revision: version.0,
                 digest,
             },
         ] {
-            fixture.apply(Command::Catalog(command)).unwrap();
+            self.apply(Command::Catalog(command)).unwrap();
         }
-        fixture
     }
 
     pub fn apply(&mut self, command: Command) -> CommandResult {

@@ -176,6 +176,22 @@ pub struct Overview {
 }
 
 impl Overview {
+    /// Iterates in order over at most [`MAX_OVERVIEW_VERSIONS`] versions, for a reply or a page.
+    /// Those with unavailable bytes are left out last.
+    pub fn iter_listed_versions(&self) -> impl Iterator<Item = &VersionStatus> {
+        let has_loss = |version: &&VersionStatus| {
+            version
+                .availability
+                .is_some_and(|bytes| bytes.unavailable_bytes > 0)
+        };
+        let loss_count = self.versions.iter().filter(has_loss).count();
+        let mut other_slots = loss_count..MAX_OVERVIEW_VERSIONS;
+        let versions = self.versions.iter();
+        versions
+            .filter(move |version| has_loss(version) || other_slots.next().is_some())
+            .take(MAX_OVERVIEW_VERSIONS)
+    }
+
     /// Returns the nonzero request counts as text, for example `2 active, 5 complete`.
     pub fn describe_request_counts(&self) -> String {
         let counts: Vec<String> = self

@@ -32,6 +32,7 @@ pub use scheduler_client::{
     ClusterStatus, LEADER_TIMEOUT, ReplicaEntry, SchedulerClient, Session, SessionEnd,
     SessionEvent, get_cluster_status,
 };
+pub use source::fetch_absences;
 pub use transfer::{
     Destination, GetRequest, Holders, Query, ResolvedQuery, Stall, StreamOptions, StreamReader,
     Summary, Transfer, TransferEvent, UnavailableRange, UnavailableRanges, WaitLimits,

@@ -1,15 +1,22 @@
 //! The exchanges with a source that scheduled transfers and direct reads share.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use cep_layout::{Extent, RangeSet};
+use cep_layout::{Extent, NodeId, RangeSet, VersionId};
 use cep_messages::pull::{
-    FromSource, MAX_READ_AHEAD_BYTES, MAX_READ_THROUGH_BYTES, MAX_RESPONSE_FRAME_BYTES, ToSource,
+    Absences, FromSource, MAX_READ_AHEAD_BYTES, MAX_READ_THROUGH_BYTES, MAX_RESPONSE_FRAME_BYTES,
+    ToSource,
 };
 use cep_proof::{get_covering_leaves, get_leaf_bytes};
 use cep_transport::{Connection, Endpoint, Service};
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, timeout_at};
+
+/// The connections that [`fetch_absences`] has at a time.
+const CONCURRENT_HOLDER_COUNT: usize = 128;
 
 /// Opens a connection for pulls. The caller bounds its duration.
 pub(crate) async fn connect_source(
@@ -18,6 +25,30 @@ pub(crate) async fn connect_source(
 ) -> Result<Connection, cep_transport::Error> {
     endpoint
         .connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES)
+        .await
+}
+
+/// Returns what each of `holders` does not serve of `version`, if it answers before `deadline`.
+pub async fn fetch_absences(
+    endpoint: &Endpoint,
+    holders: Vec<(NodeId, SocketAddr)>,
+    version: VersionId,
+    deadline: Instant,
+) -> BTreeMap<NodeId, Absences> {
+    let fetch = |(node, address)| async move {
+        let mut connection = connect_source(endpoint, address).await.ok()?;
+        let query = ToSource::ListHoldings { version };
+        connection.writer.send(&query).await.ok()?;
+        match connection.reader.read_with_payload().await.ok()? {
+            (FromSource::Absences(absences), _) => Some((node, absences)),
+            _ => None,
+        }
+    };
+    stream::iter(holders)
+        .map(|holder| timeout_at(deadline, fetch(holder)))
+        .buffer_unordered(CONCURRENT_HOLDER_COUNT)
+        .filter_map(|answer| std::future::ready(answer.ok().flatten()))
+        .collect()
         .await
 }
 

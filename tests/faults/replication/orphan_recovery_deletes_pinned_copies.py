@@ -4,7 +4,7 @@ Trigger: the schedulers lose a drained version, and a new version on the same no
 operator follows docs/recovery.md: restore the schedulers, stop the node, and
 `mv orphaned/ID.RANDOM versions/ID`. The new version has created `versions/ID`, so `mv` moves the
 directory into it, and exits with 0. In the control, the new version is published on another node.
-Expected: the pinned copies are served again, or at least kept.
+Expected: the pinned copies are served again.
 Failure: the restarted node deletes `versions/ID` recursively, including the pinned copies.
 """
 
@@ -15,10 +15,11 @@ from replication_harness import IS_CONTROL, MIB, exit_with_verdict, generate_byt
 
 cluster = start_cluster("source", "target")
 data = generate_bytes(4 * MIB)
+# The backup has the version while it is open, so both seals give it the same ID.
+(cluster.directory / "draft").write_bytes(data)
+cluster.publish_path("ocean@v1", cluster.directory / "draft", "source", "--as=a")
+time.sleep(1)
 cluster.back_up_schedulers("older")
-# A version's ID is its log index. These entries leave room for those of the later election.
-for _ in range(20):
-    cluster.run_command("drain", "source", "--cancel")
 [path] = cluster.publish_file("ocean@v1", data, "source")
 assert cluster.run_json("drain", "source")[0] == 0, "the drain failed"
 path.unlink()
@@ -28,13 +29,10 @@ cluster.back_up_schedulers("newer")
 
 cluster.restore_schedulers("older")
 wait_until(lambda: cluster.is_node_alive("target") and cluster.is_node_alive("source"), "attachment")
-cluster.publish_file("probe@v1", b"probe", "source")
-probe_id = min(int(x.name) for x in (cluster.directory / "source" / "versions").iterdir())
-ENTRIES_PER_VERSION = 4
-assert int(version_directory.name) < 1000, "a version ID is no longer its log index, so this script needs a replacement"
-for _ in range(int(version_directory.name) - probe_id - ENTRIES_PER_VERSION):
-    cluster.run_command("drain", "source", "--cancel")
-cluster.publish_file("other@v1", generate_bytes(MIB, 1), "source" if IS_CONTROL else "target")
+cluster.add_nodes("spare")
+(cluster.directory / "other").write_bytes(generate_bytes(MIB, 1))
+cluster.publish_path("ocean@v1", cluster.directory / "other", "spare" if IS_CONTROL else "target", "--as=a")
+cluster.run_command("seal", "ocean@v1", "--ignore-lost-parts", "--expect-files", 1)
 assert IS_CONTROL or list(version_directory.parent.iterdir()) == [version_directory], "the IDs have not collided"
 time.sleep(3)
 
@@ -48,5 +46,5 @@ cluster.start_node("target")
 time.sleep(3)
 status = cluster.download_file("ocean@v1", data)
 exit_with_verdict(
-    not cluster.list_node_files("target", "*.data"), f"the pinned copies were deleted; get status {status}"
+    status != 0, f"the pinned copies are not served; get status {status}"
 )

@@ -18,7 +18,7 @@ pub(super) fn count_copies<'a>(
     demand: Option<&[u32]>,
 ) -> (Availability, Vec<MapSlice>) {
     let cell_count = u64::from(manifest.cell_count());
-    let slice_count = cell_count.min(MAX_MAP_SLICES as u64);
+    let slice_count = cell_count.min(demand.map_or(1, |_| MAX_MAP_SLICES as u64));
     // The change of the number of copies at each cell where it changes.
     let mut steps: BTreeMap<u64, i64> = BTreeMap::new();
     for cells in holdings.flat_map(|holdings| list_intact_cells(manifest, holdings)) {

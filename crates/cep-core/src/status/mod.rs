@@ -15,7 +15,7 @@ use std::time::Duration;
 use cep_layout::{CellId, NodeId, RangeSet, RequestId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
-    MAX_OVERVIEW_VERSIONS, MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
+    MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
 };
 use cep_messages::dispatch::Holdings;
 use cep_messages::session::Subject;
@@ -131,6 +131,10 @@ impl OverviewDraft {
         overview.checksum_failure_count = Some(observation.checksum_failure_count);
         overview.total_progress = Some(observation.total_progress);
         let find_location = |subject| observation.locations.get(&subject).cloned();
+        let manifests = sealed_versions
+            .iter()
+            .map(|sealed| (sealed.info.id, &sealed.manifest));
+        let manifests: BTreeMap<_, _> = manifests.collect();
         for node in &mut overview.nodes {
             node.location = find_location(Subject::Node(node.id));
             let holder = observation.holders.get(&node.id);
@@ -141,9 +145,8 @@ impl OverviewDraft {
                 .into_iter()
                 .flat_map(|holder| holder.holdings.values());
             for holdings in all_holdings.filter(|holdings| !holdings.damaged_cells.is_empty()) {
-                let mut versions = sealed_versions.iter();
-                if let Some(sealed) = versions.find(|sealed| sealed.info.id == holdings.version) {
-                    node.damaged_bytes += copies::count_damaged_bytes(&sealed.manifest, holdings);
+                if let Some(manifest) = manifests.get(&holdings.version) {
+                    node.damaged_bytes += copies::count_damaged_bytes(manifest, holdings);
                 }
             }
         }
@@ -232,7 +235,6 @@ fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersi
     versions.sort_unstable_by_key(|(count, sealed)| Reverse((*count, sealed.info.id)));
     versions
         .into_iter()
-        .take(MAX_OVERVIEW_VERSIONS)
         .map(|(active_request_count, sealed)| {
             let status = VersionStatus {
                 id: sealed.info.id,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cep_layout::{Extent, ManifestBuilder};
-use cep_messages::admin::Availability;
+use cep_messages::admin::{Availability, MAX_OVERVIEW_VERSIONS};
 
 use super::*;
 use crate::leader::HolderObservation;
@@ -100,6 +100,42 @@ fn announced_segments_outside_the_placement_are_not_copies() {
     assert_eq!(
         lost.cells,
         (0..sealed.manifest.get_segment_cells(0).end.into()).into()
+    );
+}
+
+#[test]
+fn loss_of_the_oldest_of_many_versions_is_counted_and_listed() {
+    let mut fixture = StateFixture::new();
+    for index in 0..MAX_OVERVIEW_VERSIONS {
+        fixture.seal_version(format!("daily@{index}").parse().unwrap());
+    }
+    let mut observation = create_observation(vec![(1, create_holdings(2))]);
+    let holder = observation.holders.get_mut(&NodeId(1)).unwrap();
+    for version in fixture
+        .state
+        .catalog
+        .iter_sealed()
+        .map(|sealed| sealed.info.id)
+    {
+        let holdings = Holdings {
+            version,
+            ..create_holdings(1)
+        };
+        holder.holdings.entry(version).or_insert(Arc::new(holdings));
+    }
+
+    let overview = OverviewDraft::new(&fixture.state, &OriginTable::default(), "")
+        .complete(Some(observation), ATTACHMENT_PERIOD);
+
+    let listed: Vec<_> = overview.iter_listed_versions().collect();
+    assert_eq!(
+        [overview.versions.len() - 1, listed.len()],
+        [MAX_OVERVIEW_VERSIONS; 2]
+    );
+    let oldest = listed.last().unwrap();
+    assert_eq!(
+        (oldest.id, oldest.availability.unwrap().unavailable_bytes),
+        (VERSION, SEGMENT_BYTES)
     );
 }
 

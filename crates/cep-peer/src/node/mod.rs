@@ -20,7 +20,9 @@ use tokio::net::TcpListener;
 
 use crate::cache::{Cache, Demand};
 use crate::server::RangeServer;
-use crate::server::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
+use crate::server::address::{
+    bind_node_listener, find_advertised_ip, get_advertised_port, wait_for_new_ip,
+};
 use crate::stage::Stages;
 use crate::{Error, ErrorKind, PeerOptions, SchedulerClient};
 use tasks::TaskRunner;
@@ -94,22 +96,34 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
         options.disk_timeout,
         options.peer.download_limit,
     );
-    let holder = session::Holder {
+    let mut holder = session::Holder {
         store,
         server,
         stages,
         cache: cache.clone(),
         address,
     };
-    let registration = HolderRegistration {
-        node,
-        name,
-        address,
+    let run_sessions = async {
+        loop {
+            let (name, address) = (name.clone(), holder.address);
+            let registration = HolderRegistration {
+                node,
+                name,
+                address,
+            };
+            let ip = tokio::select! {
+                error = holder.run_session(&client, registration, &tasks) => return error,
+                ip = wait_for_new_ip(&client, &options.peer, address.ip()) => ip,
+            };
+            tracing::warn!("this host no longer has the address {address}; advertising {ip}");
+            holder.address.set_ip(ip);
+            cache.set_attached(false);
+        }
     };
     tokio::select! {
         never = tasks.run() => match never {},
         never = cache.monitor_disk() => match never {},
-        error = holder.run_session(&client, registration, &tasks) => Err(error),
+        error = run_sessions => Err(error),
     }
 }
 

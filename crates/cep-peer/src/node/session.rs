@@ -30,7 +30,7 @@ pub(super) struct Holder {
 impl Holder {
     /// Keeps the session with whichever replica leads, and returns the reason for its end.
     pub(super) async fn run_session(
-        mut self,
+        &mut self,
         client: &SchedulerClient,
         registration: HolderRegistration,
         tasks: &TaskRunner,

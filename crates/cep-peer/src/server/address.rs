@@ -1,12 +1,16 @@
 //! Where a range server listens, and which address it gives to other peers.
 
 use std::io;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use cep_transport::{bind_listener, find_reachable_ip};
 use tokio::net::TcpListener;
 
 use crate::{Error, PeerOptions, SchedulerClient};
+
+/// The interval at which a node checks that its host still has the advertised address.
+const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns the IP address that other peers are told. Waits for a leader.
 pub async fn find_advertised_ip(
@@ -29,6 +33,24 @@ pub async fn find_advertised_ip(
              listen on [::], which has both families, or set --advertise"
         ))
     })
+}
+
+/// Waits until this host has lost the advertised address `ip`, and returns its replacement.
+pub async fn wait_for_new_ip(
+    client: &SchedulerClient,
+    options: &PeerOptions,
+    ip: IpAddr,
+) -> IpAddr {
+    loop {
+        tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
+        if UdpSocket::bind((ip, 0))
+            .is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+            && let Ok(new_ip) = find_advertised_ip(client, options).await
+            && new_ip != ip
+        {
+            return new_ip;
+        }
+    }
 }
 
 /// Returns the port that other peers are told, if the server listens on `listen_port`.

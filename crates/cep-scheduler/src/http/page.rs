@@ -32,7 +32,7 @@ pub fn render_page(status: &SchedulerStatus) -> Markup {
                     (render_banner(status))
                     @if let Some(total) = overview.total_progress { (render_total_progress(total)) }
                     h2 { "Versions" }
-                    @for version in &overview.versions { (render_version(version)) }
+                    @for version in overview.iter_listed_versions() { (render_version(version)) }
                     @if overview.versions.is_empty() { p.note { "No version is sealed." } }
                     (render_nodes(overview))
                 }

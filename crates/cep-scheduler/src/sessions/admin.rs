@@ -70,7 +70,12 @@ impl Sessions {
     ) -> Result<AdminReply, CallError> {
         let is_operator = matches!(identity.role, Role::Publisher | Role::Scheduler);
         match call {
-            AdminCall::GetStatus => Ok(AdminReply::Status(Box::new(self.get_status("").await))),
+            AdminCall::GetStatus => {
+                let mut status = self.get_status("").await;
+                status.overview.versions =
+                    status.overview.iter_listed_versions().cloned().collect();
+                Ok(AdminReply::Status(Box::new(status)))
+            }
             AdminCall::ListRequests { after } => {
                 self.list_requests(after).await.map(AdminReply::Requests)
             }

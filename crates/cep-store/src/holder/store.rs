@@ -80,16 +80,23 @@ impl HolderStore {
         self.unannounced.lock().extend(versions);
     }
 
-    /// Returns the holdings that have changed since the previous call.
+    /// Returns the holdings that have changed since the previous call. Those of a version that the
+    /// node no longer has are empty.
     pub fn take_announcements(&self) -> Vec<Holdings> {
         let versions = std::mem::take(&mut *self.unannounced.lock());
-        let versions = versions
-            .into_iter()
-            .filter_map(|version| self.get_version(version));
         let blocked_files = self.blocked_files.lock().clone();
-        versions
-            .map(|version| version.get_holdings(&blocked_files))
-            .collect()
+        let get_holdings = |version| {
+            let is_bound = self.get_unheld_reason(version) == Absence::NotHeld;
+            match self.get_version(version) {
+                Some(held) => Some(held.get_holdings(&blocked_files)),
+                None => is_bound.then(|| Holdings {
+                    version,
+                    segments: RangeSet::new(),
+                    damaged_cells: RangeSet::new(),
+                }),
+            }
+        };
+        versions.into_iter().filter_map(get_holdings).collect()
     }
 
     /// Returns why the node lacks a segment of `version`. Call it before looking the segment up: a

@@ -21,6 +21,16 @@ fn removal_keeps_an_orphan_that_was_moved_into_the_directory() {
 }
 
 #[test]
+fn release_withdraws_the_announcement() {
+    let (mut fixture, _) = Fixture::create_sealed();
+
+    fixture.writer.release_version(VERSION).unwrap();
+
+    let announcements = fixture.store.take_announcements();
+    assert!(matches!(&announcements[..], [holdings] if holdings.segments.is_empty()));
+}
+
+#[test]
 fn release_keeps_pinned_bytes_without_an_index() {
     let mut fixture = Fixture::new();
     fs::create_dir(fixture.get_version_path("")).unwrap();

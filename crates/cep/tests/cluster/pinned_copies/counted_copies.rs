@@ -1,4 +1,4 @@
-//! Which copies a drain, a replication and a scrub count, and which they add.
+//! Which copies a drain, a replication, a scrub and a dry run count, and which they add.
 
 use super::*;
 
@@ -81,4 +81,34 @@ fn replicate_repairs_surplus_copies() {
         .expect_success();
 
     cluster.cep("scrub ocean@v1").expect_success();
+}
+
+#[test]
+fn dry_run_reports_only_the_groups_that_no_holder_serves_and_calls_them_corrupt() {
+    let cluster = Cluster::start(1);
+    // The cells of a version above 8 GiB have several groups.
+    let path = cluster.write_file("a", b"");
+    fs::File::create(&path)
+        .unwrap()
+        .set_len((8 << 30) + (1 << 20))
+        .unwrap();
+    cluster
+        .cep("publish ocean@v1 a --node cluster/node-0")
+        .expect_success();
+    cluster.publish_part("ocean@v1", "b", 0, &generate_bytes(5, 100_000), 0..100_000);
+    cluster.cep("seal ocean@v1").expect_success();
+    flip_byte(&cluster.get_path("parts/0/ocean@v1/b.0"), 5);
+    wait_until("the loss of a cell", || {
+        cluster.get_status()["versions"][0]["unavailable_bytes"].as_u64() > Some(GROUP_BYTES)
+    });
+
+    let summary = run_json(&cluster, "get ocean@v1 b --dry-run", 3);
+
+    let expected = json!([{"file": "b", "offset": 0, "length": GROUP_BYTES, "reason": "corrupt"}]);
+    assert_eq!(summary["unavailable"], expected);
+    run_json(
+        &cluster,
+        &format!("get ocean@v1 b --dry-run --range {GROUP_BYTES}:100"),
+        0,
+    );
 }

@@ -1,0 +1,17 @@
+# A node whose IP address changed kept advertising the former one
+
+**Found by.** The model tester `operator`.
+
+**Symptom.** The node was alive in the status and a drain counted its copies, but no reader could connect to it.
+
+**Cause.** A node chose its address once, at its start.
+
+**Fix.** Every 2 s, a node tests whether it can still bind the address. If not, it chooses again and registers anew.
+
+**Alternatives.** Choosing again after each election would move a host with several networks between addresses that both
+work.
+
+**Cost.** An address from `--advertise` or `--listen`, also that of an interface name, is still resolved only at the
+start.
+
+**Tests.** `node_keeps_former_address.py`.
