@@ -1,6 +1,6 @@
 //! Calls that read and change the catalog of versions, and its commands in the replicated log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -45,6 +45,15 @@ pub enum CatalogCall {
         path: String,
         is_recursive: bool,
         start: FileId,
+    },
+    /// Records that a publisher is about to hash its files, unless the version is sealed:
+    /// [`CatalogReply::Done`].
+    StartPublication(PublishRequest),
+    /// Selects those `publications` of `node` that belong to no open version:
+    /// [`CatalogReply::Publications`].
+    FindObsoletePublications {
+        node: NodeId,
+        publications: BTreeSet<PublicationId>,
     },
     /// Makes `node` adopt a publication from its data directory: [`CatalogReply::Done`], or
     /// [`CatalogReply::Replicated`] if the version is sealed and the publication became a replica.
@@ -114,6 +123,7 @@ pub enum CatalogReply {
     Opened(VersionId),
     Sealed(VersionInfo),
     Replicated(UnservedBytes),
+    Publications(BTreeSet<PublicationId>),
     /// `generation` changes whenever a version is sealed, removed or given a replica.
     Tasks {
         tasks: Vec<(TaskId, Task)>,
@@ -205,7 +215,7 @@ pub struct VersionSummary {
     pub node_count: usize,
 }
 
-/// Parts that a publisher has hashed and left in a node's data directory.
+/// Parts that a publisher hashes and leaves in a node's data directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublishRequest {
     pub name: VersionName,
@@ -326,5 +336,13 @@ pub enum CatalogCommand {
         node: NodeId,
         pinned: RangeSet,
         published: RangeSet,
+    },
+    /// Records that a publisher on `node` has started, so that a seal notices if it never finishes.
+    StartPublication {
+        version: VersionId,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
+        part: Option<PartNumber>,
     },
 }

@@ -3,6 +3,7 @@
 //! A node polls for tasks and runs those of one version in the order of their IDs. Every task is
 //! idempotent, because a new leader starts over.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -19,6 +20,24 @@ pub struct PublicationId(pub u64);
 impl fmt::Display for PublicationId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// What a node knows about a run of `cep publish`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PublicationState {
+    Running,
+    /// The publisher has succeeded, and the node has its parts.
+    Confirmed,
+    /// The publisher has reported an error.
+    Withdrawn,
+    /// The publisher has ended without an outcome.
+    Interrupted,
+}
+
+impl PublicationState {
+    pub fn has_failed(self) -> bool {
+        matches!(self, Self::Withdrawn | Self::Interrupted)
     }
 }
 
@@ -98,9 +117,8 @@ pub enum Task {
         version: VersionInfo,
         publication: PublicationId,
     },
-    /// Durably discards the publications that are not in `recorded`, the catalog's list for this
-    /// node: [`TaskOutput::Done`]. They have failed or been superseded, or they belong to a version
-    /// that had the same ID before the schedulers lost their log.
+    /// Durably discards the publications that have failed or are not in `recorded`, the catalog's
+    /// list for this node: [`TaskOutput::Publications`].
     RetainPublications {
         version: VersionId,
         recorded: Vec<PublicationId>,
@@ -132,6 +150,8 @@ pub enum Task {
 pub enum TaskOutput {
     Done,
     Replicated(Replica),
+    /// The version's remaining publications, and the unconfirmed ones of all versions.
+    Publications(BTreeMap<PublicationId, PublicationState>),
     Parts(PartPage),
     Roots(Vec<Hash>),
     Copies(CopyReport),
@@ -161,8 +181,6 @@ pub type TaskResult = Result<TaskOutput, CallError>;
 /// Consecutive parts of a node, in the order of their file names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PartPage {
-    /// On the first page, every publication that the node has adopted.
-    pub publications: Vec<PublicationId>,
     pub parts: Vec<PartSummary>,
     pub is_last: bool,
 }

@@ -1,16 +1,18 @@
 //! Publication of files on the host of a running node.
 //!
-//! This process hashes the files and leaves the result in the node's data directory. The leader,
-//! which checks the publisher role, then has the node adopt it.
+//! This process has the leader record its start, hashes the files, and leaves the result in the
+//! node's data directory. The leader, which checks the publisher role, then has the node adopt it.
+//! A seal includes the publication once this process has confirmed its [`PublicationMarker`].
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
 use cep_messages::publication::{PublicationId, UnservedBytes};
 use cep_store::holder::{
-    HolderError, NodeDirectory, PublicationSource, StagedPublication, record_progress,
+    HolderError, NodeDirectory, PublicationMarker, PublicationSource, Scan, StagedPublication,
+    record_progress,
 };
 use tokio::time::{Instant, sleep};
 
@@ -55,15 +57,45 @@ pub(crate) async fn publish(
     } = options;
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
-    let part = source.part;
-    let staged = stage_publication(directory, source).await?;
+    let (path, part) = (source.path.clone(), source.part);
+    let (publication, shared_directory) = (PublicationId(rand::random()), directory.clone());
+    let start = move || {
+        let scan = source.scan(&shared_directory)?;
+        Ok((
+            scan,
+            PublicationMarker::create(&shared_directory, publication)?,
+        ))
+    };
+    let (scan, marker) = run_disk_operation(&path, start).await?;
     let request = PublishRequest {
         name,
         node,
-        publication: staged.id,
-        source: staged.description.clone(),
+        publication,
+        source: scan.description.clone(),
         part,
     };
+    let result = record_publication(client, request, directory, scan, &path).await;
+    // There is no await from here on, so a cancelled publication is never confirmed.
+    match result {
+        Ok(_) => marker.confirm()?,
+        Err(_) => marker.withdraw(),
+    }
+    result
+}
+
+/// Hashes `scan`, the files of `path`, and returns when the log has recorded them.
+async fn record_publication(
+    client: &SchedulerClient,
+    request: PublishRequest,
+    directory: NodeDirectory,
+    scan: Scan,
+    path: &Path,
+) -> Result<PublishSummary, Error> {
+    client
+        .call_catalog(CatalogCall::StartPublication(request.clone()))
+        .await?;
+    let stage = move || StagedPublication::create(&directory, request.publication, scan);
+    let staged = run_disk_operation(path, stage).await?;
     let unserved = match client.call_catalog(CatalogCall::Publish(request)).await? {
         CatalogReply::Replicated(unserved) => Some(unserved),
         _ => None,
@@ -76,15 +108,13 @@ pub(crate) async fn publish(
     })
 }
 
-/// Hashes and syncs the files of `source`, and warns if a disk blocks.
-async fn stage_publication(
-    directory: NodeDirectory,
-    source: PublicationSource,
-) -> Result<StagedPublication, Error> {
-    let (id, path) = (PublicationId(rand::random()), source.path.clone());
+/// Runs the blocking `operation` on the files of `path`, and warns if a disk blocks.
+async fn run_disk_operation<T: Send + 'static>(
+    path: &Path,
+    operation: impl FnOnce() -> Result<T, HolderError> + Send + 'static,
+) -> Result<T, Error> {
     record_progress();
-    let stage = move || StagedPublication::create(&directory, id, &source);
-    let mut task = std::pin::pin!(cep_transport::run_on_thread("publish", stage));
+    let mut task = std::pin::pin!(cep_transport::run_on_thread("publish", operation));
     let result = match wait_unless_stalled(&mut task, STALL_WARNING_DELAY).await {
         Some(result) => result,
         None => {

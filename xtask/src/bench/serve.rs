@@ -72,7 +72,11 @@ fn create_store(directory: &Path) -> Result<Arc<HolderStore>> {
         NonZeroUsize::try_from(16)?,
     )?);
     let mut writer = HolderWriter::new(store.clone());
-    let staged = StagedPublication::create(&node_directory, PublicationId(1), &source)?;
+    let staged = StagedPublication::create(
+        &node_directory,
+        PublicationId(1),
+        source.scan(&node_directory)?,
+    )?;
     writer.adopt_publication(VERSION, staged.id)?;
     let parts = writer.list_parts(VERSION, 0)?.parts;
     let mut builder = ManifestBuilder::new();

@@ -7,7 +7,7 @@ use cep_layout::{Hash, NodeId, VersionId, VersionName};
 use cep_messages::publication::{PublicationId, TaskId};
 use serde::Deserialize;
 
-use super::{Catalog, OpenVersion, RecordedPublication, SealedVersion};
+use super::{Catalog, NodeRuns, OpenVersion, PublicationRun, SealedVersion};
 
 #[derive(Deserialize)]
 pub(crate) struct CatalogV1 {
@@ -47,9 +47,9 @@ impl From<OpenVersionV1> for OpenVersion {
     fn from(stored: OpenVersionV1) -> Self {
         let mut open = Self::new(stored.name, stored.revision);
         for (node, sources) in stored.publications {
-            let convert = |(source, id)| (source, RecordedPublication { id, part: None });
+            let convert = |(source, id)| (source, vec![PublicationRun::new_adopted(id, None)]);
             let sources = sources.into_iter().map(convert).collect();
-            open.publications.insert(node, Arc::new(sources));
+            open.runs.insert(node, Arc::new(NodeRuns(sources)));
         }
         (open.attempt, open.chunks) = (stored.attempt, stored.chunks);
         open

@@ -27,9 +27,9 @@ impl Catalog {
         let versions = self.ids.range::<VersionName, _>((start, Bound::Unbounded));
         let summaries = versions.take(VERSIONS_PER_PAGE).map(|(name, &version)| {
             let sealed = self.get_sealed(version);
-            let open_node_count = self
-                .get_open(version)
-                .map_or(0, |open| open.publications.len());
+            let open_node_count = self.get_open(version).map_or(0, |open| {
+                open.runs.values().filter(|runs| runs.has_parts()).count()
+            });
             VersionSummary {
                 name: name.clone(),
                 sealed: sealed.map(|sealed| sealed.info.clone()),

@@ -11,18 +11,19 @@ mod format_2;
 mod listing;
 mod open;
 mod pinned;
+mod runs;
 mod seal_error;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use cep_layout::{
     Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName,
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply, NodeVersion, Removal};
-use cep_messages::publication::TaskId;
+use cep_messages::publication::{PublicationId, TaskId};
 use cep_messages::replication::{DrainId, PinnedTotals};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
@@ -30,8 +31,9 @@ use serde::{Deserialize, Serialize};
 pub use assembly::{Assembly, Inventory};
 pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
-pub use open::{OpenVersion, RecordedPublication, SealedContent};
+pub use open::{OpenVersion, SealedContent};
 use pinned::PinnedSegments;
+pub use runs::{NodeRuns, PublicationRun};
 pub use seal_error::SealError;
 
 /// The limit of the open and sealed versions of a cluster.
@@ -79,39 +81,38 @@ impl Catalog {
                     .fold(log_index, |id, byte| id << u8::BITS | u64::from(byte));
                 return self.open_version(log_index, VersionId(id), name);
             }
+            CatalogCommand::StartPublication {
+                version,
+                node,
+                source,
+                publication,
+                part,
+            } => {
+                let run = PublicationRun {
+                    id: publication,
+                    part,
+                    is_adopted: false,
+                };
+                self.add_run(log_index, version, node, source, run)?;
+            }
             CatalogCommand::AddPublication {
                 version,
                 node,
                 source,
-                publication: id,
+                publication,
             } => {
-                self.check_not_draining(node)?;
-                let publication = RecordedPublication { id, part: None };
-                self.get_open_mut(version)?.add_publication(
-                    log_index,
-                    node,
-                    source,
-                    publication,
-                )?;
+                let run = PublicationRun::new_adopted(publication, None);
+                self.add_run(log_index, version, node, source, run)?;
             }
             CatalogCommand::AddNumberedPublication {
                 version,
                 node,
                 source,
-                publication: id,
+                publication,
                 part,
             } => {
-                self.check_not_draining(node)?;
-                let publication = RecordedPublication {
-                    id,
-                    part: Some(part),
-                };
-                self.get_open_mut(version)?.add_publication(
-                    log_index,
-                    node,
-                    source,
-                    publication,
-                )?;
+                let run = PublicationRun::new_adopted(publication, Some(part));
+                self.add_run(log_index, version, node, source, run)?;
             }
             CatalogCommand::AddManifestChunk {
                 version,
@@ -217,6 +218,19 @@ impl Catalog {
         self.open.get(&version)
     }
 
+    /// Returns those `publications` of `node` that belong to no open version.
+    pub fn find_obsolete_publications(
+        &self,
+        node: NodeId,
+        mut publications: BTreeSet<PublicationId>,
+    ) -> BTreeSet<PublicationId> {
+        let runs = self.open.values().filter_map(|open| open.runs.get(&node));
+        for run in runs.flat_map(|runs| runs.iter_runs()) {
+            publications.remove(&run.id);
+        }
+        publications
+    }
+
     /// Iterates over the sealed versions in ID order.
     pub fn iter_sealed(&self) -> impl Iterator<Item = &SealedVersion> {
         self.sealed.values()
@@ -251,6 +265,19 @@ impl Catalog {
             ))),
             _ => Ok(()),
         }
+    }
+
+    fn add_run(
+        &mut self,
+        log_index: u64,
+        version: VersionId,
+        node: NodeId,
+        source: String,
+        run: PublicationRun,
+    ) -> Result<(), CallError> {
+        self.check_not_draining(node)?;
+        self.get_open_mut(version)?
+            .add_publication(log_index, node, source, run)
     }
 
     fn get_open_mut(&mut self, version: VersionId) -> Result<&mut OpenVersion, CallError> {

@@ -6,14 +6,16 @@ use std::sync::{Arc, OnceLock, Weak};
 use cep_layout::{
     Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, Placement, RangeSet, VersionName,
 };
-use cep_messages::publication::{PartNumber, PublicationId, TaskId};
+use cep_messages::publication::{PartNumber, TaskId};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
-use super::SealError;
+use super::{NodeRuns, PublicationRun, SealError};
 
 /// The limit of the distinct sources that one node publishes into one version.
 const MAX_SOURCE_COUNT: usize = 100_000;
+/// The limit of the publications of one source on one node.
+const MAX_RUN_COUNT: usize = 100_000;
 /// The limit of the description of a source.
 const MAX_SOURCE_BYTES: usize = 16 << 10;
 
@@ -24,24 +26,17 @@ pub struct SealedContent {
     pub placement: Arc<Placement>,
 }
 
-/// A publication that the log has acknowledged.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct RecordedPublication {
-    pub id: PublicationId,
-    pub part: Option<PartNumber>,
-}
-
 /// A version before its seal.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OpenVersion {
     pub name: VersionName,
     /// The index of the last log entry that may have changed the parts.
     pub revision: u64,
-    /// The latest acknowledged publication of each source on each node. A seal looks for all of
-    /// them, so a node with an old disk cannot silently drop files from the version.
-    pub publications: BTreeMap<NodeId, Arc<BTreeMap<String, RecordedPublication>>>,
-    /// The count of all numbered parts, once one has been published.
-    part_count: Option<u32>,
+    /// The publications that have started on each node. A seal looks for all of them, so neither a
+    /// node with an old disk nor a killed publisher can silently drop files from the version.
+    pub runs: BTreeMap<NodeId, Arc<NodeRuns>>,
+    /// The count of all numbered parts, once one has been adopted.
+    pub(super) part_count: Option<u32>,
     pub(super) attempt: TaskId,
     pub(super) chunks: BTreeMap<u32, Arc<[u8]>>,
     /// What `chunks` decode to, if this replica has that value anyway.
@@ -54,7 +49,7 @@ impl OpenVersion {
         Self {
             name,
             revision,
-            publications: BTreeMap::new(),
+            runs: BTreeMap::new(),
             part_count: None,
             attempt: TaskId::default(),
             chunks: BTreeMap::new(),
@@ -81,16 +76,15 @@ impl OpenVersion {
         Some(content)
     }
 
-    /// Fails unless every numbered part is among `publications`.
-    pub fn check_numbered_parts<'a>(
-        &self,
-        publications: impl IntoIterator<Item = &'a RecordedPublication>,
-    ) -> Result<(), SealError> {
+    /// Returns whether `node` has adopted any publication.
+    pub fn has_parts(&self, node: NodeId) -> bool {
+        self.runs.get(&node).is_some_and(|runs| runs.has_parts())
+    }
+
+    /// Fails unless every numbered part is among `parts`.
+    pub fn check_numbered_parts(&self, parts: &[PartNumber]) -> Result<(), SealError> {
         let count = self.part_count.unwrap_or(0);
-        let parts = publications
-            .into_iter()
-            .filter_map(|recorded| recorded.part);
-        let indexes = parts.map(|part| u64::from(part.index()));
+        let indexes = parts.iter().map(|part| u64::from(part.index()));
         let present: RangeSet = indexes.map(|index| index..index + 1).collect();
         let mut error = SealError::default();
         for missing in RangeSet::from(0..u64::from(count)).subtract(&present) {
@@ -102,12 +96,13 @@ impl OpenVersion {
         error.into_result()
     }
 
+    /// Records the start or the adoption of `publication`. A repetition changes nothing.
     pub(super) fn add_publication(
         &mut self,
         log_index: u64,
         node: NodeId,
         source: String,
-        publication: RecordedPublication,
+        publication: PublicationRun,
     ) -> Result<(), CallError> {
         if let (Some(part), Some(count)) = (publication.part, self.part_count)
             && part.count() != count
@@ -124,7 +119,7 @@ impl OpenVersion {
                 source.len()
             )));
         }
-        let sources = Arc::make_mut(self.publications.entry(node).or_default());
+        let sources = &mut Arc::make_mut(self.runs.entry(node).or_default()).0;
         if sources.len() >= MAX_SOURCE_COUNT && !sources.contains_key(&source) {
             return Err(CallError::Invalid(format!(
                 "node {node} has the maximum of {MAX_SOURCE_COUNT} publications in version {}; \
@@ -132,8 +127,24 @@ impl OpenVersion {
                 self.name
             )));
         }
-        sources.insert(source, publication);
-        self.part_count = self.part_count.or(publication.part.map(PartNumber::count));
+        let runs = sources.entry(source).or_default();
+        match runs.iter().rposition(|run| run.id == publication.id) {
+            Some(_) if !publication.is_adopted => return Ok(()),
+            // The node orders publications by their adoption.
+            Some(index) => _ = runs.remove(index),
+            None if runs.len() >= MAX_RUN_COUNT => {
+                return Err(CallError::Invalid(format!(
+                    "node {node} has the maximum of {MAX_RUN_COUNT} publications of this path in \
+                     version {0}; to start over, run `cep rm {0}`",
+                    self.name
+                )));
+            }
+            None => {}
+        }
+        runs.push(publication);
+        if publication.is_adopted {
+            self.part_count = self.part_count.or(publication.part.map(PartNumber::count));
+        }
         self.revision = log_index;
         Ok(())
     }

@@ -88,7 +88,7 @@ impl Catalog {
         node: NodeId,
     ) -> Result<DrainId, CallError> {
         let mut open = self.open.values();
-        if let Some(open) = open.find(|open| open.publications.contains_key(&node)) {
+        if let Some(open) = open.find(|open| open.has_parts(node)) {
             return Err(CallError::Invalid(format!(
                 "cannot drain node {node}: it has parts of the open version {0}; run `cep seal {0}` \
                  or `cep rm {0}` first",

@@ -50,7 +50,7 @@ impl SealError {
         }
     }
 
-    pub(super) fn add_problem(&mut self, problem: impl fmt::Display) {
+    pub fn add_problem(&mut self, problem: impl fmt::Display) {
         if self.problems.len() < MAX_REPORTED_PROBLEM_COUNT {
             self.problems.push(problem.to_string());
         } else {
@@ -58,7 +58,7 @@ impl SealError {
         }
     }
 
-    pub(super) fn into_result(self) -> Result<(), Self> {
+    pub fn into_result(self) -> Result<(), Self> {
         if self.problems.is_empty() {
             Ok(())
         } else {

@@ -389,7 +389,9 @@ fn snapshot_keeps_the_numbered_parts() {
 
     let open = log.catalog.get_open(version).unwrap();
     assert_error(
-        open.check_numbered_parts(open.publications[&node].values()),
+        open.check_numbered_parts(&Vec::from_iter(
+            open.runs[&node].iter_adopted().filter_map(|run| run.part),
+        )),
         "part 0/4294967295 is missing; parts 2/4294967295 to 4294967294/4294967295 are missing",
     );
 }

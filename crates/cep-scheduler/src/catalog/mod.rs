@@ -1,5 +1,6 @@
 //! Answers the catalog calls: reads on any replica; publication, seal and removal on the leader.
 
+mod inventory;
 mod publication;
 mod reads;
 mod replication;
@@ -92,6 +93,14 @@ impl CatalogService {
                     .map(CatalogReply::Directory)
             }
             CatalogCall::GetNodeVersions { versions } => self.get_node_versions(&versions).await,
+            CatalogCall::StartPublication(request) => {
+                self.raft
+                    .run_while_serving(self.start_publication(request))
+                    .await
+            }
+            CatalogCall::FindObsoletePublications { node, publications } => {
+                self.find_obsolete_publications(node, publications).await
+            }
             CatalogCall::Publish(request) => {
                 self.raft.run_while_serving(self.publish(request)).await
             }
@@ -206,12 +215,15 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::GetRecords { .. }
         | CatalogCall::ListVersions { .. }
         | CatalogCall::ListDirectory { .. } => return Ok(()),
-        CatalogCall::Publish(_) => ("publishing", Role::Publisher),
+        CatalogCall::StartPublication(_) | CatalogCall::Publish(_) => {
+            ("publishing", Role::Publisher)
+        }
         CatalogCall::Seal { .. } => ("sealing", Role::Publisher),
         CatalogCall::Remove { .. } => ("removing a version", Role::Publisher),
         CatalogCall::PollTasks { .. }
         | CatalogCall::CompleteTask { .. }
         | CatalogCall::GetNodeVersions { .. }
+        | CatalogCall::FindObsoletePublications { .. }
         | CatalogCall::GetSegmentRecord { .. }
         | CatalogCall::GetNodeRecords { .. } => ("acting as a holder", Role::Node),
         CatalogCall::Replication(call) => match call {

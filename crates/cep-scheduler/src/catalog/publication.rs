@@ -1,38 +1,68 @@
 //! The leader's side of `cep publish`, and of the nodes' polls for tasks.
 //!
-//! The node makes a publication durable before the log records it, and the publisher gets its
-//! answer after that.
+//! The log first records the start of a publication. The node makes the publication durable before
+//! the log records its adoption, and the publisher gets its answer after that.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cep_layout::{NodeId, VersionId, VersionInfo};
 use cep_messages::catalog::{CatalogCommand, CatalogReply, PublishRequest};
-use cep_messages::publication::{Task, TaskId, TaskOutput};
+use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 
 use super::{CatalogService, TaskError};
 
 /// The longest wait of a poll. It also bounds how late a node learns of a removal.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest wait for a node to start serving. A slower one catches up by itself.
-const BIND_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl CatalogService {
+    pub(super) async fn start_publication(
+        &self,
+        request: PublishRequest,
+    ) -> Result<CatalogReply, CallError> {
+        let lock = self.get_version_lock(&request.name);
+        let _no_seal = lock.read().await;
+        let CatalogReply::Opened(version) = self.open_version(&request).await? else {
+            return Ok(CatalogReply::Done);
+        };
+        self.propose(CatalogCommand::StartPublication {
+            version,
+            node: request.node,
+            source: request.source,
+            publication: request.publication,
+            part: request.part,
+        })
+        .await
+    }
+
     pub(super) async fn publish(&self, request: PublishRequest) -> Result<CatalogReply, CallError> {
         let lock = self.get_version_lock(&request.name);
         let _no_seal = lock.read().await;
-        // The log refuses it too, but only after the version has been opened.
-        self.raft
-            .read(|state| state.catalog.check_not_draining(request.node))?;
-        let (name, nonce) = (request.name.clone(), rand::random());
-        match self
-            .propose(CatalogCommand::OpenWithNonce { name, nonce })
-            .await?
-        {
+        match self.open_version(&request).await? {
             CatalogReply::Opened(version) => self.add_publication(version, request).await,
             CatalogReply::Sealed(version) => self.add_replica(version, request).await,
             other => unreachable!("opening a version returned {other:?}"),
         }
+    }
+
+    pub(super) async fn find_obsolete_publications(
+        &self,
+        node: NodeId,
+        publications: BTreeSet<PublicationId>,
+    ) -> Result<CatalogReply, CallError> {
+        let obsolete = self
+            .read_linearizably(|catalog| catalog.find_obsolete_publications(node, publications));
+        obsolete.await.map(CatalogReply::Publications)
+    }
+
+    async fn open_version(&self, request: &PublishRequest) -> Result<CatalogReply, CallError> {
+        // The log refuses it too, but only after the version has been opened.
+        self.raft
+            .read(|state| state.catalog.check_not_draining(request.node))?;
+        let (name, nonce) = (request.name.clone(), rand::random());
+        self.propose(CatalogCommand::OpenWithNonce { name, nonce })
+            .await
     }
 
     pub(super) async fn poll_tasks(
@@ -57,16 +87,23 @@ impl CatalogService {
     }
 
     /// Waits until `node` serves its segments of `version`, so that a request can follow at once.
-    pub(super) async fn wait_until_bound(&self, node: NodeId, version: &VersionInfo) {
-        let task = self.run_task(
-            node,
-            Task::Bind {
-                version: version.clone(),
-            },
-        );
-        if let Ok(Err(error)) = tokio::time::timeout(BIND_TIMEOUT, task).await {
-            let cause = self.describe_task_error(node, &error);
-            tracing::warn!(version = %version.name, cause, "a holder does not serve yet");
+    /// Describes the failure if the node cannot. An unreachable node catches up when it returns.
+    pub(super) async fn wait_until_bound(
+        &self,
+        node: NodeId,
+        version: &VersionInfo,
+    ) -> Result<(), String> {
+        let task = Task::Bind {
+            version: version.clone(),
+        };
+        let Err(error) = self.run_task(node, task).await else {
+            return Ok(());
+        };
+        let cause = self.describe_task_error(node, &error);
+        tracing::warn!(version = %version.name, cause, "a holder does not serve yet");
+        match error {
+            TaskError::Failed(CallError::Failed(_)) => Err(cause),
+            _ => Ok(()),
         }
     }
 
@@ -134,7 +171,9 @@ impl CatalogService {
             segments: replica.segments,
         })
         .await?;
-        self.wait_until_bound(node, &version).await;
+        self.wait_until_bound(node, &version)
+            .await
+            .map_err(CallError::Failed)?;
         Ok(CatalogReply::Replicated(replica.unserved))
     }
 

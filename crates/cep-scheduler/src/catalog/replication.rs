@@ -87,13 +87,12 @@ impl CatalogService {
         let lookup = self.read_linearizably(|catalog| {
             let version = catalog.find_version(name).ok()?;
             let open = catalog.get_open(version);
-            open.is_none_or(|open| open.publications.contains_key(&node))
-                .then(|| {
-                    (
-                        catalog.get_sealed(version).cloned(),
-                        catalog.get_pinned_bytes(version, node),
-                    )
-                })
+            open.is_none_or(|open| open.has_parts(node)).then(|| {
+                (
+                    catalog.get_sealed(version).cloned(),
+                    catalog.get_pinned_bytes(version, node),
+                )
+            })
         });
         Ok(match lookup.await? {
             None => None,
@@ -126,7 +125,9 @@ impl CatalogService {
         };
         let error = match self.run_task(node, task).await {
             Ok(TaskOutput::Copies(report)) => {
-                self.wait_until_bound(node, &info).await;
+                self.wait_until_bound(node, &info)
+                    .await
+                    .map_err(CallError::Failed)?;
                 return Ok(CatalogReply::Copies(report));
             }
             Ok(_) => TaskError::unexpected_output(),

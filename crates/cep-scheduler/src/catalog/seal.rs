@@ -4,18 +4,15 @@
 //! to the log and commits its digest. Nothing is visible before that commit, so after a leader
 //! change the caller simply repeats the call.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 
-use cep_core::catalog::{
-    Assembly, Inventory, OpenVersion, RecordedPublication, SealError, SealedContent,
-};
+use cep_core::catalog::{Assembly, Inventory, OpenVersion, SealError, SealedContent};
 use cep_layout::{
     Extent, Hash, MAX_MANIFEST_PIECE_BYTES, NodeId, VersionId, VersionInfo, VersionName,
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply, SealOptions};
-use cep_messages::publication::{PartIndex, PartPage, Task, TaskOutput};
+use cep_messages::publication::{PartIndex, Task, TaskOutput};
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -28,7 +25,32 @@ const ROOT_QUERY_BYTES: usize = 1 << 20;
 const CONCURRENT_CHUNK_COUNT: usize = 4;
 
 impl CatalogService {
+    /// Seals the version unless it is sealed, and waits until its running holders serve it.
     pub(super) async fn seal(
+        &self,
+        name: &VersionName,
+        options: SealOptions,
+    ) -> Result<VersionInfo, CallError> {
+        let info = self.commit_seal(name, options).await?;
+        if options.is_dry_run {
+            return Ok(info);
+        }
+        let holders = self.get_sealed(info.id).await?.placement.list_holders();
+        let results = join_all(
+            holders
+                .into_iter()
+                .map(|node| self.wait_until_bound(node, &info)),
+        );
+        match SealError::collect_results(results.await) {
+            Ok(_) => Ok(info),
+            Err(error) => Err(CallError::Failed(format!(
+                "version {name} is sealed, but not every holder serves it: {error}. A node keeps \
+                 trying; remove the cause, and run the command again to confirm"
+            ))),
+        }
+    }
+
+    async fn commit_seal(
         &self,
         name: &VersionName,
         options: SealOptions,
@@ -48,7 +70,10 @@ impl CatalogService {
             })?;
             return Ok(info);
         };
-        let content = self.assemble_content(version, &open, options).await;
+        let inventories = self.collect_inventories(version, &open, options).await?;
+        let content = self
+            .assemble_content(version, &open, inventories, options)
+            .await;
         let content = content.map_err(|error| describe_failure(name, error))?;
         let digest = content.manifest.digest();
         self.raft
@@ -56,15 +81,8 @@ impl CatalogService {
         if options.is_dry_run {
             return Ok(content.manifest.get_version_info(version, name.clone()));
         }
-        let holders = content.placement.list_holders();
         let info = self.commit_content(version, &open, content).await?;
         tracing::info!(version = %name, info.file_count, info.byte_count, "sealed");
-        join_all(
-            holders
-                .into_iter()
-                .map(|node| self.wait_until_bound(node, &info)),
-        )
-        .await;
         Ok(info)
     }
 
@@ -72,9 +90,9 @@ impl CatalogService {
         &self,
         version: VersionId,
         open: &OpenVersion,
+        inventories: Vec<Inventory>,
         options: SealOptions,
     ) -> Result<SealedContent, SealError> {
-        let inventories = self.collect_inventories(version, open, options).await?;
         tracing::debug!(version = %open.name, node_count = inventories.len(), "cutting the parts");
         let assembly = run_blocking(move || Assembly::new(inventories, options)).await?;
         tracing::debug!(version = %open.name, "computing the roots at the cuts");
@@ -84,74 +102,6 @@ impl CatalogService {
         });
         let answers = SealError::collect_results(join_all(answers).await)?;
         run_blocking(move || assembly.finish(&answers)).await
-    }
-
-    async fn collect_inventories(
-        &self,
-        version: VersionId,
-        open: &OpenVersion,
-        options: SealOptions,
-    ) -> Result<Vec<Inventory>, SealError> {
-        // This check needs no node, so a seal that comes too early fails at once.
-        let recorded = open.publications.values();
-        open.check_numbered_parts(recorded.flat_map(|sources| sources.values()))?;
-        let inventories = open
-            .publications
-            .iter()
-            .map(|(&node, expected)| async move {
-                let label = self.get_node_label(node);
-                let page = match self.list_parts(version, node, expected).await {
-                    Ok(page) => page,
-                    Err(TaskError::Unreachable) if options.ignore_lost_parts => PartPage::default(),
-                    Err(error) => return Err(self.describe_task_error(node, &error)),
-                };
-                let actual: BTreeSet<_> = page.publications.iter().collect();
-                let (present, lost): (Vec<_>, Vec<_>) = expected
-                    .iter()
-                    .partition(|(_, publication)| actual.contains(&publication.id));
-                if let Some((source, _)) = lost.first().filter(|_| !options.ignore_lost_parts) {
-                    return Err(format!(
-                        "{label} has lost the publication of {source}; publish it again"
-                    ));
-                }
-                let parts = page.parts;
-                Ok((Inventory { node, label, parts }, present))
-            });
-        let results = SealError::collect_results(join_all(inventories).await)?;
-        let (inventories, present): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        open.check_numbered_parts(
-            present
-                .iter()
-                .flatten()
-                .map(|&(_, publication)| publication),
-        )?;
-        Ok(inventories)
-    }
-
-    /// Returns the parts of the `recorded` publications of `node`, all pages as one.
-    async fn list_parts(
-        &self,
-        version: VersionId,
-        node: NodeId,
-        recorded: &BTreeMap<String, RecordedPublication>,
-    ) -> Result<PartPage, TaskError> {
-        let recorded = recorded.values().map(|recorded| recorded.id).collect();
-        self.run_task(node, Task::RetainPublications { version, recorded })
-            .await?;
-        let mut all = PartPage::default();
-        while !all.is_last {
-            let task = Task::ListParts {
-                version,
-                start: all.parts.len() as PartIndex,
-            };
-            let TaskOutput::Parts(page) = self.run_task(node, task).await? else {
-                return Err(TaskError::unexpected_output());
-            };
-            all.is_last = page.is_last;
-            all.publications.extend(page.publications);
-            all.parts.extend(page.parts);
-        }
-        Ok(all)
     }
 
     async fn compute_roots(
@@ -226,7 +176,7 @@ impl CatalogService {
     }
 }
 
-fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {
+pub(super) fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {
     CallError::Invalid(format!("cannot seal {name}, which stays open: {cause}"))
 }
 

@@ -11,6 +11,8 @@ use cep_layout::{
 };
 use cep_proof::Row;
 use rayon::prelude::*;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::error::HolderError;
@@ -157,6 +159,29 @@ impl SealedRecords<'_> {
             segments,
         })
     }
+}
+
+/// Fails unless `directory` has about the space that the bindings of `table` will need. An
+/// allocation also respects quotas, which the free space of the file system does not.
+pub(super) fn check_binding_space(table: &PartTable, directory: &Path) -> Result<(), HolderError> {
+    let sizes = table.entries.iter().map(|PartEntry { part, .. }| {
+        record_progress();
+        let hash_count = 2 * list_groups(&part.summary.extent).count();
+        hash_count * size_of::<Hash>() as u64 + cep_messages::encode(part).len() as u64
+    });
+    let byte_count = sizes.sum();
+    if byte_count == 0 {
+        return Ok(());
+    }
+    let path = directory.join("reservation");
+    let result = File::create(&path).and_then(|file| {
+        match fallocate(file, FallocateFlags::empty(), 0, byte_count) {
+            Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
+            _ => Ok(()),
+        }
+    });
+    let _ = std::fs::remove_file(&path);
+    Ok(result.context("reserve space for hashes in", directory)?)
 }
 
 impl BoundSegment {

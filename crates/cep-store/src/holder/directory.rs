@@ -7,6 +7,7 @@
 //! | `authority` | node | the certificate of the cluster's authority |
 //! | `identity` | node | the node ID and the last port |
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
+//! | `incoming/ID.marker` | publisher | the state of a publication that is not confirmed |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
 //! | `versions/VERSION/N.{data,mirror}` | node | the bytes of pinned copies, and their index again |
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use super::binding::{DATA_EXTENSION, TREES_EXTENSION};
 use super::error::HolderError;
 use super::index_file::{list_numbered, read_optional_index, write_index};
+use super::marker::read_unconfirmed;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::create_directories;
 use crate::io_error::IoContext;
@@ -112,12 +114,16 @@ impl NodeDirectory {
         Ok(file)
     }
 
-    /// Removes the files that killed publishers have left, unless a publisher is running.
+    /// Removes the files that killed publishers have left, except their markers, unless a publisher
+    /// is running.
     pub(super) fn clean_incoming(&self) -> std::io::Result<()> {
         let lock = File::create(self.get_incoming_lock_path())?;
         if try_lock_file(&lock, LockMode::Exclusive)? {
             let mut entries = fs::read_dir(self.get_incoming_directory())?;
-            entries.try_for_each(|entry| fs::remove_file(entry?.path()))?;
+            entries.try_for_each(|entry| {
+                let path = entry?.path();
+                read_unconfirmed(&path)?.map_or_else(|| fs::remove_file(path), |_| Ok(()))
+            })?;
         }
         Ok(())
     }
@@ -151,7 +157,7 @@ impl NodeDirectory {
         self.root.join("incoming.lock")
     }
 
-    fn get_incoming_directory(&self) -> PathBuf {
+    pub(super) fn get_incoming_directory(&self) -> PathBuf {
         self.root.join("incoming")
     }
 }

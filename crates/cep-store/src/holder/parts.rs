@@ -18,7 +18,7 @@ use super::index_file::{
 use super::progress::record_progress;
 use super::source_file::SourceFile;
 use crate::files::{
-    copy_file, create_directories, get_parent_directory, sync_directory, sync_file,
+    copy_file, create_directories, get_parent_directory, run_in_parallel, sync_directory, sync_file,
 };
 use crate::io_error::IoContext;
 
@@ -124,10 +124,13 @@ pub(super) fn find_window_parts<'a>(
 /// A repetition adds a second copy, which supersedes the first.
 pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Result<(), HolderError> {
     let publication: Publication = read_index(incoming_path)?;
-    if let Some(Part { source, .. }) = publication.parts.first() {
-        // The node may run as another user, or in another container, than the publisher.
-        File::open(&source.path).context("open", &source.path)?;
-    }
+    // The node may run as another user, or in another container, than the publisher.
+    run_in_parallel(&publication.parts, |Part { source, .. }| {
+        record_progress();
+        File::open(&source.path)
+            .map(drop)
+            .context("open", &source.path)
+    })?;
     create_directories(directory).context("create", directory)?;
     let last_number = list_numbered(directory, PARTS_EXTENSION)?
         .pop()

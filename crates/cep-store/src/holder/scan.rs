@@ -11,9 +11,9 @@ use cep_layout::{
 use cep_messages::publication::PartNumber;
 use walkdir::{DirEntry, WalkDir};
 
+use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::progress::record_progress;
-use super::recent_change::wait_for_timestamp_intervals;
 use super::source_file::{Fingerprint, SourceFile};
 use crate::io_error::{IoContext, IoError};
 
@@ -46,25 +46,28 @@ pub(super) struct ScannedFile {
 }
 
 /// The files of a publication, in the order of their names.
-pub(super) struct Scan {
+pub struct Scan {
     /// Equal for two publications of the same canonical path with the same options.
     pub description: String,
     /// The same for the given path, if that contains a symbolic link.
-    pub link_description: Option<String>,
-    pub files: Vec<ScannedFile>,
+    pub(super) link_description: Option<String>,
+    pub(super) files: Vec<ScannedFile>,
 }
 
 impl PublicationSource {
-    /// Lists the files, and returns when they may be hashed. A node's data directory `excluded` is
-    /// never published.
-    pub(super) fn scan(&self, excluded: &Path) -> Result<Scan, HolderError> {
+    /// Lists the files. Those in the node's data `directory` are never published.
+    pub fn scan(&self, directory: &NodeDirectory) -> Result<Scan, HolderError> {
         let path = std::path::absolute(&self.path).context("resolve", &self.path)?;
         let describe_failure =
             |cause| HolderError::Invalid(format!("cannot publish {:?}: {cause}", self.path));
         let metadata = path.metadata().map_err(describe_failure)?;
         let canonical_path = path.canonicalize().map_err(describe_failure)?;
+        let excluded = directory
+            .root()
+            .canonicalize()
+            .context("resolve", directory.root())?;
         let mut files = if metadata.is_dir() {
-            self.scan_directory(&canonical_path, excluded)?
+            self.scan_directory(&canonical_path, &excluded)?
         } else {
             vec![self.scan_file(&path, canonical_path.clone(), &metadata)?]
         };
@@ -73,7 +76,6 @@ impl PublicationSource {
         let given_path = resolve_parent_components(&path).map_err(describe_failure)?;
         let link_description = (given_path != canonical_path)
             .then(|| self.describe(&given_path, metadata.is_dir(), &files));
-        wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
         Ok(Scan {
             description,
             link_description,
@@ -133,7 +135,6 @@ impl PublicationSource {
         }
         let mut selected = self.selection.as_deref().map(group_by_file).transpose()?;
         let prefix = trim_path(self.file_name.as_deref().unwrap_or_default());
-        let excluded = excluded.canonicalize().context("resolve", excluded)?;
         let mut entries = WalkDir::new(root).follow_links(true).into_iter();
         let mut files = Vec::new();
         // The canonical path of each ancestor of the current entry, by depth.

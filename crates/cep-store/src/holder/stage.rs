@@ -18,8 +18,9 @@ use super::error::HolderError;
 use super::groups::{fold_groups, hash_groups, list_groups};
 use super::index_file::write_index;
 use super::parts::{HASHES_EXTENSION, Part, Publication};
+use super::recent_change::wait_for_timestamp_intervals;
 use super::run_on_all_cores;
-use super::scan::{PublicationSource, Scan, ScannedFile};
+use super::scan::{Scan, ScannedFile};
 use crate::files::{
     get_parent_directory, run_in_parallel, sync_directory, sync_file, sync_filesystem,
 };
@@ -31,8 +32,6 @@ const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;
 /// A hashed publication in a node's `incoming` directory. Dropping it removes its files.
 pub struct StagedPublication {
     pub id: PublicationId,
-    /// Describes the source. A later publication with the same description supersedes this one.
-    pub description: String,
     pub file_count: u64,
     /// The number of published bytes.
     pub byte_count: u64,
@@ -41,20 +40,20 @@ pub struct StagedPublication {
 }
 
 impl StagedPublication {
-    /// Hashes and syncs the files of `source`, on all cores.
+    /// Hashes and syncs the files of `scan`, on all cores.
     pub fn create(
         directory: &NodeDirectory,
         id: PublicationId,
-        source: &PublicationSource,
+        scan: Scan,
     ) -> Result<Self, HolderError> {
         let Scan {
             mut description,
             link_description,
             files,
-        } = source.scan(directory.root())?;
+        } = scan;
+        wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
         let staged = Self {
             id,
-            description: description.clone(),
             file_count: files.len() as u64,
             byte_count: files.iter().map(|file| file.extent.byte_count()).sum(),
             path: directory.get_incoming_path(id),

@@ -9,12 +9,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cep_layout::{Extent, Hash, VersionId, VersionInfo};
-use cep_messages::publication::{PartIndex, PartPage, PublicationId, Replica};
+use cep_messages::publication::{PartIndex, PartPage, PublicationId, PublicationState, Replica};
 use rayon::prelude::*;
 
 use self::index_check::CheckedBindings;
 use self::removal::Orphans;
-use super::binding::{Assignments, Binding, SealedRecords};
+use super::binding::{Assignments, Binding, SealedRecords, check_binding_space};
 use super::error::HolderError;
 use super::fragment::FetchBlock;
 use super::part_tree::PartTree;
@@ -26,7 +26,7 @@ use super::pinned::StagedCopies;
 use super::progress::record_progress;
 use super::store::HolderStore;
 use super::version::HeldVersion;
-use super::{replica, run_on_all_cores};
+use super::{marker, replica, run_on_all_cores};
 use crate::files::create_directories;
 use crate::io_error::IoContext;
 
@@ -74,28 +74,72 @@ impl HolderWriter {
         Ok(())
     }
 
-    /// Durably discards the publications of the open `version` that are not in `recorded`.
+    /// Durably discards the publications of the open `version` that have failed or are not in
+    /// `recorded`. Returns the states of the others, and of all unconfirmed ones.
     pub fn retain_publications(
         &mut self,
         version: VersionId,
         recorded: &[PublicationId],
+    ) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
+        let recorded: BTreeSet<_> = recorded.iter().copied().collect();
+        let mut states = marker::wait_for_outcomes(&self.store.directory, &recorded)?;
+        self.discard_publications(version, |id| {
+            !recorded.contains(id) || states.get(id).is_some_and(|state| state.has_failed())
+        })?;
+        for (id, _) in &self.get_table(version)?.publications {
+            states.entry(*id).or_insert(PublicationState::Confirmed);
+        }
+        Ok(states)
+    }
+
+    /// Returns the publications whose markers record a failure.
+    pub fn list_failed_publications(&self) -> Result<BTreeSet<PublicationId>, HolderError> {
+        let mut states = marker::list_unconfirmed(&self.store.directory)?;
+        states.retain(|_, state| state.has_failed());
+        Ok(states.into_keys().collect())
+    }
+
+    /// Removes the markers of the `failed` publications. Their parts go first, because a
+    /// publication without a marker counts as confirmed.
+    pub fn forget_publications(
+        &mut self,
+        failed: &BTreeSet<PublicationId>,
     ) -> Result<(), HolderError> {
-        let recorded: BTreeSet<_> = recorded.iter().collect();
+        if failed.is_empty() {
+            return Ok(());
+        }
+        for version in self.store.directory.list_versions()? {
+            self.discard_publications(version, |id| failed.contains(id))?;
+            self.tables.remove(&version);
+        }
+        failed
+            .iter()
+            .try_for_each(|&id| marker::remove_marker(&self.store.directory, id))
+    }
+
+    fn discard_publications(
+        &mut self,
+        version: VersionId,
+        is_discarded: impl Fn(&PublicationId) -> bool,
+    ) -> Result<(), HolderError> {
+        record_progress();
         let publications = self.get_table(version)?.publications.iter();
-        let unrecorded = publications.filter(|(id, _)| !recorded.contains(id));
-        let paths: Vec<_> = unrecorded.map(|(_, path)| path.clone()).collect();
+        let discarded = publications.filter(|(id, _)| is_discarded(id));
+        let paths: Vec<_> = discarded.map(|(_, path)| path.clone()).collect();
         if !paths.is_empty() {
             self.tables.remove(&version);
         }
         discard_publications(&paths)
     }
 
-    /// Lists the current parts from `start` on. Fails if the bytes of one have changed.
+    /// Lists the current parts from `start` on. Fails if the bytes of one have changed, or if the
+    /// node lacks the space to bind them.
     pub fn list_parts(
         &mut self,
         version: VersionId,
         start: PartIndex,
     ) -> Result<PartPage, HolderError> {
+        let directory = self.store.directory.get_version_directory(version);
         let table = self.get_table(version)?;
         let remaining = table.entries.get(start as usize..).unwrap_or_default();
         let mut page_bytes = 0;
@@ -106,12 +150,10 @@ impl HolderWriter {
         });
         let entries = &remaining[..entries.count()];
         run_on_all_cores(|| entries.par_iter().try_for_each(check_part))?;
+        if start == 0 {
+            check_binding_space(table, &directory)?;
+        }
         Ok(PartPage {
-            publications: if start == 0 {
-                table.publications.iter().map(|(id, _)| *id).collect()
-            } else {
-                Vec::new()
-            },
             parts: entries
                 .iter()
                 .map(|entry| entry.part.summary.clone())
@@ -200,12 +242,14 @@ impl HolderWriter {
     ) -> Result<Replica, HolderError> {
         let table = self.load_staged(publication)?;
         replica::check_files(&table, records)?;
+        run_on_all_cores(|| table.entries.par_iter().try_for_each(check_part))?;
         // One publication has each byte in one file.
         let assignments = run_on_all_cores(|| Ok(records.assign_segments(&table).remove(0)))?;
         self.add_binding(&assignments, records, |binding, trees_path| {
             replica::check_content(binding, records)?;
             let unserved =
                 replica::add_fragments(&table, records, fetch_block, binding, trees_path)?;
+            marker::check_not_failed(&self.store.directory, publication)?;
             let ids = binding.segments.iter().map(|segment| u64::from(segment.id));
             let segments = ids.map(|id| id..id + 1).collect();
             Ok(Replica { segments, unserved })
@@ -296,7 +340,9 @@ impl HolderWriter {
 fn check_part(entry: &PartEntry) -> Result<(), HolderError> {
     record_progress();
     let source = &entry.part.source;
-    let metadata = source.path.metadata().context("access", &source.path)?;
+    // Opening also checks the permissions, and makes NFS revalidate its cached attributes.
+    let metadata = std::fs::File::open(&source.path).and_then(|file| file.metadata());
+    let metadata = metadata.context("open", &source.path)?;
     if source.fingerprint == (&metadata).into() {
         return Ok(());
     }

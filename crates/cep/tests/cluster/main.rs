@@ -8,6 +8,7 @@ mod batch_jobs;
 mod cache;
 mod compatibility;
 mod corruption;
+mod failed_publications;
 mod failover;
 mod filesystem_faults;
 mod harness;

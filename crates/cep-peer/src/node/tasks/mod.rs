@@ -142,7 +142,8 @@ impl TaskRunner {
                 biased;
                 Some((id, task)) = queue.recv() => self.complete_task(id, task).await,
                 () = self.catalog_changed.notified() => {
-                    if let Err(error) = self.reconcile_versions(None).await {
+                    let result = self.reconcile_versions(None).await;
+                    if let Err(error) = result.and(self.forget_failed_publications().await) {
                         tracing::warn!("cannot follow the catalog: {error}");
                         sleep(RETRY_DELAY).await;
                         self.catalog_changed.notify_one();
@@ -195,11 +196,10 @@ impl TaskRunner {
                 .add_replica(version, publication)
                 .await
                 .map(TaskOutput::Replicated),
-            Task::RetainPublications { version, recorded } => {
-                self.write(move |writer| writer.retain_publications(version, &recorded))
-                    .await?;
-                Ok(TaskOutput::Done)
-            }
+            Task::RetainPublications { version, recorded } => self
+                .write(move |writer| writer.retain_publications(version, &recorded))
+                .await
+                .map(TaskOutput::Publications),
             Task::ListParts { version, start } => self
                 .write(move |writer| writer.list_parts(version, start))
                 .await
@@ -250,6 +250,23 @@ impl TaskRunner {
         };
         let page = catalog::fetch_pages(&self.client, create_call).await?;
         self.write(move |writer| writer.bind_parts(&borrow_records(&page)))
+            .await
+    }
+
+    /// Removes the markers of the failed publications that no seal will ask about.
+    async fn forget_failed_publications(&self) -> Result<(), Error> {
+        let publications = self
+            .write(|writer| writer.list_failed_publications())
+            .await?;
+        if publications.is_empty() {
+            return Ok(());
+        }
+        let call = CatalogCall::FindObsoletePublications {
+            node: self.node,
+            publications,
+        };
+        let obsolete = catalog::call_catalog!(self.client, call => Publications);
+        self.write(move |writer| writer.forget_publications(&obsolete))
             .await
     }
 

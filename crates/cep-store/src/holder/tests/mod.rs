@@ -127,7 +127,12 @@ impl Fixture {
     }
 
     fn stage(&self, source: &PublicationSource) -> Result<StagedPublication, HolderError> {
-        StagedPublication::create(&self.store.directory, PublicationId(rand::random()), source)
+        let directory = &self.store.directory;
+        StagedPublication::create(
+            directory,
+            PublicationId(rand::random()),
+            source.scan(directory)?,
+        )
     }
 
     fn publish(&mut self, source: &PublicationSource) -> Result<(), HolderError> {

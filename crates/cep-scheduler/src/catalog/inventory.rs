@@ -1,0 +1,151 @@
+//! The first step of a seal: which publications it includes, and their parts.
+
+use std::collections::BTreeMap;
+
+use cep_core::catalog::{Inventory, NodeRuns, OpenVersion, SealError};
+use cep_layout::{NodeId, VersionId};
+use cep_messages::catalog::SealOptions;
+use cep_messages::publication::{PartIndex, PublicationId, PublicationState, Task, TaskOutput};
+use cep_messages::session::CallError;
+use futures_util::future::join_all;
+
+use super::seal::describe_failure;
+use super::{CatalogService, TaskError};
+
+type PublicationStates = BTreeMap<PublicationId, PublicationState>;
+
+impl CatalogService {
+    /// Returns the parts of the confirmed publications, unless the version may lack some.
+    pub(super) async fn collect_inventories(
+        &self,
+        version: VersionId,
+        open: &OpenVersion,
+        options: SealOptions,
+    ) -> Result<Vec<Inventory>, CallError> {
+        let convert_error = |error: SealError| describe_failure(&open.name, error);
+        // This check needs no node, so a seal that comes too early fails at once.
+        let adopted = open.runs.values().flat_map(|runs| runs.iter_adopted());
+        let parts: Vec<_> = adopted.filter_map(|run| run.part).collect();
+        open.check_numbered_parts(&parts).map_err(convert_error)?;
+        let checks_completeness = !parts.is_empty()
+            || options.expected_file_count.is_some()
+            || options.expected_byte_count.is_some();
+
+        let nodes = open
+            .runs
+            .iter()
+            .filter(|(_, runs)| runs.has_parts() || !checks_completeness);
+        let reports = nodes.map(|(&node, runs)| async move {
+            match self.retain_publications(version, node, runs).await {
+                Ok(states) => Ok((node, states)),
+                Err(TaskError::Unreachable) if options.ignore_lost_parts || !runs.has_parts() => {
+                    Ok((node, PublicationStates::new()))
+                }
+                Err(error) => Err(self.describe_task_error(node, &error)),
+            }
+        });
+        let reports = join_all(reports.collect::<Vec<_>>()).await;
+        let reports = SealError::collect_results(reports).map_err(convert_error)?;
+        for (node, states) in &reports {
+            let mut adopted = open.runs[node].iter_adopted();
+            // The publisher may be repeating its call, which waits for the end of this seal.
+            if adopted.any(|run| states.get(&run.id) == Some(&PublicationState::Running)) {
+                return Err(CallError::Retry(format!(
+                    "cannot seal {} yet: a `cep publish` on {} has yet to confirm its publication",
+                    open.name,
+                    self.get_node_label(*node)
+                )));
+            }
+        }
+        self.check_publications(open, &reports, options, checks_completeness)
+            .map_err(convert_error)?;
+
+        let mut inventories = Vec::new();
+        for (node, states) in reports {
+            if states
+                .values()
+                .any(|&state| state == PublicationState::Confirmed)
+            {
+                inventories.push(async move {
+                    let inventory = self.list_parts(version, node).await;
+                    inventory.map_err(|error| self.describe_task_error(node, &error))
+                });
+            }
+        }
+        SealError::collect_results(join_all(inventories).await).map_err(convert_error)
+    }
+
+    /// Fails on lost publications and missing numbered parts. Also fails on unfinished publications,
+    /// unless the seal `checks_completeness` in another way.
+    fn check_publications(
+        &self,
+        open: &OpenVersion,
+        reports: &[(NodeId, PublicationStates)],
+        options: SealOptions,
+        checks_completeness: bool,
+    ) -> Result<(), SealError> {
+        let (mut parts, mut error) = (Vec::new(), SealError::default());
+        for (node, states) in reports {
+            let (summary, label) = (
+                open.runs[node].summarize_runs(states),
+                self.get_node_label(*node),
+            );
+            parts.extend(summary.parts);
+            for source in summary
+                .lost_sources
+                .iter()
+                .filter(|_| !options.ignore_lost_parts)
+            {
+                error.add_problem(format_args!(
+                    "{label} has lost the publication of {source}; publish it again"
+                ));
+            }
+            for source in summary
+                .unfinished_sources
+                .iter()
+                .filter(|_| !checks_completeness)
+            {
+                error.add_problem(format_args!(
+                    "the publication of {source} on {label} has not finished; wait for it, publish \
+                     it again, or seal without it by passing --expect-files or --expect-bytes"
+                ));
+            }
+        }
+        error.into_result()?;
+        open.check_numbered_parts(&parts)
+    }
+
+    async fn retain_publications(
+        &self,
+        version: VersionId,
+        node: NodeId,
+        runs: &NodeRuns,
+    ) -> Result<PublicationStates, TaskError> {
+        let recorded = runs.iter_adopted().map(|run| run.id).collect();
+        match self
+            .run_task(node, Task::RetainPublications { version, recorded })
+            .await?
+        {
+            TaskOutput::Publications(states) => Ok(states),
+            _ => Err(TaskError::unexpected_output()),
+        }
+    }
+
+    async fn list_parts(&self, version: VersionId, node: NodeId) -> Result<Inventory, TaskError> {
+        let mut parts = Vec::new();
+        loop {
+            let start = parts.len() as PartIndex;
+            let TaskOutput::Parts(page) = self
+                .run_task(node, Task::ListParts { version, start })
+                .await?
+            else {
+                return Err(TaskError::unexpected_output());
+            };
+            parts.extend(page.parts);
+            if page.is_last {
+                let label = self.get_node_label(node);
+                return Ok(Inventory { node, label, parts });
+            }
+        }
+    }
+}

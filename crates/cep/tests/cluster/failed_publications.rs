@@ -1,0 +1,163 @@
+//! What a seal makes of publishers that have failed, were killed or are still running.
+
+use std::fs;
+
+use cep_messages::catalog::{CatalogCall, PublishRequest};
+use cep_messages::publication::PublicationId;
+use cep_peer::SchedulerClient;
+use cep_store::holder::{NodeDirectory, PublicationMarker, PublicationSource, StagedPublication};
+use cep_transport::Config;
+
+use crate::harness::{Cluster, wait_until};
+
+/// Runs the steps of `cep publish` until the log has recorded the start, or with `is_adopted` the
+/// publication. The result decides the outcome.
+fn start_publication(
+    cluster: &Cluster,
+    path: &str,
+    node_index: usize,
+    is_adopted: bool,
+) -> PublicationMarker {
+    let directory = NodeDirectory::new(cluster.get_path(format!("cluster/node-{node_index}")));
+    let publication = PublicationId(rand::random());
+    let source = PublicationSource {
+        path: cluster.write_file(path, path),
+        ..Default::default()
+    };
+    let scan = source.scan(&directory).unwrap();
+    let marker = PublicationMarker::create(&directory, publication).unwrap();
+    let request = PublishRequest {
+        name: "ocean@v1".parse().unwrap(),
+        node: directory.read_identity().unwrap().unwrap().node,
+        publication,
+        source: scan.description.clone(),
+        part: None,
+    };
+    let _staged = StagedPublication::create(&directory, publication, scan).unwrap();
+    let mut calls = vec![CatalogCall::StartPublication(request.clone())];
+    calls.extend(is_adopted.then_some(CatalogCall::Publish(request)));
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    runtime.unwrap().block_on(async {
+        let client = SchedulerClient::new(&config).unwrap();
+        for call in calls {
+            client.call_catalog(call).await.unwrap();
+        }
+    });
+    marker
+}
+
+fn publish_path(cluster: &Cluster, path: &str, node_index: usize) {
+    let arguments = format!("publish ocean@v1 {path} --node cluster/node-{node_index}");
+    cluster.cep(&arguments).expect_success();
+}
+
+#[test]
+fn recorded_publication_of_a_failed_publisher_replaces_nothing() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("first/a", "acknowledged");
+    publish_path(&cluster, "first/a", 0);
+    for path in ["first/a", "second/a"] {
+        start_publication(&cluster, path, 0, true).withdraw();
+    }
+    cluster.write_file("first/a", "acknowledged");
+    cluster.kill("node-0");
+    cluster.restart_missing();
+
+    cluster.cep("seal ocean@v1 --dry-run").expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
+
+    cluster.assert_download(b"acknowledged");
+    let incoming = cluster.get_path("cluster/node-0/incoming");
+    wait_until("the removal of the markers", || {
+        incoming.read_dir().unwrap().count() == 0
+    });
+}
+
+#[test]
+fn seal_names_unfinished_publications_unless_it_checks_the_totals() {
+    let cluster = Cluster::start(2);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    drop(start_publication(&cluster, "killed-late", 0, true));
+    drop(start_publication(&cluster, "killed-early", 1, false));
+    let _running = start_publication(&cluster, "running", 1, false);
+    cluster.kill(&cluster.find_leader());
+
+    let expected = [
+        "stays open",
+        "killed-late",
+        "killed-early",
+        "running",
+        "has not finished",
+    ];
+    cluster.cep("seal ocean@v1").expect_failure(2, &expected);
+
+    publish_path(&cluster, "killed-early", 1);
+    let outcome = cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["killed-late"]);
+    assert!(!outcome.stderr.contains("killed-early"), "{outcome}");
+    cluster
+        .cep("seal ocean@v1 --expect-files 2")
+        .expect_success();
+}
+
+#[test]
+fn seal_waits_for_the_confirmation_of_a_recorded_publication() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    start_publication(&cluster, "failed/a", 0, true).withdraw();
+    let marker = start_publication(&cluster, "late/a", 0, true);
+    let mut versions = cluster
+        .get_path("cluster/node-0/versions")
+        .read_dir()
+        .unwrap();
+    let failed_index_path = versions.next().unwrap().unwrap().path().join("2.parts");
+
+    let seal = cluster.cep("seal ocean@v1").spawn();
+    wait_until("the seal's first task", || !failed_index_path.exists());
+    marker.confirm().unwrap();
+
+    seal.wait().expect_status(0);
+    cluster.assert_download(b"late/a");
+}
+
+#[test]
+fn file_that_a_superseded_publication_has_replaced_is_not_sealed() {
+    let cluster = Cluster::start(1);
+    for path in ["first/a", "first/b", "second/a", "second/c"] {
+        cluster.write_file(path, path);
+    }
+    publish_path(&cluster, "first", 0);
+    publish_path(&cluster, "second", 0);
+    fs::remove_file(cluster.get_path("second/a")).unwrap();
+    publish_path(&cluster, "second", 0);
+
+    cluster
+        .cep("seal ocean@v1 --expect-files 2")
+        .expect_success();
+}
+
+#[test]
+fn seal_fails_until_its_holder_can_store_the_hashes() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    let run_script = |script| cluster.build_script(script).expect_success();
+    run_script("cd cluster/node-0/versions/* && mkdir reservation 1.trees");
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["stays open", "node-0", "reserve space"]);
+
+    run_script("rmdir cluster/node-0/versions/*/reservation");
+    for _ in 0..2 {
+        cluster
+            .cep("seal ocean@v1")
+            .expect_failure(1, &["is sealed, but", "node-0", "1.trees"]);
+    }
+
+    run_script("rmdir cluster/node-0/versions/*/1.trees");
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.assert_download(b"content");
+}
