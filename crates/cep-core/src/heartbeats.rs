@@ -3,6 +3,7 @@
 //! The table is independent of Raft and of the planner. An old, empty or minority replica can only
 //! lack evidence, so its answers need no quorum.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_layout::NodeId;
@@ -18,6 +19,8 @@ use rustc_hash::FxHashMap;
 pub const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
 /// A heartbeat, or a tick of the table, is overdue at this age.
 const OVERDUE_AGE: Duration = NODE_HEARTBEAT_INTERVAL.saturating_mul(2);
+/// A handshake is slow once it has taken this long.
+const SLOW_HANDSHAKE_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Entry {
@@ -31,6 +34,10 @@ pub struct HeartbeatTable {
     ticked_at: Duration,
     /// The start of the table, or the last overdue tick.
     healthy_since: Duration,
+    /// The start of each unfinished handshake, by an ID that increases with it.
+    handshakes: BTreeMap<u64, Duration>,
+    /// The end of the last slow handshake.
+    slow_handshake_at: Option<Duration>,
 }
 
 impl HeartbeatTable {
@@ -39,6 +46,8 @@ impl HeartbeatTable {
             entries: FxHashMap::default(),
             ticked_at: now,
             healthy_since: now,
+            handshakes: BTreeMap::new(),
+            slow_handshake_at: None,
         }
     }
 
@@ -49,6 +58,26 @@ impl HeartbeatTable {
         let entry = self.entries.entry(heartbeat.node).or_default();
         (entry.sent_at, entry.received_at) = (entry.sent_at.max(sent_at.min(now)), now);
         entry.is_saturated = heartbeat.is_saturated || now >= sent_at + OVERDUE_AGE;
+    }
+
+    /// Records that a client has connected, and returns the ID for [`Self::end_handshake`].
+    pub fn start_handshake(&mut self, now: Duration) -> u64 {
+        let id = self.handshakes.last_key_value().map_or(0, |(id, _)| id + 1);
+        self.handshakes.insert(id, now);
+        id
+    }
+
+    /// Records that the handshake `id` has completed or failed.
+    pub fn end_handshake(&mut self, now: Duration, id: u64) {
+        self.slow_handshake_at = self.find_slow_handshake_time(now);
+        self.handshakes.remove(&id);
+    }
+
+    fn find_slow_handshake_time(&self, now: Duration) -> Option<Duration> {
+        match self.handshakes.first_key_value() {
+            Some((_, &started_at)) if now >= started_at + SLOW_HANDSHAKE_DURATION => Some(now),
+            _ => self.slow_handshake_at,
+        }
     }
 
     /// Must be called every [`NODE_HEARTBEAT_INTERVAL`]. A later call shows that this replica was
@@ -86,6 +115,9 @@ impl HeartbeatTable {
             late_nodes,
             saturated_nodes: failed_nodes.filter(is_saturated).collect(),
             healthy_duration: self.get_healthy_duration(now),
+            slow_handshake_age: self
+                .find_slow_handshake_time(now)
+                .map(|time| now.saturating_sub(time)),
         }
     }
 

@@ -73,6 +73,9 @@ pub enum WorkerCommand {
     /// The receiver's missing cells that no attached holder has announced as intact. It is sent
     /// periodically, also if it is empty, and so shows that the leader is planning.
     LostCells(RangeSet),
+    /// A stage that has not failed is to carry cells whose holders the receiver cannot reach. It is
+    /// sent periodically while that is so.
+    Rerouting,
 }
 
 /// Removes cells from an assignment. Blocks in flight still arrive.

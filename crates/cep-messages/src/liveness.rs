@@ -49,6 +49,8 @@ pub struct LivenessReply {
     pub saturated_nodes: Vec<NodeId>,
     /// The time for which the replica has been running with timely timers.
     pub healthy_duration: Duration,
+    /// The time since a client, which may be a holder without CPU time, was last in a slow handshake.
+    pub slow_handshake_age: Option<Duration>,
 }
 
 /// The time since a heartbeat was sent, and since it arrived. Congestion separates them.

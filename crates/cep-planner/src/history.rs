@@ -12,6 +12,8 @@ const MAX_CONNECTION_COUNT: usize = 64;
 const BASELINE_SOURCE_COUNT: usize = 3;
 /// The first and the longest delay after consecutive failures.
 const BACKOFF_S: [f64; 2] = [0.2, 3.2];
+/// How long a node whose stage has failed a receiver gets no further stage for it.
+const FAILED_ROUTE_TIMEOUT_S: f64 = 120.0;
 
 /// Consecutive failures, and the time of the next attempt.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +48,12 @@ pub struct History {
     baseline_round_trip_s: f32,
     failures: FxHashMap<PeerKey, Backoff>,
     exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
+    /// The nodes whose stages could not carry cells to the receiver, and when that was last seen.
+    failed_routes: FxHashMap<PeerKey, f64>,
+    /// The node of the last stage that was started because the receiver cannot reach a holder.
+    pub last_route: PeerKey,
+    /// Until when its routes are maintained without a further failure.
+    pub rerouted_until: f64,
 }
 
 impl History {
@@ -127,6 +135,15 @@ impl History {
 
     pub fn iter_failed_sources(&self) -> impl Iterator<Item = PeerKey> {
         self.failures.keys().copied()
+    }
+
+    pub fn record_failed_route(&mut self, now: f64, node: PeerKey) {
+        self.failed_routes.insert(node, now);
+    }
+
+    pub fn has_failed_route(&self, now: f64, node: PeerKey) -> bool {
+        let failed_at = self.failed_routes.get(&node);
+        failed_at.is_some_and(|time| now < time + FAILED_ROUTE_TIMEOUT_S)
     }
 
     pub fn add_exclusion(&mut self, region: RegionId, exclusion: Exclusion) {

@@ -8,7 +8,7 @@ use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
 use rustc_hash::FxHashMap;
 
 use crate::cells::{self, CellCounts, CellMask, RegionId};
-use crate::index::{EntryIndex, Region, Role};
+use crate::index::{Region, Role};
 use crate::peers::PeerKey;
 use crate::state::{Output, State};
 
@@ -87,6 +87,73 @@ fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
     let is_idle = uplink.get_backlog_s() < state.time_scale.round_s
         && !state.network.is_suspect(state.now, holder);
     (is_idle && spare_bytes >= capacity / 3.0).then_some(spare_bytes)
+}
+
+fn is_reachable(state: &State, receiver: PeerKey, source: PeerKey) -> bool {
+    let history = state.histories.get(receiver);
+    history.is_none_or(|history| history.count_failures(source) < 2)
+}
+
+/// Returns those `cells` of `region` that have holders, all of which `receiver` keeps failing to reach.
+fn select_unreachable(
+    state: &State,
+    receiver: PeerKey,
+    region: RegionId,
+    cells: CellMask,
+) -> CellMask {
+    let version = state.get_version(receiver);
+    let replicas = version.get_replicas(region).iter();
+    replicas
+        .filter(|replica| is_reachable(state, receiver, replica.holder))
+        .fold(
+            cells & version.get_stored_cells(region),
+            |cells, replica| cells & !replica.intact,
+        )
+}
+
+/// Returns the needed cells of the worker `key` whose holders it keeps failing to reach.
+fn find_unreachable_cells(state: &State, key: PeerKey) -> Masks {
+    let request = &state.index[key];
+    let is_blocked = |source| {
+        !is_reachable(state, key, source)
+            && state.peers.contains(source)
+            && state.index.get(source).is_none()
+    };
+    if request.role == Role::Stage || !state.histories[key].iter_failed_sources().any(is_blocked) {
+        return Masks::new();
+    }
+    let entries = request
+        .entries
+        .iter()
+        .filter(|entry| entry.get_admitted() != 0);
+    entries
+        .map(|entry| {
+            (
+                entry.region,
+                select_unreachable(state, key, entry.region, entry.get_admitted()),
+            )
+        })
+        .filter(|&(_, cells)| cells != 0)
+        .collect()
+}
+
+/// Returns whether `worker` may reach `stage`, and the stage the holders of those `masks` that it lacks.
+fn can_carry_cells(state: &State, stage: &Stage, worker: PeerKey, masks: &Masks) -> bool {
+    let can_supply = |peer: PeerKey| {
+        masks.iter().all(|&(region, cells)| {
+            let entry = state
+                .index
+                .get(peer)
+                .and_then(|request| request.find_entry(region));
+            entry.is_none_or(|(_, entry)| {
+                select_unreachable(state, peer, region, cells & entry.missing) == 0
+            })
+        })
+    };
+    is_reachable(state, worker, stage.holder)
+        && stage
+            .peer
+            .is_none_or(|peer| is_reachable(state, worker, peer) && can_supply(peer))
 }
 
 impl Stages {
@@ -176,42 +243,70 @@ impl Stages {
         (hot_cells, copy_count)
     }
 
-    /// Stages the needed cells of the worker `key` whose holders it keeps failing to reach.
-    pub fn stage_unreachable_cells(&mut self, state: &mut State, key: PeerKey) {
-        let (request, version) = (&state.index[key], state.get_version(key));
-        let is_reachable = |peer: PeerKey| state.histories[key].count_failures(peer) < 2;
-        let is_blocked = |source| !is_reachable(source) && state.index.get(source).is_none();
-        if request.role == Role::Stage
-            || !state.histories[key].iter_failed_sources().any(is_blocked)
-        {
-            return;
+    /// Stages the needed cells of the worker `key` whose holders it keeps failing to reach. Returns
+    /// whether there are such cells, and a stage for some of them that has not failed.
+    pub fn stage_unreachable_cells(&mut self, state: &mut State, key: PeerKey) -> bool {
+        let mut masks = find_unreachable_cells(state, key);
+        if masks.is_empty() {
+            return false;
         }
-        let is_usable = |stage: &&Stage| {
-            stage.version == request.version
-                && is_reachable(stage.holder)
-                && stage.peer.is_none_or(is_reachable)
-        };
-        let usable = self.stages.iter().filter(is_usable);
-        let staged = cells::collect_cells(usable.flat_map(|stage| stage.cells.iter().copied()));
-        let select_unreachable = |&index: &EntryIndex| {
-            let entry = request.get_entry(index);
-            let mut cells = entry.get_needed() & version.get_stored_cells(entry.region);
-            for replica in version.get_replicas(entry.region) {
-                cells &= !(replica.intact * CellMask::from(is_reachable(replica.holder)));
+        let (id, unreachable) = (
+            state.index[key].version,
+            cells::collect_cells(masks.iter().copied()),
+        );
+        let mut carried = RangeSet::new();
+        for stage in self.stages.iter().filter(|stage| stage.version == id) {
+            let staged = stage
+                .cells
+                .iter()
+                .map(|&(region, cells)| (region, cells & cells::get_mask(&unreachable, region)));
+            let staged: Masks = staged.filter(|&(_, cells)| cells != 0).collect();
+            if can_carry_cells(state, stage, key, &staged) {
+                carried = carried.union(&cells::collect_cells(staged.into_iter()));
+            } else {
+                state.histories[key].record_failed_route(state.now, stage.holder);
             }
-            cells &= !cells::get_mask(&staged, entry.region);
-            (cells != 0).then_some((entry.region, cells))
-        };
-        let masks = request.open_entries.iter().filter_map(select_unreachable);
-        let mut masks: Masks = masks.take(MAX_REGION_COUNT).collect();
-        let (id, holders) = (request.version, state.peers.list_holders());
-        let holders = state.sampler.scan(&holders).copied();
-        let reachable = holders.filter(|&holder| !masks.is_empty() && is_reachable(holder));
-        let count_free_cells = |&holder: &PeerKey| self.count_free_cells(state, holder, id);
-        if let Some(holder) = reachable.take(16).max_by_key(count_free_cells) {
-            let slice = take_slice(&mut masks, count_free_cells(&holder).div_ceil(2));
+        }
+        masks.retain_mut(|(region, cells)| {
+            *cells &= !cells::get_mask(&carried, *region);
+            *cells != 0
+        });
+        masks.truncate(MAX_REGION_COUNT);
+        let holder = (!masks.is_empty())
+            .then(|| self.select_route(state, key))
+            .flatten();
+        if let Some(holder) = holder {
+            let slice = take_slice(
+                &mut masks,
+                self.count_free_cells(state, holder, id).div_ceil(2),
+            );
+            state.histories[key].last_route = holder;
             self.start_stage(state, holder, id, slice);
         }
+        holder.is_some() || !carried.is_empty()
+    }
+
+    /// Returns the node for the next stage of the worker `key`. A stream needs one per window, so a
+    /// node that has not failed it is kept.
+    fn select_route(&self, state: &State, key: PeerKey) -> Option<PeerKey> {
+        let (history, holders) = (&state.histories[key], state.peers.list_holders());
+        let last = holders
+            .iter()
+            .filter(|&&holder| holder == history.last_route);
+        last.chain(state.sampler.scan(&holders))
+            .filter(|&&holder| {
+                is_reachable(state, key, holder) && !history.has_failed_route(state.now, holder)
+            })
+            .take(16)
+            .map(|&holder| {
+                (
+                    holder,
+                    self.count_free_cells(state, holder, state.index[key].version),
+                )
+            })
+            .filter(|&(_, free_count)| free_count > 0)
+            .max_by_key(|&(holder, free_count)| (holder == history.last_route, free_count))
+            .map(|(holder, _)| holder)
     }
 
     fn start_stage(&mut self, state: &mut State, key: PeerKey, version: VersionId, masks: Masks) {

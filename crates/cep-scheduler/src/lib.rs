@@ -61,16 +61,12 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
         options.planner_settings.clone(),
     )
     .map_err(Error::LeaderThread)?;
-    let serve_session = {
-        let sessions = sessions.clone();
-        move |connection| sessions.clone().serve(connection)
-    };
     tokio::select! {
         error = sessions.wait_for_failure() => Err(Error::LeaderThread(error)),
         never = sessions.enforce_revocations() => match never {},
         Err(error) = serve_http(options.http_address, node.get_handle(), sessions.clone()) => Err(error),
         error = node.run(options.snapshot_threshold_bytes) => Err(error),
-        never = listener::accept_connections(listener, endpoint, node.get_acceptor(), serve_session) => match never {},
+        never = listener::accept_connections(listener, endpoint, node.get_acceptor(), sessions.clone()) => match never {},
     }
 }
 

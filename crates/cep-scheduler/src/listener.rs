@@ -9,8 +9,7 @@ use std::{
 };
 
 use cep_transport::{
-    Connection, Endpoint, Error, HANDSHAKE_TIMEOUT, Service, is_loopback_text,
-    resolve_local_address,
+    Endpoint, Error, HANDSHAKE_TIMEOUT, Service, is_loopback_text, resolve_local_address,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -18,6 +17,7 @@ use tokio::{
 };
 
 use crate::raft::RaftAcceptor;
+use crate::sessions::Sessions;
 
 /// The frame limit of a connection until the layer that serves it sets its own.
 const INITIAL_MAX_FRAME_BYTES: usize = 32 << 20;
@@ -51,20 +51,20 @@ pub(crate) fn bind_address(address: &str) -> io::Result<TcpListener> {
     cep_transport::bind_listener(address)
 }
 
-/// Accepts connections, and passes those of the session service to `serve_session`.
+/// Accepts connections, and passes those of the session service to `sessions`.
 ///
 /// Clients cannot exhaust the descriptors that the log and the other replicas need: beyond the
 /// limit, only connections of the Raft service are served and others are closed at once.
-pub(crate) async fn accept_connections<F: Future<Output = ()> + Send>(
+pub(crate) async fn accept_connections(
     listener: TcpListener,
     endpoint: Endpoint,
     raft: RaftAcceptor,
-    serve_session: impl Fn(Connection) -> F + Send + Sync + 'static,
+    sessions: Sessions,
 ) -> Infallible {
     let router = Arc::new(Router {
         endpoint,
         raft,
-        serve_session,
+        sessions,
     });
     let connection_limit = get_connection_limit();
     let slots = Arc::new(Semaphore::new(connection_limit));
@@ -109,14 +109,15 @@ async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
-struct Router<S> {
+struct Router {
     endpoint: Endpoint,
     raft: RaftAcceptor,
-    serve_session: S,
+    sessions: Sessions,
 }
 
-impl<F: Future<Output = ()>, S: Fn(Connection) -> F> Router<S> {
+impl Router {
     async fn serve_socket(&self, socket: TcpStream, is_overflow: bool) -> Result<(), Error> {
+        let handshake = self.sessions.start_handshake();
         let peek_timeout = if is_overflow {
             OVERFLOW_TIMEOUT
         } else {
@@ -124,14 +125,16 @@ impl<F: Future<Output = ()>, S: Fn(Connection) -> F> Router<S> {
         };
         let is_raft = tokio::time::timeout(peek_timeout, Service::Raft.is_offered_on(&socket));
         if is_raft.await.map_err(io::Error::from)?? {
+            drop(handshake);
             return Box::pin(self.raft.serve_socket(socket)).await;
         }
         if is_overflow {
             return Ok(());
         }
         let connection = Box::pin(self.endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES)).await?;
+        drop(handshake);
         match connection.service {
-            Service::Session => (self.serve_session)(connection).await,
+            Service::Session => self.sessions.clone().serve(connection).await,
             Service::Raft => Box::pin(self.raft.serve_connection(connection)).await?,
             // A scheduler has no payload to serve.
             Service::Data => {}

@@ -1,4 +1,5 @@
-//! Tells each receiver periodically which of its cells have no attached holder.
+//! Tells each receiver periodically which of its cells have no attached holder, and whether
+//! others are routed around a partition.
 
 use std::time::Duration;
 
@@ -56,6 +57,10 @@ impl Leader {
                 }
                 let notice = Notice::Worker(WorkerCommand::LostCells(cells));
                 self.outputs.push_back(Output::Notice(session_id, notice));
+                if self.planner.reroute_cells(now, session.peer) {
+                    let notice = Notice::Worker(WorkerCommand::Rerouting);
+                    self.outputs.push_back(Output::Notice(session_id, notice));
+                }
             }
             self.schedule_lost_cells(now, session_id);
             // One search can take milliseconds.

@@ -53,6 +53,9 @@ use unavailable::Report;
 pub use unavailable::UnavailableExtent;
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
 
+/// How long a request without progress waits while the leader tries routes through other nodes.
+const REROUTING_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// What the driver must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -183,6 +186,7 @@ impl Worker {
         for (node, address) in addresses {
             self.availability.set_address(node, address);
         }
+        self.availability.handle_refresh();
     }
 
     /// Declares leaves from an earlier run. Each is neither pulled nor reported until it is passed
@@ -231,6 +235,11 @@ impl Worker {
             WorkerCommand::LostCells(cells) => {
                 let lost = self.coverage.positions.expand_cells(&cells);
                 self.availability.handle_lost_cells(now, lost);
+            }
+            WorkerCommand::Rerouting => {
+                if self.get_idle_time() < REROUTING_TIMEOUT {
+                    self.availability.handle_rerouting(now);
+                }
             }
             WorkerCommand::Assign {
                 assignments,

@@ -16,6 +16,8 @@ pub enum StallReason {
     NoSource,
     /// Sources have pulls, and have not answered them.
     SlowSource,
+    /// Responses have arrived, and are not stored yet.
+    SlowOutput,
     /// No leader is planning.
     NoLeader,
     /// The leader has given the sources to other requests.
@@ -40,6 +42,10 @@ impl Worker {
     pub fn describe_stall(&self) -> Stall {
         let (availability, missing) = (&self.availability, self.coverage.get_missing());
         let pulls = || self.pulls.values().chain(self.late_pulls.values());
+        if pulls().any(|pull| pull.is_accepted) {
+            let (reason, nodes) = (StallReason::SlowOutput, Vec::new());
+            return Stall { reason, nodes };
+        }
         let (reason, positions) = if !availability.get_unsupported().is_empty() {
             (StallReason::NoSource, availability.get_unsupported())
         } else if pulls().next().is_some() {

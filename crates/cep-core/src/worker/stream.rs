@@ -44,6 +44,8 @@ pub(super) struct Stream {
     cursor: u64,
     /// When the cursor last moved.
     consumed_at: Duration,
+    /// Whether the consumer has yet to ask for the byte at the cursor.
+    is_consumer_busy: bool,
     /// Whether the window has moved since the last report.
     has_moved: bool,
 }
@@ -113,6 +115,7 @@ impl Worker {
             steps: VecDeque::new(),
             cursor: 0,
             consumed_at: self.checked_at,
+            is_consumer_busy: false,
             has_moved: false,
         });
         self.handle_consumption(self.checked_at, 0);
@@ -145,6 +148,14 @@ impl Worker {
         }
     }
 
+    /// Sets whether the consumer is still busy with earlier bytes. If so, the stream is not stalled,
+    /// and no report ends it.
+    pub fn set_consumer_busy(&mut self, is_busy: bool) {
+        if let Some(stream) = &mut self.stream {
+            stream.is_consumer_busy = is_busy;
+        }
+    }
+
     /// Ends the need for missing leaves that the consumer has already taken.
     pub(super) fn resolve_consumed(&mut self) {
         if let Some(stream) = &self.stream {
@@ -165,9 +176,11 @@ impl Worker {
         first.map_or(0, |step| step.offsets.start)
     }
 
-    /// Returns whether a stream has bytes for its consumer, and so is not waiting for the network.
+    /// Returns whether a stream's consumer has bytes to read, and so is not waiting for the network.
     pub(super) fn has_readable_bytes(&self) -> bool {
-        self.stream.is_some() && !self.get_readable_offsets().is_empty()
+        (self.stream.as_ref()).is_some_and(|stream| {
+            stream.is_consumer_busy || !self.get_readable_offsets().is_empty()
+        })
     }
 
     /// Returns whether the consumer is waiting for a reported byte. It first waits for relays, which

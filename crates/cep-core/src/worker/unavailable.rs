@@ -20,6 +20,8 @@ pub struct UnavailableExtent {
 #[derive(Default)]
 pub(super) struct Report {
     groups: Vec<(UnavailableReason, RangeSet)>,
+    /// The positions of `groups`, by the time since which they have been reported, in ascending order.
+    additions: Vec<(Duration, RangeSet)>,
     pub state: ReportState,
     /// Whether it has every missing selected byte.
     pub is_exhaustive: bool,
@@ -69,18 +71,33 @@ impl Worker {
         self.report.state
     }
 
+    /// Returns the time for which every range of the current report has been reported, if there is one.
+    pub fn get_report_age(&self) -> Option<Duration> {
+        Some(self.checked_at - self.report.additions.last()?.0)
+    }
+
     pub(super) fn update_report(&mut self, now: Duration) {
         let mut groups = self.availability.find_unavailable(now, &self.coverage);
         groups.retain(|(_, positions)| self.has_selected_leaf(positions));
         if groups != self.report.groups {
             self.actions.push_back(Action::AnnounceUnavailable);
         }
-        self.report = Report::default();
+        let mut additions = std::mem::take(&mut self.report).additions;
         if !groups.is_empty() {
-            let sets = groups.iter().map(|(_, positions)| positions);
-            let rest = sets.fold(self.coverage.get_missing(), |rest, set| rest.subtract(set));
+            let reported: RangeSet = groups.iter().flat_map(|(_, positions)| positions).collect();
+            let earlier: RangeSet = additions
+                .iter()
+                .flat_map(|(_, positions)| positions)
+                .collect();
+            additions.push((now, reported.subtract(&earlier)));
+            additions.retain_mut(|(_, positions)| {
+                *positions = positions.intersect(&reported);
+                !positions.is_empty()
+            });
+            let rest = self.coverage.get_missing().subtract(&reported);
             self.report = Report {
                 groups,
+                additions,
                 state: self.availability.get_report_state(now, &self.coverage),
                 is_exhaustive: !self.coverage.is_verifying() && !self.has_selected_leaf(&rest),
             };

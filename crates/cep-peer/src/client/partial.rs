@@ -35,7 +35,7 @@ impl PartialDelivery {
         }
         let report = ranges.describe(version);
         Error::retry(format_args!(
-            "{report}; overload or congestion may be the cause"
+            "{report}; the loss is unconfirmed: overload, congestion or a missing leader may be the cause"
         ))
         .into()
     }

@@ -33,6 +33,21 @@ pub(super) fn create_offload_permits(runtime: &Handle) -> Arc<Semaphore> {
     ))
 }
 
+impl Receiver {
+    /// Runs `operation`, which may block on the disk of the store, on one of a few other threads.
+    pub async fn access_disk<T: Send + 'static>(
+        self: Arc<Self>,
+        operation: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
+    ) -> T {
+        let permit = self.offload_permits.clone().acquire_owned().await;
+        run_blocking(move || {
+            let _permit = permit;
+            operation(&self)
+        })
+        .await
+    }
+}
+
 /// The unverified answer to a pull.
 pub(super) struct Response {
     pub sent: SentPull,
@@ -54,15 +69,11 @@ impl Response {
             return Ok(());
         }
         if receiver.store.is_on_disk() && !self.payload.is_empty() {
-            let receiver = receiver.clone();
-            tasks.spawn(async move {
-                let permit = receiver.offload_permits.clone().acquire_owned().await;
-                run_blocking(move || {
-                    let _permit = permit;
-                    self.deliver(&receiver)
-                })
-                .await
-            });
+            tasks.spawn(
+                receiver
+                    .clone()
+                    .access_disk(|receiver| self.deliver(receiver)),
+            );
             return Ok(());
         }
         if self.payload.len() >= MIN_OFFLOADED_BYTES

@@ -1,6 +1,7 @@
 //! Serves one inbound connection in one task.
 //!
-//! A pull waits for its data, and then for the link. A relay reads it only when it can be written.
+//! A pull waits for its data, and then for the link. A relay whose store is in memory reads it only
+//! when it can be written.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -304,6 +305,16 @@ impl<'a> Responder<'a> {
             defer_at += DEFERRAL_DELAY;
         }
         let stage = match (origin, pull.clone()) {
+            (Origin::Relay(receiver), pull) if receiver.get_store().is_on_disk() => {
+                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                Stage::Waiting(self.start_operation(async move {
+                    let lacking = relay::wait_for_leaves(&receiver, &pull).await;
+                    let reservation = reservation.await;
+                    let read = receiver
+                        .access_disk(move |receiver| relay::read_blocks(receiver, &pull, &lacking));
+                    Outcome::Advanced(key, Stage::Read(read.await, Some(reservation)))
+                }))
+            }
             (Origin::Relay(receiver), pull) if relay::must_wait(&receiver, &pull) => {
                 Stage::Waiting(self.start_operation(async move {
                     let lacking = relay::wait_for_leaves(&receiver, &pull).await;

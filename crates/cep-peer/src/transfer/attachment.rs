@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use cep_layout::{PeerId, Selection};
+use cep_layout::{PeerId, SegmentRecord, Selection};
 use cep_messages::catalog::RecordPage;
 use cep_messages::session::{Registration, Report};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::holders::HeldSegments;
 use super::{Holders, ResolvedQuery};
 use crate::pull::{Receiver, ReceiverEvent};
 use crate::scheduler_client::LivenessWatcher;
@@ -31,6 +32,7 @@ pub(crate) struct Attachment {
     pub receiver: Arc<Receiver>,
     pub session: Session,
     pub holders: Holders,
+    pub held_segments: HeldSegments,
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
     client: SchedulerClient,
     server: Option<RangeServer>,
@@ -47,11 +49,8 @@ impl Attachment {
         (receiver, events): (Arc<Receiver>, mpsc::UnboundedReceiver<ReceiverEvent>),
         server: Option<RangeServer>,
     ) -> Self {
-        receiver.update(|worker, _| {
-            worker.set_holders(query.layout.segments(), query.holders.iter_addresses());
-        });
         let liveness = LivenessWatcher::new(client.clone());
-        Self {
+        let mut attachment = Self {
             receiver,
             session: client.open_session(registration),
             events,
@@ -61,7 +60,17 @@ impl Attachment {
             holders: query.holders.clone(),
             refresh: JoinSet::new(),
             liveness,
-        }
+            held_segments: HeldSegments::default(),
+        };
+        attachment.add_holders(query.layout.segments());
+        attachment
+    }
+
+    /// Adds the holders of `segments`, whose contacts are in `self.holders`.
+    pub fn add_holders(&mut self, segments: &[SegmentRecord]) {
+        self.held_segments.add_records(segments);
+        self.receiver
+            .update(|worker, _| worker.set_holders(segments, self.holders.iter_addresses()));
     }
 
     /// Exchanges messages until there is an event for the owner. Cancel-safe.
@@ -147,10 +156,8 @@ impl Attachment {
     }
 
     fn update_holders(&mut self, records: RecordPage) -> AttachmentEvent {
-        let holders = Holders(records.holders);
-        self.receiver
-            .update(|worker, _| worker.set_holders(&records.segments, holders.iter_addresses()));
-        self.holders.0.extend(holders.0);
+        self.holders.0.extend(records.holders);
+        self.add_holders(&records.segments);
         AttachmentEvent::HoldersChanged
     }
 }

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, StallReason, Worker};
+use cep_core::worker::{
+    Completion, PROBE_INTERVAL, ReportState, STALL_THRESHOLD, StallReason, Worker,
+};
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
-use cep_store::worker::{StoreError, WorkerStore};
+use cep_store::worker::WorkerStore;
 use futures_util::FutureExt;
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
@@ -40,6 +42,7 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The result of a step on a blocking thread.
 enum DiskResult {
     RequestSynced,
+    HoldersSaved,
     Synced {
         durable_bytes: u64,
     },
@@ -55,11 +58,17 @@ struct Driver {
     store: Arc<WorkerStore>,
     events: mpsc::UnboundedSender<TransferEvent>,
     summary: Summary,
-    disk_tasks: JoinSet<Result<DiskResult, StoreError>>,
+    disk_tasks: JoinSet<Result<DiskResult, Error>>,
     destination: Destination,
     is_syncing: bool,
     is_request_synced: bool,
     is_registered: bool,
+    /// Whether the holders have changed since the last save began, one is running, and one has ended.
+    has_unsaved_holders: bool,
+    is_saving_holders: bool,
+    has_saved_holders: bool,
+    /// Dropped when nothing more will arrive.
+    stream_sender: Option<StreamSender>,
     /// Whether a leader has acknowledged the request in an earlier run.
     was_acknowledged: bool,
     started_at: Instant,
@@ -118,7 +127,6 @@ pub(super) async fn run_transfer(
                         ACKNOWLEDGEMENT_TIMEOUT - LEADER_TIMEOUT
                     }
                 };
-                stream_sender.send_replace(Some(attachment.receiver.clone()));
                 let driver = Driver {
                     attachment,
                     layout: started.layout,
@@ -130,6 +138,10 @@ pub(super) async fn run_transfer(
                     is_syncing: false,
                     is_request_synced: false,
                     is_registered: false,
+                    has_unsaved_holders: true,
+                    is_saving_holders: false,
+                    has_saved_holders: false,
+                    stream_sender: Some(stream_sender),
                     was_acknowledged: started.was_acknowledged,
                     // The verification of a large existing output is no stall.
                     started_at: Instant::from(prior_wait.started_at)
@@ -143,7 +155,7 @@ pub(super) async fn run_transfer(
                 } else {
                     deadline.max(Instant::now() + min_timeout)
                 };
-                return driver.run(deadline, stop, stream_sender).await;
+                return driver.run(deadline, stop).await;
             }
         }
     }
@@ -156,12 +168,7 @@ fn describe_interruption() -> Error {
 }
 
 impl Driver {
-    async fn run(
-        mut self,
-        deadline: Instant,
-        mut stop: oneshot::Receiver<StopReason>,
-        stream_sender: StreamSender,
-    ) -> Summary {
+    async fn run(mut self, deadline: Instant, mut stop: oneshot::Receiver<StopReason>) -> Summary {
         let (result, stop_reason) = match self.download(deadline, &mut stop).await {
             Ok(result) => (result, None),
             Err(reason) => (Err(describe_interruption()), Some(reason)),
@@ -170,7 +177,7 @@ impl Driver {
         if self.summary.error.is_some() {
             self.save_incomplete().await;
         }
-        drop(stream_sender);
+        self.stream_sender = None;
         self.emit(TransferEvent::Finished);
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
             None if self.is_stream() => self.wait_for_consumer(&mut stop).await,
@@ -205,8 +212,9 @@ impl Driver {
         let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let store = self.store.clone();
-        self.disk_tasks
-            .spawn_blocking(move || store.sync_request().map(|()| DiskResult::RequestSynced));
+        self.disk_tasks.spawn_blocking(move || {
+            Ok(store.sync_request().map(|()| DiskResult::RequestSynced)?)
+        });
         if !self.store.get_unverified_leaves().is_empty() {
             self.start_verification();
         }
@@ -216,7 +224,7 @@ impl Driver {
                 reason = &mut *stop => return Err(reason.unwrap_or(StopReason::Interruption)),
                 _ = timer.tick() => self.handle_tick(deadline),
                 Some(result) = self.disk_tasks.join_next() => {
-                    let result = resume_panic(result).await.map_err(Error::from);
+                    let result = resume_panic(result).await;
                     result.and_then(|result| self.handle_disk_result(result))
                 }
                 event = self.attachment.next_event() => self.handle_event(event),
@@ -247,13 +255,16 @@ impl Driver {
         match event {
             AttachmentEvent::Attached(_) if !self.is_registered => {
                 self.is_registered = true;
-                self.announce_acknowledgement()?;
+                self.save_holders();
             }
             AttachmentEvent::UnavailableChanged => {
                 self.has_announcement = true;
                 self.announce_unavailable();
             }
-            AttachmentEvent::HoldersChanged => self.save_holders()?,
+            AttachmentEvent::HoldersChanged => {
+                self.has_unsaved_holders = true;
+                self.save_holders();
+            }
             AttachmentEvent::Failed(error) => return Err(error),
             AttachmentEvent::Attached(_) | AttachmentEvent::Advanced => {}
         }
@@ -263,29 +274,42 @@ impl Driver {
     /// Returns whether the request ID is durable in the cluster and here, so that a rerun after any
     /// failure continues the same request.
     fn is_acknowledged(&self) -> bool {
-        self.is_registered && self.is_request_synced
+        self.has_saved_holders
     }
 
     fn is_stream(&self) -> bool {
         matches!(self.destination, Destination::Stream(_))
     }
 
-    fn announce_acknowledgement(&mut self) -> Result<(), Error> {
-        if self.is_acknowledged() {
-            self.save_holders()?;
+    fn announce_acknowledgement(&mut self) {
+        if !std::mem::replace(&mut self.has_saved_holders, true) {
             self.emit(TransferEvent::Acknowledged);
+            // Bytes of direct pulls wait until now: a request that gets no acknowledgement fails.
+            if let Some(sender) = &self.stream_sender {
+                sender.send_replace(Some(self.attachment.receiver.clone()));
+            }
         }
-        Ok(())
     }
 
-    fn save_holders(&self) -> Result<(), Error> {
-        if let Destination::Path { path, .. } = &self.destination
-            && self.is_acknowledged()
-        {
-            let request = self.store.get_request_id();
-            self.attachment.holders.save(path, request)?;
+    /// Starts to save changed holders once the request is durable. The acknowledgement follows that.
+    fn save_holders(&mut self) {
+        let is_due = self.is_registered && self.is_request_synced && !self.is_saving_holders;
+        if !is_due || !std::mem::take(&mut self.has_unsaved_holders) {
+            return;
         }
-        Ok(())
+        let Destination::Path { path, .. } = &self.destination else {
+            return self.announce_acknowledgement();
+        };
+        let (path, store) = (path.clone(), self.store.clone());
+        let (holders, segments) = (
+            self.attachment.holders.clone(),
+            self.attachment.held_segments.clone(),
+        );
+        self.is_saving_holders = true;
+        self.disk_tasks.spawn_blocking(move || {
+            holders.save(&path, store.get_request_id(), &segments)?;
+            Ok(DiskResult::HoldersSaved)
+        });
     }
 
     fn handle_tick(&mut self, deadline: Instant) -> Result<(), Error> {
@@ -295,7 +319,7 @@ impl Driver {
                     .receiver
                     .update(|worker, _| worker.handle_earlier_acknowledgement());
                 self.is_registered = true;
-                self.announce_acknowledgement()?;
+                self.save_holders();
             } else if let Some(reason) = self.attachment.session.get_refusal() {
                 return Err(Error::retry(format_args!(
                     "the leader refuses the request: {reason}"
@@ -334,7 +358,8 @@ impl Driver {
         } else {
             self.started_at.elapsed()
         };
-        let Some(action) = self.waits.check_stall(Instant::now(), duration) else {
+        let report_age = receiver.inspect(Worker::get_report_age);
+        let Some(action) = self.waits.check_stall(Instant::now(), duration, report_age) else {
             return Ok(());
         };
         let cause = receiver.inspect(Worker::describe_stall);
@@ -368,15 +393,22 @@ impl Driver {
     }
 
     fn get_report_state(&self) -> ReportState {
-        let state = self.attachment.receiver.inspect(Worker::get_report_state);
-        self.waits.limit_report_state(Instant::now(), state)
+        self.attachment.receiver.inspect(|worker| {
+            self.waits
+                .limit_report_state(worker.get_report_state(), worker.get_report_age())
+        })
     }
 
     fn handle_disk_result(&mut self, result: DiskResult) -> Result<(), Error> {
         match result {
             DiskResult::RequestSynced => {
                 self.is_request_synced = true;
-                self.announce_acknowledgement()?;
+                self.save_holders();
+            }
+            DiskResult::HoldersSaved => {
+                self.is_saving_holders = false;
+                self.announce_acknowledgement();
+                self.save_holders();
             }
             DiskResult::Synced { durable_bytes } => {
                 self.is_syncing = false;
@@ -442,13 +474,14 @@ impl Driver {
         }
     }
 
-    async fn join_disk_tasks(&mut self) -> Result<(), StoreError> {
+    async fn join_disk_tasks(&mut self) -> Result<(), Error> {
         while let Some(result) = self.disk_tasks.join_next().await {
             match resume_panic(result).await? {
                 DiskResult::Verified { resumed_bytes } => {
                     self.summary.resumed_bytes += resumed_bytes.unwrap_or(0);
                 }
                 DiskResult::RequestSynced => self.is_request_synced = true,
+                DiskResult::HoldersSaved => self.is_saving_holders = false,
                 DiskResult::Synced { .. } => self.is_syncing = false,
             }
         }
@@ -458,7 +491,12 @@ impl Driver {
     /// Stops pulling and syncs. Delivers the available ranges if the request allows it.
     async fn save_incomplete(&mut self) {
         self.attachment.receiver.stop();
-        if self.is_stream() {
+        // A sync would wait for the same disk.
+        let is_output_blocked = self.attachment.receiver.inspect(|worker| {
+            worker.get_idle_time() >= STALL_THRESHOLD.min(self.waits.get_stall_timeout())
+                && worker.describe_stall().reason == StallReason::SlowOutput
+        });
+        if self.is_stream() || is_output_blocked {
             return;
         }
         let is_unavailable = self
@@ -481,9 +519,9 @@ impl Driver {
             WorkerStore::sync
         };
         let saved = run_blocking(move || save(&store)).await;
-        match joined.and(saved) {
+        match joined.and(saved.map_err(Error::from)) {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
-            Err(error) if is_partial => self.summary.error = Some(error.into()),
+            Err(error) if is_partial => self.summary.error = Some(error),
             Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),
         }
     }
@@ -524,8 +562,6 @@ impl Driver {
         let extents = self.attachment.receiver.inspect(Worker::list_unavailable);
         self.summary.unavailable =
             UnavailableRanges::new(&self.layout, &self.attachment.holders, extents);
-        let has_report = !self.summary.unavailable.is_empty();
-        self.waits.set_reported(Instant::now(), has_report);
     }
 
     fn announce_unavailable(&mut self) {

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use cep_layout::{NodeId, RequestId};
+use cep_layout::{NodeId, RangeSet, RequestId, SegmentRecord};
 use cep_messages::catalog::NodeContact;
-use cep_store::checksummed_record::{append_record, parse_record};
+use cep_store::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
 use cep_store::files::write_file;
 use cep_store::worker::get_state_directory;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,48 @@ const FORMAT_VERSION: u8 = 1;
 /// The last registered name and address of each holder.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Holders(pub BTreeMap<NodeId, NodeContact>);
+
+/// The IDs of the request's segments on each holder. The stored request has only those of its first run.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct HeldSegments(BTreeMap<NodeId, RangeSet>);
+
+impl HeldSegments {
+    pub fn add_records(&mut self, records: &[SegmentRecord]) {
+        for record in records {
+            let id = u64::from(record.id);
+            for &node in &record.holders {
+                self.0.entry(node).or_default().insert(id..id + 1);
+            }
+        }
+    }
+
+    /// Returns `records` with these holders in place of their own.
+    pub fn replace_holders(&self, records: &[SegmentRecord]) -> Vec<SegmentRecord> {
+        let mut records = records.to_vec();
+        records.iter_mut().for_each(|record| record.holders.clear());
+        for (&node, ids) in &self.0 {
+            for ids in ids {
+                let [start, end] = [ids.start, ids.end]
+                    .map(|id| records.partition_point(|record| u64::from(record.id) < id));
+                records[start..end]
+                    .iter_mut()
+                    .for_each(|record| record.holders.push(node));
+            }
+        }
+        records
+    }
+
+    /// Returns the second record of the file that [`Holders::load`] has accepted, if it has one.
+    pub(super) fn load(output: &Path) -> Option<Self> {
+        let bytes = read_file(output)?;
+        let offset = RECORD_HEADER_BYTES + parse_record(&bytes)?.len();
+        cep_messages::decode(parse_record(&bytes[offset..])?).ok()
+    }
+}
+
+fn read_file(output: &Path) -> Option<Vec<u8>> {
+    std::fs::read(get_state_directory(output).ok()?.join(FILE_NAME)).ok()
+}
 
 impl Holders {
     pub fn iter_addresses(&self) -> impl Iterator<Item = (NodeId, SocketAddr)> {
@@ -38,18 +80,24 @@ impl Holders {
 
     /// Returns the holders that an earlier run has saved for `request`.
     pub(super) fn load(output: &Path, request: RequestId) -> Option<Self> {
-        let bytes = std::fs::read(get_state_directory(output).ok()?.join(FILE_NAME)).ok()?;
+        let bytes = read_file(output)?;
         let body = parse_record(&bytes)?.strip_prefix(&[FORMAT_VERSION])?;
         let (id, holders): (RequestId, Self) = cep_messages::decode(body).ok()?;
         (id == request).then_some(holders)
     }
 
-    pub(super) fn save(&self, output: &Path, request: RequestId) -> Result<(), Error> {
+    pub(super) fn save(
+        &self,
+        output: &Path,
+        request: RequestId,
+        segments: &HeldSegments,
+    ) -> Result<(), Error> {
         let mut bytes = Vec::new();
         append_record(
             &mut bytes,
             &[&[FORMAT_VERSION], &cep_messages::encode(&(request, self))],
         );
+        append_record(&mut bytes, &[&cep_messages::encode(segments)]);
         let path = get_state_directory(output)?.join(FILE_NAME);
         write_file(&path, &bytes)
             .map_err(|error| Error::failed(format_args!("write {}", path.display()), error))

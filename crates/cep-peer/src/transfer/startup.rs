@@ -10,6 +10,7 @@ use cep_proof::get_covering_leaves;
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
+use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
 use super::{Attachment, Destination, GetRequest, Holders, PriorWait, ResolvedQuery, run_blocking};
 use crate::pull::Receiver;
@@ -74,7 +75,10 @@ pub(super) async fn start(
         prior_wait.started_at,
     );
     receiver.update(|worker, _| match &request.destination {
-        Destination::Stream(options) => worker.start_stream(options.window_bytes),
+        Destination::Stream(options) => {
+            worker.start_stream(options.window_bytes);
+            worker.set_consumer_busy(true);
+        }
         _ => declare_resumed_leaves(worker, &store, &layout),
     });
     let was_acknowledged = matches!(&request.destination, Destination::Path { path, .. } if Holders::load(path, request_id).is_some());
@@ -104,7 +108,13 @@ pub(super) async fn start(
         address,
     });
     let client = client.with_location(request.peer.location.clone());
-    let attachment = Attachment::new(client, registration, &query, (receiver, events), server);
+    let mut attachment = Attachment::new(client, registration, &query, (receiver, events), server);
+    if let Destination::Path { path, .. } = &request.destination
+        && !has_leader
+        && let Some(saved) = HeldSegments::load(path)
+    {
+        attachment.add_holders(&saved.replace_holders(layout.segments()));
+    }
     attachment.receiver.update(|worker, now| {
         let addresses = prior_wait.failed_holders.iter();
         addresses.for_each(|&address| worker.handle_earlier_failure(now, address));

@@ -80,6 +80,16 @@ impl StreamReader {
     /// Returns none once the transfer has ended, and every byte before its first missing one has
     /// been returned. Only the transfer's summary tells whether the stream is complete.
     pub async fn read_block(&mut self) -> Result<Option<Bytes>, Error> {
+        self.wait_for_block(false).await
+    }
+
+    /// Like [`Self::read_block`], for a caller whose own consumer has yet to read earlier bytes.
+    /// Neither a stall nor unavailable ranges end the stream meanwhile.
+    pub async fn prefetch_block(&mut self) -> Result<Option<Bytes>, Error> {
+        self.wait_for_block(true).await
+    }
+
+    async fn wait_for_block(&mut self, is_consumer_busy: bool) -> Result<Option<Bytes>, Error> {
         loop {
             let has_ended = self.0.has_changed().is_err();
             let receiver = self.0.borrow_and_update().clone();
@@ -94,6 +104,9 @@ impl StreamReader {
                     receiver.stream_consumed.notify_one();
                 }
                 return Ok(None);
+            }
+            if let Some(receiver) = &receiver {
+                receiver.update(|worker, _| worker.set_consumer_busy(is_consumer_busy));
             }
             tokio::select! {
                 Some(()) = futures_util::future::OptionFuture::from(delivery) => {}
@@ -113,7 +126,10 @@ fn take_block(receiver: &Arc<Receiver>) -> Result<Option<Bytes>, Error> {
     let store = receiver.get_store();
     let block = store.read_window(offsets.clone());
     let block = block.map_err(|error| Error::failed("read the window of the stream", error))?;
-    receiver.update(|worker, now| worker.handle_consumption(now, offsets.end));
+    receiver.update(|worker, now| {
+        worker.handle_consumption(now, offsets.end);
+        worker.set_consumer_busy(true);
+    });
     let retained_offset = receiver.inspect(Worker::get_retained_offset);
     if retained_offset > old_offset {
         store.discard_before(retained_offset);

@@ -22,7 +22,7 @@ pub struct WaitLimits {
     /// The transfer fails with [`ErrorKind::Retry`](crate::ErrorKind::Retry) after this long
     /// without a byte.
     pub stall_timeout: Duration,
-    /// How long the transfer goes on after it has reported unavailable ranges.
+    /// How long the transfer goes on after it has reported a range as unavailable.
     pub wait_for_holders: Duration,
 }
 
@@ -46,7 +46,7 @@ pub struct Stall {
 }
 
 impl Stall {
-    /// Returns `no_source`, `slow_source`, `no_leader` or `queued`.
+    /// Returns `no_source`, `slow_source`, `slow_output`, `no_leader` or `queued`.
     pub fn get_reason_name(&self) -> &'static str {
         self.describe_reason().0
     }
@@ -55,6 +55,7 @@ impl Stall {
         match self.reason {
             StallReason::NoSource => ("no_source", "some ranges have no holder that serves them"),
             StallReason::SlowSource => ("slow_source", "its sources have not answered"),
+            StallReason::SlowOutput => ("slow_output", "a write to its output has not returned"),
             StallReason::NoLeader => ("no_leader", "no scheduler is planning"),
             StallReason::Queued => ("queued", "its sources are assigned to other requests"),
         }
@@ -98,8 +99,8 @@ pub(super) enum StallAction {
 /// Applies [`WaitLimits`].
 pub(super) struct Waits {
     limits: WaitLimits,
-    /// When the current report began.
-    reported_at: Option<Instant>,
+    /// When the transfer was last seen to wait for holders.
+    waited_at: Option<Instant>,
     announced_at: Option<Instant>,
 }
 
@@ -107,30 +108,47 @@ impl Waits {
     pub fn new(limits: WaitLimits) -> Self {
         Self {
             limits,
-            reported_at: None,
+            waited_at: None,
             announced_at: None,
         }
     }
 
-    pub fn set_reported(&mut self, now: Instant, has_report: bool) {
-        self.reported_at = has_report.then(|| self.reported_at.unwrap_or(now));
+    pub fn get_stall_timeout(&self) -> Duration {
+        self.limits.stall_timeout
+    }
+
+    /// Returns whether a report whose newest range has `report_age` still waits for a holder.
+    fn is_awaiting_holders(&self, report_age: Option<Duration>) -> bool {
+        report_age.is_some_and(|age| age < self.limits.wait_for_holders)
     }
 
     /// Returns what a report in `state` means once the wait for its holders is taken into account.
-    pub fn limit_report_state(&self, now: Instant, state: ReportState) -> ReportState {
-        let waited = self.reported_at.map(|time| now - time);
-        if waited.unwrap_or_default() < self.limits.wait_for_holders {
+    pub fn limit_report_state(
+        &self,
+        state: ReportState,
+        report_age: Option<Duration>,
+    ) -> ReportState {
+        if self.is_awaiting_holders(report_age) {
             return ReportState::Pending;
         }
         state
     }
 
-    /// The stall timeout does not cut short a wait for holders.
-    pub fn check_stall(&mut self, now: Instant, idle_time: Duration) -> Option<StallAction> {
-        let is_awaiting_holders = self
-            .reported_at
-            .is_some_and(|time| now - time < self.limits.wait_for_holders);
-        if idle_time >= self.limits.stall_timeout && !is_awaiting_holders {
+    /// The stall timeout does not cut short a wait for holders. Nor does it apply for
+    /// [`STALL_THRESHOLD`] afterwards, in which the report ends the request or the holder delivers.
+    pub fn check_stall(
+        &mut self,
+        now: Instant,
+        idle_time: Duration,
+        report_age: Option<Duration>,
+    ) -> Option<StallAction> {
+        if self.is_awaiting_holders(report_age) {
+            self.waited_at = Some(now);
+        }
+        let has_waited = self
+            .waited_at
+            .is_some_and(|time| now < time + STALL_THRESHOLD);
+        if idle_time >= self.limits.stall_timeout && !has_waited {
             return Some(StallAction::Fail);
         }
         let is_due = self
@@ -166,7 +184,7 @@ impl LeaderWait<'_> {
                 nodes: Vec::new(),
                 duration: self.started_at.elapsed(),
             };
-            match waits.check_stall(Instant::now(), stall.duration) {
+            match waits.check_stall(Instant::now(), stall.duration, None) {
                 Some(StallAction::Announce) => {
                     let _ = self
                         .events
@@ -207,19 +225,26 @@ mod tests {
             stall_timeout: minute,
             wait_for_holders: 5 * minute,
         });
-        assert_eq!(waits.check_stall(start, STALL_THRESHOLD / 2), None);
-        assert_eq!(waits.check_stall(start, minute), Some(StallAction::Fail));
-
-        waits.set_reported(start, true);
-        let now = start + 2 * minute;
-        waits.set_reported(now, true);
+        assert_eq!(waits.check_stall(start, STALL_THRESHOLD / 2, None), None);
         assert_eq!(
-            waits.check_stall(now, 2 * minute),
+            waits.check_stall(start, minute, None),
+            Some(StallAction::Fail)
+        );
+
+        let mut check_stall = |age| waits.check_stall(start + age, age, Some(age));
+        assert_eq!(check_stall(2 * minute), Some(StallAction::Announce));
+        assert_eq!(check_stall(2 * minute), None);
+        assert_eq!(
+            check_stall(5 * minute - minute / 60),
             Some(StallAction::Announce)
         );
-        assert_eq!(waits.check_stall(now, 2 * minute), None);
-        let get_state = |now| waits.limit_report_state(now, ReportState::Confirmed);
-        assert_eq!(get_state(now), ReportState::Pending);
-        assert_eq!(get_state(start + 5 * minute), ReportState::Confirmed);
+        assert_eq!(check_stall(5 * minute), None);
+        assert_eq!(
+            check_stall(5 * minute + STALL_THRESHOLD),
+            Some(StallAction::Fail)
+        );
+        let get_state = |age| waits.limit_report_state(ReportState::Confirmed, Some(age));
+        assert_eq!(get_state(2 * minute), ReportState::Pending);
+        assert_eq!(get_state(5 * minute), ReportState::Confirmed);
     }
 }

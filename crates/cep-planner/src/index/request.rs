@@ -51,6 +51,11 @@ impl Entry {
         self.missing & !self.assigned & !self.deferred
     }
 
+    /// Returns the missing cells that can use an assignment, whether they have one or not.
+    pub fn get_admitted(&self) -> CellMask {
+        self.missing & !self.deferred
+    }
+
     /// Returns the cells that the request holds or is receiving.
     pub fn get_offered(&self) -> CellMask {
         self.held | self.assigned

@@ -23,6 +23,8 @@ use crate::state::State;
 const MAX_TRANSIT_S: f64 = 1.0;
 /// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
 const HOLDER_EXCLUSION_S: f64 = 5.0;
+/// The routes of a worker are maintained for this long after it has last needed one.
+const REROUTING_DURATION_S: f64 = 60.0;
 
 impl Planner {
     /// Applies a report of a worker or a stage.
@@ -46,6 +48,22 @@ impl Planner {
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
         }
+    }
+
+    /// Routes the cells whose holders the worker `peer` cannot reach through other nodes, and replaces
+    /// routes that have failed. Returns whether it needs one and has one.
+    pub fn reroute_cells(&mut self, now: Duration, peer: PeerId) -> bool {
+        self.state.now = now.as_secs_f64();
+        let Some(key) = self.find_receiver(peer) else {
+            return false;
+        };
+        let state = &mut self.state;
+        let is_rerouted = state.now < state.histories[key].rerouted_until
+            && self.stages.stage_unreachable_cells(state, key);
+        if is_rerouted {
+            state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
+        }
+        is_rerouted
     }
 
     /// Applies the upload counters of a holder.
@@ -127,8 +145,11 @@ impl Planner {
             (_, true) => RECOVERY_BUDGET_ROUNDS,
             _ => REPLACEMENT_BUDGET_ROUNDS,
         };
-        if !self.dispatcher.reassign(state, key, &ended, budget_rounds) && has_failure {
-            self.stages.stage_unreachable_cells(state, key);
+        // With several unreachable replicas, there is always another one to assign.
+        let is_stuck =
+            !self.dispatcher.reassign(state, key, &ended, budget_rounds) || new_bytes == 0;
+        if is_stuck && has_failure && self.stages.stage_unreachable_cells(state, key) {
+            state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
         }
         if has_failure || has_orphan {
             self.dispatcher.outbox.flush(state, key);

@@ -479,3 +479,14 @@ fn retries_of_damaged_cells_do_not_starve_an_intact_cell_with_a_high_price() {
     assert!(!cluster.run_until_complete(Duration::from_secs(30)));
     assert_eq!(cluster.receivers[&worker].missing, (0..CELL_BYTES).into());
 }
+
+#[test]
+fn replaces_a_stage_that_cannot_reach_the_holder() {
+    let mut cluster = Cluster::new(1, 3, &[vec![0]]);
+    let worker = add_worker(&mut cluster, FIRST_SEGMENT);
+    cluster.blocked_pairs.insert((worker, PeerId(0)));
+    let first_stage = PeerId(worker.0 + 1);
+    cluster.blocked_pairs.insert((first_stage, PeerId(0)));
+    assert!(cluster.run_until_complete(Duration::from_secs(30)));
+    assert!(cluster.receivers.contains_key(&PeerId(first_stage.0 + 1)));
+}

@@ -59,6 +59,30 @@ impl Liveness {
     }
 }
 
+/// Counts as an unfinished handshake until it is dropped.
+pub(crate) struct HandshakeGuard {
+    liveness: Arc<Liveness>,
+    id: u64,
+}
+
+impl super::Sessions {
+    pub(crate) fn start_handshake(&self) -> HandshakeGuard {
+        let liveness = self.0.liveness.clone();
+        let id = liveness
+            .table
+            .write()
+            .start_handshake(liveness.origin.elapsed());
+        HandshakeGuard { liveness, id }
+    }
+}
+
+impl Drop for HandshakeGuard {
+    fn drop(&mut self) {
+        let now = self.liveness.origin.elapsed();
+        self.liveness.table.write().end_handshake(now, self.id);
+    }
+}
+
 /// The nodes that the receivers of one connection watch.
 #[derive(Default)]
 pub(super) struct Watches {

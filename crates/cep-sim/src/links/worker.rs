@@ -120,6 +120,7 @@ impl Simulation<'_> {
                 }
                 Action::QueryLiveness(query) => {
                     let reply = LivenessReply {
+                        slow_handshake_age: None,
                         sent_at: now,
                         watched_count: query.watched_nodes.len(),
                         heartbeat_age: Duration::ZERO,

@@ -98,7 +98,13 @@ async fn batch_with_an_unavailable_read_needs_no_scheduler_after_its_acknowledge
 
     let results = batch.await.unwrap().unwrap();
 
-    assert!(matches!(results[0], Err(ClientError::Unavailable { .. })));
+    // Only a leader can rule out a further holder.
+    let message = results[0].as_ref().unwrap_err().to_string();
+    assert!(
+        message.contains(&format!("{LOST_BYTES} bytes of ocean@v1 are unavailable")),
+        "{message}"
+    );
+    assert!(message.contains("the loss is unconfirmed"), "{message}");
     assert!(results[1].as_ref().unwrap()[..] == content[LOST_BYTES..]);
     assert_eq!(client.get_statistics().scheduled_request_count, 1);
 }

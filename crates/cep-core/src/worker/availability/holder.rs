@@ -11,7 +11,9 @@ use cep_messages::pull::Absence;
 use rustc_hash::FxBuildHasher;
 
 use super::negative_replies::NegativeReplies;
-use super::{CONFIRMATION_DELAY, PROBE_INTERVAL, PROBE_TIMEOUT, UNAVAILABLE_THRESHOLD};
+use super::{
+    CONFIRMATION_DELAY, CONGESTED_ROUND_TRIP, PROBE_INTERVAL, PROBE_TIMEOUT, UNAVAILABLE_THRESHOLD,
+};
 
 /// The consecutive failed probes that a report needs, and the errors that confirm it.
 const FAILURE_COUNT: u32 = 2;
@@ -71,6 +73,8 @@ pub(super) struct Holder {
     /// The time of the latest query whose replica would have had its heartbeats.
     pub observed_at: Duration,
     saturated_at: Option<Duration>,
+    /// The end of the last congestion of its path, which is the maximum until a fast ping reply.
+    congested_until: Option<Duration>,
     /// The probes and the connection errors since the last evidence.
     probe_count: u32,
     error_count: u32,
@@ -144,6 +148,18 @@ impl Holder {
             self.path = PathState::Open;
             self.add_evidence(now, now);
         }
+    }
+
+    /// The replicas may be on another network, so only a ping measures the path of the data.
+    pub fn handle_ping_reply(&mut self, now: Duration) {
+        let is_slow = self
+            .probed_at
+            .is_some_and(|time| now >= time + CONGESTED_ROUND_TRIP);
+        self.congested_until = match is_slow {
+            true => Some(Duration::MAX),
+            false => self.congested_until.min(Some(now)),
+        };
+        self.handle_activity(now);
     }
 
     /// A response that the path drops would hold up this reply, so the holder has yet to send one.
@@ -333,7 +349,9 @@ impl Holder {
     /// Returns whether connections are failing repeatedly while neither link was congested. The
     /// kernel also times out a flow that other flows starve.
     pub fn has_repeated_errors(&self, now: Duration, congested_until: Option<Duration>) -> bool {
-        let congested_until = congested_until.max(self.saturated_at);
+        let congested_until = congested_until
+            .max(self.congested_until)
+            .max(self.saturated_at);
         self.error_count >= FAILURE_COUNT
             && now < self.error_at + CONFIRMATION_DELAY
             && congested_until.is_none_or(|time| now.saturating_sub(time) >= UNAVAILABLE_THRESHOLD)

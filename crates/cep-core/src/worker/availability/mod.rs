@@ -40,13 +40,13 @@ pub const PROBE_INTERVAL: Duration = Duration::from_secs(8);
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A range is reported after this long without evidence.
 pub const UNAVAILABLE_THRESHOLD: Duration = Duration::from_secs(20);
-/// A replica's reply that takes this long shows that the worker's link is congested.
+/// The reply to a query or a ping that takes this long shows that its path is congested.
 const CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The time that is left of [`UNAVAILABLE_THRESHOLD`] when a holder becomes suspect. A negative
 /// reply, or a replica's lack of heartbeats, is final once it has lasted this long.
 const CONFIRMATION_DELAY: Duration = UNAVAILABLE_THRESHOLD.saturating_sub(PROBE_INTERVAL);
-/// Replaces [`CONFIRMATION_DELAY`] at a replica that has never heard a holder. The first heartbeat
-/// needs a handshake, which takes a holder that is short of CPU time much longer.
+/// Replaces [`CONFIRMATION_DELAY`] at a replica that has never heard a holder, and has had a slow
+/// handshake. The first heartbeat needs one, which takes a holder that is short of CPU time long.
 const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -77,7 +77,9 @@ pub(super) struct Availability {
     surveyed_at: Duration,
     /// The missing positions that had no holder with evidence at the last check.
     unsupported: RangeSet,
-    /// When a byte of `unsupported` last arrived.
+    /// Those of them that have been unsupported since a leader last named all their holders.
+    refreshed: RangeSet,
+    /// When a byte of `unsupported` last arrived, or a leader last had a route for one.
     relayed_at: Duration,
 }
 
@@ -110,6 +112,16 @@ impl Availability {
         if let Some(holder) = self.holders.get_mut(&node) {
             holder.set_address(address);
         }
+    }
+
+    /// Records that the holders are those of a leader's current catalog.
+    pub fn handle_refresh(&mut self) {
+        self.refreshed = self.unsupported.clone();
+    }
+
+    /// Records that the leader is routing unsupported positions through another node.
+    pub fn handle_rerouting(&mut self, now: Duration) {
+        self.relayed_at = now;
     }
 
     /// Iterates over the holders that store any of `positions`.
@@ -163,6 +175,10 @@ impl Availability {
             };
         }
         let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
+        let first_timeout = match reply.slow_handshake_age {
+            Some(age) if age < CONFIRMATION_DELAY => FIRST_HEARTBEAT_TIMEOUT,
+            _ => CONFIRMATION_DELAY,
+        };
         let timely = HeartbeatAges {
             sent: reply.heartbeat_age,
             received: reply.heartbeat_age,
@@ -172,8 +188,7 @@ impl Availability {
             let Some(holder) = self.holders.get_mut(node) else {
                 continue;
             };
-            if reply.healthy_duration >= age.map_or(FIRST_HEARTBEAT_TIMEOUT, |_| CONFIRMATION_DELAY)
-            {
+            if reply.healthy_duration >= age.map_or(first_timeout, |_| CONFIRMATION_DELAY) {
                 holder.observed_at = holder.observed_at.max(sent_at);
             }
             if let Some(age) = age {
@@ -207,7 +222,7 @@ impl Availability {
         let holders = self.holders.iter_mut();
         for (&node, holder) in holders.filter(|(_, holder)| holder.address == Some(address)) {
             if responder == Some(node) {
-                holder.handle_activity(now);
+                holder.handle_ping_reply(now);
             } else {
                 holder.handle_error(now);
             }

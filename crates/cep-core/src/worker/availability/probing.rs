@@ -34,7 +34,7 @@ pub struct DirectPull {
     pub priority: u8,
     /// Whether the pull may start now. One that is running continues in any case.
     pub is_due: bool,
-    /// Whether it takes the place of a ping, and counts as failed if it is not sent.
+    /// Whether it is the probe of a failed path, and counts as failed if it is not sent.
     pub is_probe: bool,
 }
 
@@ -151,10 +151,14 @@ impl Availability {
     }
 
     /// The holder list may be out of date if the leader has a holder for positions without one here.
+    /// A report is confirmed only for positions with a refresh since their loss.
     fn take_refresh(&mut self, now: Duration) -> Option<Action> {
         let is_due = now >= self.next_refresh_at
             && now < self.planned_at + PROBE_TIMEOUT
-            && !self.unsupported.subtract(&self.lost).is_empty();
+            && !self
+                .unsupported
+                .subtract(&self.lost.intersect(&self.refreshed))
+                .is_empty();
         is_due.then(|| {
             self.next_refresh_at = now + PROBE_INTERVAL;
             Action::RefreshHolders
@@ -210,11 +214,11 @@ impl ProbePlan {
                     is_probe,
                 }));
         };
-        if is_probe {
-            return add_pull(unsupported.clone(), TEST_PRIORITY, is_probe_due);
-        }
         if is_probe_due {
             self.actions.push(Action::Ping(address));
+        }
+        if is_probe {
+            return add_pull(unsupported.clone(), TEST_PRIORITY, is_probe_due);
         }
         let refused = holder.negative_replies.select_all();
         let mut tested = refused.intersect(unsupported);

@@ -23,10 +23,11 @@ pub enum UnavailableReason {
 /// What a report of unavailable ranges means for its request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ReportState {
-    /// There is no report, or relays are delivering reported bytes.
+    /// There is no report, or relays are delivering reported bytes, or the leader may yet name a source.
     #[default]
     Pending,
-    /// Overload or congestion would explain the failed probes as well as a loss.
+    /// Overload or congestion would explain the failed probes as well as a loss, or no leader has
+    /// said whether there are further holders.
     Unconfirmed,
     /// Repeated errors, a replica or a negative reply confirm the loss of every holder.
     Confirmed,
@@ -63,10 +64,15 @@ impl Availability {
 
     /// Returns the state of a report that is not empty.
     pub fn get_report_state(&self, now: Duration, coverage: &Coverage) -> ReportState {
+        let reported = self.find_reported(now, coverage);
         if now < self.relayed_at + PROBE_INTERVAL {
             ReportState::Pending
-        } else if self.find_confirmed(now, coverage) == self.find_reported(now, coverage) {
+        } else if self.find_confirmed(now, coverage) != reported {
+            ReportState::Unconfirmed
+        } else if reported.subtract(&self.refreshed).is_empty() {
             ReportState::Confirmed
+        } else if self.has_leader(now) {
+            ReportState::Pending
         } else {
             ReportState::Unconfirmed
         }

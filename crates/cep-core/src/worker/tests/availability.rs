@@ -64,6 +64,7 @@ fn dead_holder_is_reported_in_time_and_used_again_after_its_return() {
         assert!(scenario.wait_for_report(&serve_all) >= UNAVAILABLE_THRESHOLD);
         assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
         assert_eq!(scenario.worker.list_unavailable()[0].holders, [NodeId(1)]);
+        scenario.provide_leader(&serve_all);
         assert_eq!(
             scenario.worker.get_completion(),
             Some(Completion::Unavailable)
@@ -79,10 +80,9 @@ fn dead_holder_is_reported_in_time_and_used_again_after_its_return() {
 #[test]
 fn only_a_replica_confirms_the_report_of_a_paused_holder() {
     for mut scenario in list_scenarios() {
-        // The replica gets one heartbeat before the pause.
-        scenario.run_scheduler();
         scenario.set_fault(1, Fault::Paused);
         scenario.wait_for_report(&serve_all);
+        scenario.provide_leader(&serve_all);
         let expected = match scenario.replica_round_trip {
             Some(_) => ReportState::Confirmed,
             None => ReportState::Unconfirmed,
@@ -238,7 +238,7 @@ fn pause_of_the_worker_is_no_evidence_against_holders() {
 #[test]
 fn damaged_group_is_reported_exactly() {
     for mut scenario in list_scenarios() {
-        scenario.wait_for_report(&|_, block| {
+        let lack_group = |_, block: &ClaimedBlock| {
             let served = block.leaves.subtract(&(64..128).into());
             Some(if served == block.leaves {
                 BlockOutcome::Complete
@@ -248,7 +248,9 @@ fn damaged_group_is_reported_exactly() {
                     reason: Absence::Damaged,
                 }
             })
-        });
+        };
+        scenario.wait_for_report(&lack_group);
+        scenario.provide_leader(&lack_group);
         let expected = scenario.layout.get_selected_bytes(0, 16_384..32_768);
         assert_eq!(
             scenario.list_unavailable(),
@@ -317,6 +319,7 @@ fn small_range_that_many_replicas_have_lost_is_reported_in_time() {
         scenario.run(TICK, &serve_all);
         scenario.lost_cells = None;
         scenario.wait_for_report(&lack_second_segment);
+        scenario.provide_leader(&lack_second_segment);
         assert_eq!(
             scenario.worker.get_completion(),
             Some(Completion::Unavailable)
@@ -411,8 +414,9 @@ fn negative_reply_counts_for_an_earlier_node_at_the_same_address() {
 }
 
 #[test]
-fn replica_that_has_never_heard_a_holder_confirms_after_a_minute() {
+fn replica_with_a_slow_handshake_confirms_an_unheard_holder_after_a_minute() {
     let mut scenario = Scenario::new();
+    scenario.heartbeats.start_handshake(Duration::ZERO);
     scenario.set_fault(1, Fault::Paused);
     let reported_at = scenario.wait_for_report(&serve_all);
     scenario.run(Duration::from_secs(59) - reported_at, &serve_all);

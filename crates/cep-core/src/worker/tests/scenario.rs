@@ -57,6 +57,8 @@ pub enum Fault {
     DropsLargePackets,
     /// It sends heartbeats, and answers everything this late.
     Slow(Duration),
+    /// Its path delays pings, and starves the connections that carry responses.
+    Congested,
     /// It runs, but has not bound its parts.
     Unready,
     /// No read of its disk returns. Each segment is a file.
@@ -87,7 +89,7 @@ pub struct Scenario {
     faults: BTreeMap<u16, Fault>,
     /// The time from which each source knows a segment to be blocked.
     blocked_at: BTreeMap<(SocketAddr, u32), Duration>,
-    heartbeats: HeartbeatTable,
+    pub heartbeats: HeartbeatTable,
     actions: Vec<Action>,
     exchanges: Vec<(Duration, SocketAddr, Exchange)>,
 }
@@ -214,6 +216,15 @@ impl Scenario {
         self.now
     }
 
+    /// If there is no leader, asserts that the report is unconfirmed, and lets a leader answer.
+    pub fn provide_leader(&mut self, behavior: Behavior) {
+        if self.lost_cells.is_none() {
+            assert_eq!(self.worker.get_report_state(), ReportState::Unconfirmed);
+            self.lost_cells = Some(RangeSet::new());
+            self.run(Duration::from_secs(1), behavior);
+        }
+    }
+
     pub fn run_scheduler(&mut self) {
         self.heartbeats.handle_tick(self.now);
         for index in [0, 1] {
@@ -249,6 +260,9 @@ impl Scenario {
                 }
                 return;
             }
+            Action::RefreshHolders if self.lost_cells.is_some() => {
+                return self.worker.set_holders(&[], []);
+            }
             _ => return,
         };
         let is_ping = matches!(action, Action::Ping(_));
@@ -261,9 +275,10 @@ impl Scenario {
             Some(Fault::Paused) => return,
             Some(Fault::Dead) => (Duration::ZERO, fail(PathError::Rejection)),
             Some(Fault::Partitioned) => (PATH_TIMEOUT, fail(PathError::Timeout)),
-            Some(Fault::DropsLargePackets) if !is_ping => {
+            Some(Fault::DropsLargePackets | Fault::Congested) if !is_ping => {
                 (PATH_TIMEOUT + MIN_STALL_TIMEOUT, fail(PathError::Rejection))
             }
+            Some(Fault::Congested) => (Duration::from_millis(250), Exchange::Request(action)),
             Some(Fault::NoLocalAddress) => (Duration::ZERO, fail(PathError::Local)),
             Some(Fault::BlockedDisk) => {
                 (self.start_blocked_reads(&action), Exchange::Request(action))

@@ -2,22 +2,28 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Deref;
+use std::time::Duration;
 
 use cep_peer::{Error, StreamReader};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 /// The default of 64 KiB costs two context switches per 64 KiB. This is the default limit for a user.
 const PIPE_BYTES: usize = 1 << 20;
+/// No event says that a pipe has become empty.
+const PIPE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Copies `reader` to stdout, on a thread that a blocked consumer may hold indefinitely.
 pub async fn write_stream(mut reader: StreamReader) -> Result<(), Error> {
     // This fails for a file or a terminal, and beyond the user's quota of pipe buffers.
     let _ = rustix::pipe::fcntl_setpipe_size(io::stdout(), PIPE_BYTES);
+    let is_pipe = rustix::pipe::fcntl_getpipe_size(io::stdout()).is_ok();
     let copy = async move {
-        while let Some(block) = reader.read_block().await? {
+        while let Some(block) = read_block(&mut reader, is_pipe).await? {
             write_block(&block).map_err(|error| Error::failed("write to stdout", error))?;
         }
         Ok(())
@@ -28,6 +34,31 @@ pub async fn write_stream(mut reader: StreamReader) -> Result<(), Error> {
         .spawn(move || sender.send(runtime.block_on(copy)))
         .map_err(|error| Error::failed("start the thread that writes to stdout", error))?;
     result.await.expect("a panic ends the process")
+}
+
+/// Returns the next block. The consumer needs it only once it has emptied the pipe.
+async fn read_block(
+    reader: &mut StreamReader,
+    is_pipe: bool,
+) -> Result<Option<impl Deref<Target = [u8]> + use<>>, Error> {
+    while is_pipe && has_unread_bytes() {
+        if let Ok(result) = timeout(PIPE_POLL_INTERVAL, reader.prefetch_block()).await {
+            return result;
+        }
+    }
+    reader.read_block().await
+}
+
+/// Returns whether the pipe of stdout has bytes, and a consumer that can still read them.
+fn has_unread_bytes() -> bool {
+    let stdout = io::stdout();
+    // A pipe without a reader has the event `ERR`, which needs no flag.
+    let event_count = poll(
+        &mut [PollFd::new(&stdout, PollFlags::empty())],
+        Some(&Default::default()),
+    );
+    event_count != Ok(1)
+        && rustix::io::ioctl_fionread(&stdout).is_ok_and(|byte_count| byte_count > 0)
 }
 
 /// Bypasses the line buffer of [`io::Stdout`], and accepts a descriptor in non-blocking mode.

@@ -1,0 +1,77 @@
+//! Scenarios in which a report must not end its request.
+
+use cep_messages::dispatch::WorkerCommand;
+
+use super::availability::*;
+use super::*;
+
+#[test]
+fn congestion_that_the_replicas_do_not_share_confirms_nothing() {
+    for mut scenario in list_scenarios() {
+        scenario.set_fault(1, Fault::Congested);
+        for _ in 0..120 {
+            scenario.run(Duration::from_secs(1), &serve_all);
+            assert_eq!(scenario.worker.get_completion(), None);
+        }
+    }
+}
+
+#[test]
+fn request_without_a_leader_waits_for_the_holder_that_a_leader_names() {
+    let mut scenario = Scenario::new();
+    scenario.lost_cells = None;
+    scenario.set_fault(1, Fault::Dead);
+    scenario.run(Duration::from_secs(120), &serve_all);
+    assert_eq!(scenario.worker.get_completion(), None);
+
+    scenario.add_replicas(0..2);
+    scenario.run(Duration::from_secs(2), &serve_all);
+    scenario.assert_complete();
+}
+
+#[test]
+fn request_waits_for_a_limited_time_while_the_leader_tries_other_routes() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    while scenario.worker.get_completion().is_none() {
+        assert!(scenario.now < REROUTING_TIMEOUT + 2 * PROBE_INTERVAL);
+        scenario
+            .worker
+            .handle_command(scenario.now, WorkerCommand::Rerouting);
+        scenario.run(Duration::from_secs(1), &serve_all);
+    }
+    assert!(scenario.now >= REROUTING_TIMEOUT);
+}
+
+#[test]
+fn stream_ends_at_a_loss_only_once_its_consumer_asks_for_it() {
+    let mut scenario = Scenario::new();
+    scenario.worker.start_stream(MIN_WINDOW_BYTES);
+    scenario.worker.set_consumer_busy(true);
+    scenario.set_fault(0, Fault::Dead);
+    scenario.wait_for_report(&serve_all);
+    scenario.run(Duration::from_secs(60), &serve_all);
+    assert_eq!(scenario.worker.get_completion(), None);
+    assert_eq!(scenario.worker.get_idle_time(), Duration::ZERO);
+
+    scenario.worker.set_consumer_busy(false);
+    assert_eq!(
+        scenario.worker.get_completion(),
+        Some(Completion::Unavailable)
+    );
+}
+
+#[test]
+fn age_of_a_report_is_that_of_its_newest_range() {
+    let mut scenario = Scenario::new();
+    let mut run_with_fault = |source, fault| {
+        scenario.set_fault(source, fault);
+        scenario.run(Duration::from_secs(30), &serve_all);
+        scenario.worker.get_report_age().unwrap().as_secs()
+    };
+    assert!((7..=13).contains(&run_with_fault(0, Some(Fault::Dead))));
+    assert!((7..=13).contains(&run_with_fault(1, Some(Fault::Dead))));
+    assert!((67..=73).contains(&run_with_fault(1, None)));
+}
