@@ -34,6 +34,18 @@ use crate::io_error::IoContext;
 /// A publisher's probe, or a killed node's exit, holds the lock briefly, so a node retries.
 const LOCK_ATTEMPT_COUNT: u32 = 50;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The entries that a node writes to, except `incoming.lock`, which shows that it has done so.
+const RESERVED_NAMES: [&str; 9] = [
+    "authority",
+    "identity",
+    "incoming",
+    "lock",
+    "orphaned",
+    "pinning.data",
+    "pinning.trees",
+    "revocations",
+    "versions",
+];
 
 /// What a node keeps across restarts, so that the catalog and cached addresses stay valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +102,7 @@ impl NodeDirectory {
 
     /// Creates the directory if necessary, and locks it for as long as the result is open.
     pub(super) fn lock(&self) -> Result<File, HolderError> {
+        self.check_reserved_names()?;
         for directory in [self.get_incoming_directory(), self.root.join("versions")] {
             create_directories(&directory).context("create", &directory)?;
         }
@@ -104,6 +117,30 @@ impl NodeDirectory {
             std::thread::sleep(LOCK_RETRY_DELAY);
         }
         Err(HolderError::Locked(self.root.clone()))
+    }
+
+    /// Refuses a directory that no node has used, if it has content under a name that a node needs.
+    fn check_reserved_names(&self) -> Result<(), HolderError> {
+        let path = self.get_incoming_lock_path();
+        if fs::exists(&path).unwrap_or(true) || self.read_identity()?.is_some() {
+            return Ok(());
+        }
+        let has_content = |path: &PathBuf| match fs::read_dir(path) {
+            Ok(mut entries) => entries.next().is_some(),
+            Err(_) => path.metadata().is_ok_and(|metadata| metadata.len() > 0),
+        };
+        match RESERVED_NAMES
+            .iter()
+            .map(|name| self.root.join(name))
+            .find(has_content)
+        {
+            None => Ok(()),
+            Some(path) => Err(HolderError::Invalid(format!(
+                "{:?} is not the data directory of a node, and has {path:?}, which a node would \
+                 change; use an empty directory",
+                self.root
+            ))),
+        }
     }
 
     /// Protects the files in `incoming` for as long as the result is open.
@@ -122,6 +159,9 @@ impl NodeDirectory {
             let mut entries = fs::read_dir(self.get_incoming_directory())?;
             entries.try_for_each(|entry| {
                 let path = entry?.path();
+                if !is_publication_file(&path) {
+                    return Ok(());
+                }
                 read_unconfirmed(&path)?.map_or_else(|| fs::remove_file(path), |_| Ok(()))
             })?;
         }
@@ -160,4 +200,33 @@ impl NodeDirectory {
     pub(super) fn get_incoming_directory(&self) -> PathBuf {
         self.root.join("incoming")
     }
+}
+
+/// Returns whether a publisher creates files with the name of `path` in `incoming`.
+fn is_publication_file(path: &Path) -> bool {
+    let (id, extension) = split_file_name(path);
+    id.len() == 16
+        && u64::from_str_radix(id, 16).is_ok()
+        && matches!(extension, "parts" | "hashes" | "marker")
+}
+
+/// Returns whether a node creates files with the name of `path` in the directory of a version.
+pub(super) fn is_version_file(path: &Path) -> bool {
+    match split_file_name(path) {
+        ("health" | "missing", "") => true,
+        (number, "parts" | "hashes" | "segments" | "trees" | "data" | "mirror") => {
+            number.parse::<u64>().is_ok()
+        }
+        _ => false,
+    }
+}
+
+/// Splits the file name of `path`, without the suffix of an unfinished replacement, at its first dot.
+fn split_file_name(path: &Path) -> (&str, &str) {
+    let name = path
+        .file_name()
+        .and_then(|name| name.to_str())
+        .unwrap_or_default();
+    let name = name.strip_suffix(".tmp").unwrap_or(name);
+    name.split_once('.').unwrap_or((name, ""))
 }

@@ -59,6 +59,11 @@ impl TaskRunner {
         id: VersionId,
         expected: Option<&VersionInfo>,
     ) -> Result<(), Error> {
+        if expected.is_some() && self.store.get_version_info(id).is_none() {
+            // A new binding would keep an orphaned directory of this version from returning.
+            let _exclusive = self.reconciliation_lock.lock().await;
+            self.restore_orphans().await?;
+        }
         let find_other = || {
             self.store
                 .get_version_info(id)

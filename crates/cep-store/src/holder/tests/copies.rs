@@ -63,3 +63,44 @@ fn each_run_restores_a_deleted_version_directory() {
 
     assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
 }
+
+#[test]
+fn new_node_refuses_a_directory_with_content_under_its_names() {
+    for (name, is_accepted) in [
+        ("versions/1/a.nc", false),
+        ("identity", false),
+        ("a.nc", true),
+    ] {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, b"content").unwrap();
+
+        for _ in 0..2 {
+            let store = HolderStore::open(NodeDirectory::new(root.path()), NonZeroUsize::MIN);
+            assert_eq!(store.is_ok(), is_accepted, "{name}");
+        }
+    }
+}
+
+#[test]
+fn node_deletes_only_files_with_its_own_names() {
+    let (mut fixture, _) = Fixture::create_sealed();
+    let root = fixture.store.directory.root().to_owned();
+    let incoming =
+        ["cruise.nc", "0123456789abcdef.parts.tmp"].map(|name| root.join("incoming").join(name));
+    for path in incoming.iter().chain([&fixture.get_version_path("notes")]) {
+        fs::write(path, b"content").unwrap();
+    }
+
+    fixture.writer.remove_version(VERSION).unwrap();
+    fixture.store.directory.clean_incoming().unwrap();
+
+    assert_eq!(incoming.map(|path| path.exists()), [true, false]);
+    let orphan = fs::read_dir(root.join("orphaned")).unwrap().next().unwrap();
+    let entries = fs::read_dir(orphan.unwrap().path()).unwrap();
+    assert_eq!(
+        Vec::from_iter(entries.map(|entry| entry.unwrap().file_name())),
+        ["notes"]
+    );
+}

@@ -13,6 +13,7 @@ use cep_layout::{VersionId, VersionInfo};
 use super::HolderWriter;
 use crate::files::{create_directories, get_parent_directory, ignore_not_found, sync_directory};
 use crate::holder::binding::{DATA_EXTENSION, SEGMENTS_EXTENSION};
+use crate::holder::directory::is_version_file;
 use crate::holder::error::HolderError;
 use crate::holder::index_file::list_numbered;
 use crate::holder::parts::has_publications;
@@ -42,14 +43,20 @@ impl HolderWriter {
     }
 
     /// Stops serving `version` and removes the node's own files of it, pinned copies included. The
-    /// published files stay.
+    /// published files stay, and anything else in its directory is orphaned.
     pub fn remove_version(&mut self, version: VersionId) -> Result<(), HolderError> {
         let directory = self.store.directory.get_version_directory(version);
         self.close_version(version);
         self.orphan_subdirectories(&directory)?;
-        for path in list_entries(&directory)? {
+        let entries = list_entries(&directory)?.into_iter();
+        let (own_paths, other_paths): (Vec<_>, Vec<_>) =
+            entries.partition(|path| is_version_file(path));
+        for path in own_paths {
             record_progress();
             ignore_not_found(fs::remove_file(&path)).context("remove", &path)?;
+        }
+        if !other_paths.is_empty() {
+            return self.orphan_directory(&directory);
         }
         Ok(fs::remove_dir(&directory).context("remove", &directory)?)
     }
