@@ -18,6 +18,7 @@ from cep.errors import (
     UnavailableError,
     UnavailableRange,
     VersionNotFoundError,
+    VersionRemovedError,
 )
 
 if TYPE_CHECKING:
@@ -39,6 +40,7 @@ __all__ = [
     "UnavailableError",
     "UnavailableRange",
     "VersionNotFoundError",
+    "VersionRemovedError",
     "__version__",
     "download_dataset",
     "open_output",

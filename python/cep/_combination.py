@@ -1,19 +1,21 @@
 """Opens one or several files, and arranges their variables as one dataset that loads on demand."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
 from xarray.core import indexing
 
-from cep._coordinates import DimensionIndexes
-from cep._formats import EncodedArray, open_encoded_dataset
+from cep._concatenation import File, Placement, place_in_order
+from cep._coordinates import DimensionIndexes, find_indexes
+from cep._formats import open_encoded_dataset
 from cep._indexes import Indexes, convert_to_indexer
 from cep._storage import Storage
-from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype
+from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype, list_selected_tiles
 from cep.errors import InvalidRequestError
 
 # The attributes that give a stored value its meaning.
@@ -34,6 +36,7 @@ class CombinedDataset(NamedTuple):
 
     dataset: xr.Dataset
     arrays: Mapping[Hashable, TiledArray]
+    compares_copies: bool
 
     def select_variables(self, names: list[str] | None) -> xr.Dataset:
         """Returns the variables `names` with their coordinates. None stands for all."""
@@ -45,6 +48,27 @@ class CombinedDataset(NamedTuple):
             known_names = list(self.dataset.variables)
             raise KeyError(f"variables names {error}; the dataset has {known_names}") from None
 
+    def find_indexes(
+        self,
+        names: list[str] | None,
+        labels: Mapping[str, Any] | None,
+        positions: Mapping[str, Any] | None,
+        method: str | None,
+        tolerance: object,
+    ) -> DimensionIndexes:
+        """Returns the indexes that `labels` and `positions` select for the variables `names`."""
+
+        def load_coordinate(name: Hashable, indexes: DimensionIndexes) -> xr.Variable:
+            variable = self.dataset.variables[name]
+            if name in self.dataset.xindexes:
+                return variable
+            array = self._select_copies(name, self._rank_files(names, indexes))
+            return variable.copy(deep=False, data=array.load_values(list(map(range, array.shape))))
+
+        return find_indexes(
+            self.dataset, load_coordinate, labels or {}, positions or {}, method, tolerance
+        )
+
     def select_subset(
         self, names: list[str] | None, indexes: DimensionIndexes
     ) -> tuple[xr.Dataset, dict[Hashable, ArrayRequest]]:
@@ -52,32 +76,52 @@ class CombinedDataset(NamedTuple):
         dataset = self.select_variables(names)
         variables = {}
         requests: dict[Hashable, ArrayRequest] = {}
+        ranks = self._rank_files(names, indexes)
         for name, variable in dataset.variables.items():
-            key = [
-                indexes.get(dimension, range(length))
-                for dimension, length in zip(variable.dims, variable.shape, strict=True)
-            ]
+            key = _build_key(variable, indexes)
             variables[name] = _index_variable(variable, key)
             if name not in dataset.xindexes:
-                requests[name] = self.arrays[name], key
+                requests[name] = self._select_copies(name, ranks), key
         subset = xr.Dataset(variables, attrs=dataset.attrs).set_coords(list(dataset.coords))
-        subset.encoding = dataset.encoding
+        # An integer index can leave `siglay(siglay, node)` with only its own dimension.
+        subset = subset.drop_indexes(list(subset.xindexes.keys() - dataset.xindexes.keys()))
+        subset.encoding = dict(dataset.encoding)
+        if "unlimited_dims" in subset.encoding:
+            subset.encoding["unlimited_dims"] = (
+                subset.sizes.keys() & subset.encoding["unlimited_dims"]
+            )
         return subset, requests
 
+    def _rank_files(self, names: list[str] | None, indexes: DimensionIndexes) -> dict[str, int]:
+        """Returns 2 for each URL with selected data, and 1 for the others with such a variable."""
+        requests = [
+            (self.arrays[name], _build_key(self.dataset.variables[name], indexes))
+            for name in self.select_variables(names).data_vars
+        ]
+        ranks = {tile.url: 1 for array, _ in requests for tile in array.tiles}
+        return ranks | {tile.url: 2 for tile in list_selected_tiles(requests)}
 
-class _Placement(NamedTuple):
-    """The index of a file's first element along a dimension, and the indexes that it supplies."""
+    def _select_copies(self, name: Hashable, ranks: Mapping[str, int]) -> TiledArray:
+        """Limits each extent of a coordinate to its files of the highest rank, which must agree."""
+        array = self.arrays[name]
+        if name not in self.dataset.coords:
+            return array
+        copies_by_extent = defaultdict(list)
+        for tile in array.tiles:
+            copies_by_extent[tile.extent].append(tile)
+        tiles = []
+        for copies in copies_by_extent.values():
+            rank = max(ranks.get(tile.url, 0) for tile in copies)
+            selected = [tile for tile in copies if ranks.get(tile.url, 0) == rank]
+            tiles += selected if self.compares_copies else copies[:1]
+        return replace(array, tiles=tiles)
 
-    origin: int
-    extent: range
 
-
-class _File(NamedTuple):
-    url: str
-    dataset: xr.Dataset
-    arrays: Mapping[Hashable, EncodedArray]
-    placements: dict[Hashable, _Placement]
-    """The dimensions of which the file may have only a part."""
+def _build_key(variable: xr.Variable, indexes: DimensionIndexes) -> list[Indexes | int]:
+    return [
+        indexes.get(dimension, range(length))
+        for dimension, length in zip(variable.dims, variable.shape, strict=True)
+    ]
 
 
 @contextmanager
@@ -87,19 +131,25 @@ def open_combined_dataset(
     group: str | None,
     concat_dim: str | None,
     decode_options: Mapping[str, Any],
+    compares_copies: bool = True,
 ) -> Iterator[CombinedDataset]:
-    """Decodes each file by its own attributes, and then places it among the others."""
+    """Decodes each file by its own attributes, and then places it among the others.
+
+    `compares_copies` is false for a download of format 1, which has one copy of each coordinate.
+    """
     with ExitStack() as stack:
         files, group = [], (group or "").strip("/")
         for url in urls:
             encoded = stack.enter_context(open_encoded_dataset(storage, url, group))
-            files.append(_File(url, xr.decode_cf(encoded, **decode_options), encoded.arrays, {}))
+            files.append(File(url, xr.decode_cf(encoded, **decode_options), encoded.arrays, {}))
             if len(urls) > 1:
                 encoded.release_handle()
-        yield _combine_files(storage, files, concat_dim)
+        yield _combine_files(storage, files, concat_dim, compares_copies)
 
 
-def _combine_files(storage: Storage, files: list[_File], concat_dim: str | None) -> CombinedDataset:
+def _combine_files(
+    storage: Storage, files: list[File], concat_dim: str | None, compares_copies: bool
+) -> CombinedDataset:
     attributes = files[0].dataset.attrs
     sizes: dict[Hashable, int] = {}
     if len(files) > 1 and (sizes := _place_subdomains(files)):
@@ -112,8 +162,11 @@ def _combine_files(storage: Storage, files: list[_File], concat_dim: str | None)
                 variables[dimension] = coordinate
             sizes[dimension] = variables.get(dimension, members[0].dataset).sizes[dimension]
     is_new_dimension = all(concat_dim not in file.dataset.sizes for file in files)
-    if concat_dim is not None:
-        sizes[concat_dim] = _place_in_order(files, concat_dim)
+    gap_cause, conflict_remedy = "", "select fewer files or variables, or use drop_variables"
+    if concat_dim is None:
+        conflict_remedy = f"pass concat_dim, {conflict_remedy}"
+    else:
+        sizes[concat_dim], gap_cause = place_in_order(files, concat_dim, compares_copies)
 
     members_by_name = defaultdict(list)
     for file in files:
@@ -128,17 +181,18 @@ def _combine_files(storage: Storage, files: list[_File], concat_dim: str | None)
         is_coordinate = name in coordinate_names and name != concat_dim
         if concat_dim is not None and is_new_dimension and not is_coordinate:
             dimensions = (concat_dim, *dimensions)
-        # Each file repeats the grid, which can be as large as its data, so only one copy is read.
-        tiles = _build_tiles(members, name, dimensions, is_coordinate and bool(dimensions))
+        tiles = _build_tiles(members, name, dimensions)
         dtype = find_common_dtype(str(name), [tile.decoded.dtype for tile in tiles])
         shape = tuple(sizes[dimension] for dimension in dimensions)
-        arrays[name] = TiledArray(storage, str(name), shape, dtype, tiles)
+        arrays[name] = TiledArray(
+            storage, str(name), shape, dtype, tiles, gap_cause, conflict_remedy
+        )
         values = indexing.LazilyIndexedArray(arrays[name])
         variables[name] = xr.Variable(dimensions, values, *_combine_metadata(members, name))
     dataset = xr.Dataset({name: variables[name] for name in members_by_name}, attrs=attributes)
     dataset = dataset.set_coords(coordinate_names)
     dataset.encoding = files[0].dataset.encoding
-    return CombinedDataset(dataset, arrays)
+    return CombinedDataset(dataset, arrays, compares_copies)
 
 
 def _index_variable(variable: xr.Variable, key: Sequence[Indexes | int]) -> xr.Variable:
@@ -159,7 +213,7 @@ def _rename_axes(variable: xr.Variable) -> xr.Variable:
     return renamed
 
 
-def _place_subdomains(files: list[_File]) -> dict[Hashable, int]:
+def _place_subdomains(files: list[File]) -> dict[Hashable, int]:
     """Places the files that NEMO writes for each rank, and returns the global sizes."""
     sizes: dict[Hashable, int] = {}
     for file in files:
@@ -178,7 +232,7 @@ def _place_subdomains(files: list[_File]) -> dict[Hashable, int]:
                 if str(dimension).partition("_")[0] == axis and actual_length == length:
                     origin = first - 1
                     extent = range(origin + start_halo, origin + length - end_halo)
-                    file.placements[dimension] = _Placement(origin, extent)
+                    file.placements[dimension] = Placement(origin, extent)
                     if sizes.setdefault(dimension, size) != size:
                         raise InvalidRequestError(
                             f"{file.url} has the global size {size} for dimension {dimension!r}; "
@@ -187,7 +241,7 @@ def _place_subdomains(files: list[_File]) -> dict[Hashable, int]:
     return sizes
 
 
-def _place_by_coordinate(files: list[_File], dimension: Hashable) -> xr.Variable | None:
+def _place_by_coordinate(files: list[File], dimension: Hashable) -> xr.Variable | None:
     """Places `files` along `dimension`, and returns its whole coordinate if it has one."""
     first = files[0]
     if any(dimension not in file.dataset.xindexes for file in files):
@@ -215,27 +269,14 @@ def _place_by_coordinate(files: list[_File], dimension: Hashable) -> xr.Variable
                 f"values of all files; pass concat_dim={dimension!r} to join them in their order"
             )
         origin = int(positions[0]) if len(values) else 0
-        file.placements[dimension] = _Placement(origin, range(origin, origin + len(values)))
+        file.placements[dimension] = Placement(origin, range(origin, origin + len(values)))
     return xr.Variable([dimension], union[::-1] if is_descending else union, *metadata)
 
 
-def _place_in_order(files: list[_File], dimension: str) -> int:
-    """Appends each file to those with the same subdomain and variables. Returns the length."""
-    lengths: Counter[Hashable] = Counter()
-    for file in files:
-        series = (frozenset(file.placements.items()), frozenset(file.dataset.data_vars))
-        origin = lengths[series]
-        lengths[series] += file.dataset.sizes.get(dimension, 1)
-        file.placements[dimension] = _Placement(origin, range(origin, lengths[series]))
-    return max(lengths.values())
-
-
-def _build_tiles(
-    files: list[_File], name: Hashable, dimensions: tuple[Hashable, ...], skips_copies: bool
-) -> list[Tile]:
-    tiles: dict[Hashable, Tile] = {}
+def _build_tiles(files: list[File], name: Hashable, dimensions: tuple[Hashable, ...]) -> list[Tile]:
+    tiles = []
     expected_dimensions = files[0].dataset.variables[name].dims
-    for index, file in enumerate(files):
+    for file in files:
         decoded = file.dataset.variables[name]
         if decoded.dims != expected_dimensions:
             raise InvalidRequestError(
@@ -243,17 +284,16 @@ def _build_tiles(
                 f"{expected_dimensions} in {files[0].url}"
             )
         placements = [
-            file.placements.get(dimension) or _Placement(0, range(file.dataset.sizes[dimension]))
+            file.placements.get(dimension) or Placement(0, range(file.dataset.sizes[dimension]))
             for dimension in dimensions
         ]
         origin, extent = tuple(p.origin for p in placements), tuple(p.extent for p in placements)
         encoded = None if name in file.dataset.xindexes else file.arrays[name]
-        tile = Tile(file.url, _rename_axes(decoded), encoded, origin, extent)
-        tiles.setdefault(extent if skips_copies else index, tile)
-    return list(tiles.values())
+        tiles.append(Tile(file.url, _rename_axes(decoded), encoded, origin, extent))
+    return tiles
 
 
-def _combine_metadata(files: list[_File], name: Hashable) -> tuple[dict[Any, Any], dict[Any, Any]]:
+def _combine_metadata(files: list[File], name: Hashable) -> tuple[dict[Any, Any], dict[Any, Any]]:
     """Returns the attributes of a variable, and its encoding if that suits all `files`."""
     first = files[0].dataset.variables[name]
     encoding = first.encoding

@@ -1,9 +1,10 @@
 """Converts coordinate values and their ranges to indexes along dimensions."""
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from typing import Any, TypeAlias
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
@@ -17,6 +18,7 @@ DimensionIndexes: TypeAlias = dict[Hashable, Indexes | int]
 
 def find_indexes(
     dataset: xr.Dataset,
+    load_coordinate: Callable[[Hashable, DimensionIndexes], xr.Variable],
     labels: Mapping[str, Any],
     positions: Mapping[str, Any],
     method: str | None = None,
@@ -24,7 +26,8 @@ def find_indexes(
 ) -> DimensionIndexes:
     """Returns the indexes that `labels` and `positions` select, like `sel` and `isel` of xarray.
 
-    `method` and `tolerance` apply to the labels that are not slices.
+    `method` and `tolerance` apply to the labels that are not slices. `load_coordinate` returns all
+    values of a coordinate, from the files that the indexes found so far select.
     """
     indexes: DimensionIndexes = {}
     masks = []
@@ -47,14 +50,14 @@ def find_indexes(
         if name not in dataset.sizes:
             raise KeyError(f"isel names {name!r}; the dimensions are {list(dataset.sizes)}")
         add_indexes(name, _resolve_position(name, position, dataset.sizes[name]))
-    for name, label in labels.items():
+    # Indexes come first, since they narrow the files whose other coordinates must agree.
+    for name, label in sorted(labels.items(), key=lambda item: item[0] not in dataset.xindexes):
         if name not in dataset.variables:
             if name not in dataset.sizes:
                 raise KeyError(f"sel names {name!r}; the coordinates are {list(dataset.coords)}")
             add_indexes(name, _resolve_position(name, label, dataset.sizes[name]))
             continue
-        # Unlike `dataset[name]`, this loads no other coordinate.
-        coordinate = xr.DataArray(dataset.variables[name].compute(), name=name)
+        coordinate = xr.DataArray(load_coordinate(name, indexes), name=name)
         if not isinstance(label, slice) and coordinate.ndim == 1:
             add_indexes(coordinate.dims[0], _search_labels(coordinate, label, method, tolerance))
         elif name in dataset.xindexes:
@@ -62,9 +65,17 @@ def find_indexes(
         else:
             masks.append(_build_mask(coordinate, label))
     for mask in _intersect_masks(masks):
+        selected = {name: indexes[name] for name in mask.dims if name in indexes}
+        if len(selected) < mask.ndim:
+            # WRF's `XLAT` has the dimension of time too, which has an indexer of its own.
+            mask = mask.isel({name: np.asarray(indexes.pop(name), np.intp) for name in selected})
+            indexes |= {name: item for name, item in selected.items() if isinstance(item, int)}
+        else:
+            selected = {}
         for dimension in mask.dims:
             others = [other for other in mask.dims if other != dimension]
-            add_indexes(dimension, np.flatnonzero(mask.any(others).values))
+            candidates = selected.get(dimension, range(mask.sizes[dimension]))
+            add_indexes(dimension, np.asarray(candidates, np.intp)[mask.any(others).values])
     return indexes
 
 
@@ -118,9 +129,27 @@ def _search_range(coordinate: xr.DataArray, label: slice) -> NDArray[np.intp]:
     _longitudes.check_direction(coordinate, label)
     locator = _build_locator(coordinate.variable)
     selected = locator.sel(label=label).values
-    if selected.size == 0 and label.start is not None and label.stop is not None:
+    if selected.size == 0 and _are_bounds_distinct(locator.get_index("label"), label):
         return locator.sel(label=slice(label.stop, label.start, label.step)).values
     return selected
+
+
+def _are_bounds_distinct(index: pd.Index, label: slice) -> bool:
+    """Returns whether `label` has two bounds, and neither is a period that contains the other."""
+    if label.start is None or label.stop is None:
+        return False
+    for period, bound in ((label.start, label.stop), (label.stop, label.start)):
+        if not isinstance(period, str):
+            continue
+        if isinstance(index, xr.CFTimeIndex) and len(index):
+            instants = xr.date_range(bound, periods=1, calendar=index.calendar, use_cftime=True)
+        elif isinstance(index, pd.DatetimeIndex | pd.TimedeltaIndex):
+            instants = type(index)([bound])
+        else:
+            continue
+        if range(1)[instants.slice_indexer(period, period)]:
+            return False
+    return True
 
 
 def _build_mask(coordinate: xr.DataArray, label: object) -> xr.Variable:

@@ -17,7 +17,7 @@ from cep._recording import Listing
 from cep.errors import InvalidRequestError
 
 SUFFIX = ".dataset.json"
-_FORMAT_KEY, _FORMAT_VERSION = "cep_dataset", 1
+_FORMAT_KEY, _FORMAT_VERSION = "cep_dataset", 2
 _CODER_NAMES = ("CFDatetimeCoder", "CFTimedeltaCoder")
 
 
@@ -44,11 +44,12 @@ class Description:
     digest: str
     selection: DatasetSelection
     listing: Listing
+    format_version: int = _FORMAT_VERSION
 
     def write_file(self, path: Path) -> None:
         """Replaces the file `path` atomically and durably."""
         content = {
-            _FORMAT_KEY: _FORMAT_VERSION,
+            _FORMAT_KEY: self.format_version,
             "digest": self.digest,
             "selection": vars(self.selection),
             "listing": vars(self.listing),
@@ -73,13 +74,13 @@ class Description:
         """Raises `InvalidRequestError` if the file `path` is not a description."""
         try:
             content = json.loads(path.read_bytes(), object_hook=_decode_value)
-            if (version := content[_FORMAT_KEY]) != _FORMAT_VERSION:
-                raise ValueError(f"its format is {version}; expected {_FORMAT_VERSION}")
+            if (version := content[_FORMAT_KEY]) not in range(1, _FORMAT_VERSION + 1):
+                raise ValueError(f"its format is {version}; expected 1 to {_FORMAT_VERSION}")
             selection = DatasetSelection(**content["selection"])
             for dimension, indexes in selection.indexes.items():
                 if isinstance(indexes, list):
                     selection.indexes[dimension] = np.array(indexes, np.intp)
-            return cls(content["digest"], selection, Listing(**content["listing"]))
+            return cls(content["digest"], selection, Listing(**content["listing"]), version)
         except (AttributeError, LookupError, TypeError, ValueError) as error:
             raise InvalidRequestError(f"{path} does not describe a dataset: {error!r}") from None
 

@@ -1,15 +1,33 @@
 """The file object of the filesystem, and its default cache."""
 
+import sys
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from fsspec.caching import BaseCache, register_cache
 from fsspec.spec import AbstractBufferedFile, make_instance
 
-from cep.errors import UnavailableError
+from cep.errors import CepError, PathIsDirectoryError, PathNotFoundError, UnavailableError
 
 _MAX_READ_AHEAD_BLOCK_COUNT = 16
+
+
+@contextmanager
+def prevent_zarr_2_fill_values() -> Iterator[None]:
+    """Turns a failure of the filesystem into a `RuntimeError` if zarr-python 2 is loaded.
+
+    That library takes every `OSError` for a chunk that was never written, or for an empty group.
+    """
+    try:
+        yield
+    except (PathNotFoundError, PathIsDirectoryError):
+        raise
+    except CepError as error:
+        if getattr(sys.modules.get("zarr"), "__version__", "").startswith("2."):
+            raise RuntimeError(f"{type(error).__name__}: {error}") from error
+        raise
 
 
 class SmallReadCache(BaseCache):
@@ -99,7 +117,8 @@ class CepFile(AbstractBufferedFile):
             raise ValueError("I/O operation on closed file.")
         start = self.loc
         end = self.size if length is None or length < 0 else start + int(length)
-        content: bytes = self.cache._fetch(start, end) if start < end else b""
+        with prevent_zarr_2_fill_values():
+            content: bytes = self.cache._fetch(start, end) if start < end else b""
         self.loc = start + len(content)
         return content
 
@@ -110,5 +129,5 @@ class CepFile(AbstractBufferedFile):
         return make_instance, (type(self), (self.fs, self.path), options), {"loc": self.loc}
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        content: bytes = self.fs.cat_file(self.path, start, end)
+        content: bytes = self.fs.client.read(self.path, start, end)
         return content

@@ -14,12 +14,11 @@ from cep import _native
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
 from cep._asyncio import WARNING_INTERVAL_S, run_operation
 from cep._file import SmallReadCache
+from cep._strided import MAX_REQUEST_PATTERN_COUNT
 from cep.client import Client, iter_stream
 
 # Metadata lies in many small pieces, and larger blocks would mostly transfer unselected data.
 _METADATA_BLOCK_BYTES = 8 * 1024
-# This many patterns fit the 8 MiB of an encoded selection.
-_MAX_REQUEST_PATTERN_COUNT = 100_000
 _MIN_WINDOW = "256KiB"
 
 IndexedResults: TypeAlias = Generator[tuple[int, bytes | None], None, None]
@@ -150,11 +149,14 @@ class ClusterStorage:
 def _group_reads(reads: Sequence[Read]) -> list[tuple[str, dict[int, NativeRead]]]:
     """Returns the version of each request, and its reads by their index."""
     batches: dict[tuple[str, int], dict[int, NativeRead]] = defaultdict(dict)
-    pattern_count = 0
+    batch_index = batch_pattern_count = 0
     for index, read in enumerate(reads):
         version, path = split_url(read.url)
-        pattern_count += 1 if read.patterns is None else len(read.patterns)
-        batches[version, pattern_count // _MAX_REQUEST_PATTERN_COUNT][index] = (
+        pattern_count = 1 if read.patterns is None else len(read.patterns)
+        batch_pattern_count += pattern_count
+        if batch_pattern_count > MAX_REQUEST_PATTERN_COUNT:
+            batch_index, batch_pattern_count = batch_index + 1, pattern_count
+        batches[version, batch_index][index] = (
             build_slice_read(path, read.start, read.end)
             if read.patterns is None
             else build_pattern_read(path, read.patterns)

@@ -14,6 +14,8 @@ from cep.errors import InvalidRequestError
 
 # Irregular indexes on several axes multiply, and each pattern is a Python object.
 MAX_PATTERN_COUNT = 1_000_000
+# This many patterns fit the 8 MiB of an encoded selection.
+MAX_REQUEST_PATTERN_COUNT = 100_000
 
 
 @dataclass(frozen=True)
@@ -36,14 +38,26 @@ class StoredArray:
         )
         return cls(offset, dtype, tuple(strides), order)
 
-    def build_patterns(self, axes: Sequence[Indexes]) -> list[list[int]]:
-        """Returns patterns whose union is the outer product of `axes`."""
+    def build_pattern_batches(self, axes: Sequence[Indexes]) -> list[list[list[int]]]:
+        """Returns patterns whose union is the outer product of `axes`.
+
+        Each batch fits one request, and its bytes precede those of the next batch.
+        """
         runs_by_axis = [split_into_runs(indexes) for indexes in axes]
         pattern_count = math.prod(map(len, runs_by_axis))
         if pattern_count > MAX_PATTERN_COUNT:
             raise InvalidRequestError(
                 f"the index needs {pattern_count} patterns; the limit is {MAX_PATTERN_COUNT}"
             )
+        if pattern_count > MAX_REQUEST_PATTERN_COUNT:
+            long_axes = [axis for axis, indexes in enumerate(axes) if len(indexes) > 1]
+            axis = long_axes[0 if self.order == "C" else -1]
+            middle = len(axes[axis]) // 2
+            return [
+                batch
+                for half in (axes[axis][:middle], axes[axis][middle:])
+                for batch in self.build_pattern_batches([*axes[:axis], half, *axes[axis + 1 :]])
+            ]
         patterns = []
         for runs in itertools.product(*runs_by_axis):
             pattern = [self.offset, self.dtype.itemsize]
@@ -52,7 +66,7 @@ class StoredArray:
                 if len(run) > 1:
                     pattern += [run.step * stride, len(run)]
             patterns.append(pattern)
-        return patterns
+        return [patterns]
 
     def view_values(self, content: bytes, axes: Sequence[Indexes]) -> NDArray[Any]:
         """Returns the outer product of `axes`, given the union of its patterns as `content`."""

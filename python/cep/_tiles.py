@@ -10,6 +10,7 @@ import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
+from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -75,19 +76,19 @@ class OuterIndexedArray(BackendArray):
         return np.asarray(indexing.explicit_indexing_adapter(key, self.shape, support, load_values))
 
 
+@dataclass(eq=False, repr=False)
 class TiledArray(OuterIndexedArray):
     """The decoded values of a variable. They load on demand."""
 
-    def __init__(
-        self,
-        storage: Storage,
-        name: str,
-        shape: tuple[int, ...],
-        dtype: np.dtype[Any],
-        tiles: list[Tile],
-    ) -> None:
-        self.storage, self.name, self.tiles = storage, name, tiles
-        self.shape, self.dtype = shape, dtype
+    storage: Storage
+    name: str
+    shape: tuple[int, ...]
+    dtype: np.dtype[Any]
+    tiles: list[Tile]
+    gap_cause: str
+    """Unless empty, it ends the message for an element that no tile has."""
+    conflict_remedy: str
+    """The end of the message for an element on which two tiles disagree."""
 
     def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
         return load_arrays(self.storage, [(self, key)])[0]
@@ -166,7 +167,8 @@ class _Result:
         if counts.min() == 0:
             cell = np.unravel_index(counts.argmin(), counts.shape)
             index = [int(a.ascending[e[i]]) for a, e, i in zip(self.axes, edges, cell, strict=True)]
-            raise InvalidRequestError(f"no file has variable {self.array.name!r} at index {index}")
+            message = f"no file has variable {self.array.name!r} at index {index}"
+            raise InvalidRequestError("; ".join(filter(None, [message, self.array.gap_cause])))
         return bool(counts.max() > 1)
 
     def write_block(self, url: str, spans: Sequence[range], values: NDArray[Any]) -> None:
@@ -176,7 +178,8 @@ class _Result:
             dtype = values.dtype if len(self.array.tiles) == 1 else self.array.dtype
             self.values = np.empty(self.shape, dtype)
             self._is_written = np.zeros(self.shape, bool) if self._has_overlap else None
-        find_common_dtype(self.array.name, [self.values.dtype, values.dtype])
+        dtype = find_common_dtype(self.array.name, [self.values.dtype, values.dtype])
+        self.values = self.values.astype(dtype, copy=False)
         mappings = list(map(_Axis.map_span, self.axes, spans))
         values = values.reshape(list(map(len, spans)))
         for axis, (_, sources) in enumerate(mappings):
@@ -190,7 +193,7 @@ class _Result:
             if not xr.DataArray(old).equals(xr.DataArray(new)):
                 raise InvalidRequestError(
                     f"variable {self.array.name!r} of {url} differs from that of another file at "
-                    "the same coordinates; pass concat_dim, or omit the variable"
+                    f"the same coordinates; {self.array.conflict_remedy}"
                 )
             self._is_written[target] = True
         self.values[target] = values
@@ -276,15 +279,18 @@ def _decode_blocks(blocks: Sequence[Block], contents: IndexedResults) -> None:
         raise CepError(f"the request has ended after {result_count} of {len(owners)} reads")
 
 
-def list_source_urls(requests: Iterable[ArrayRequest]) -> set[str]:
-    """Returns the files and directories that have values of `requests`, without reading any."""
-    urls = set()
+def list_selected_tiles(requests: Iterable[ArrayRequest]) -> list[Tile]:
+    """Returns the tiles that have values of `requests`, without reading any."""
+    tiles = []
     for array, key in requests:
         axes = list(map(_Axis, split_key(key)[0]))
-        for tile in array.tiles:
-            if tile.encoded is not None and all(map(_Axis.find_span, axes, tile.extent)):
-                urls.add(tile.encoded.url)
-    return urls
+        tiles += [tile for tile in array.tiles if all(map(_Axis.find_span, axes, tile.extent))]
+    return tiles
+
+
+def list_source_urls(requests: Iterable[ArrayRequest]) -> set[str]:
+    """Returns the files and directories that have values of `requests`."""
+    return {tile.encoded.url for tile in list_selected_tiles(requests) if tile.encoded is not None}
 
 
 def plan_blocks(requests: Sequence[ArrayRequest]) -> list[Block]:

@@ -54,8 +54,12 @@ def read_array(
     array = StoredArray.from_shape(offset, dtype, lengths, order)
     axes, local_index = _split_index(index, lengths)
     version, path = split_url(url)
-    read = build_pattern_read(path, array.build_patterns(axes))
-    [content] = client.binding.read_all(version, [read], True).wait()
+    content, *later_parts = (
+        client.binding.read_all(version, [build_pattern_read(path, patterns)], True).wait()[0]
+        for patterns in array.build_pattern_batches(axes)
+    )
+    for part in later_parts:
+        content += part
     result: NDArray[Any] = array.view_values(content, axes)[local_index]
     return result
 
@@ -63,20 +67,41 @@ def read_array(
 def _split_index(index: object, shape: Sequence[int]) -> tuple[list[Indexes], tuple[Any, ...]]:
     """Returns the indexes to read on each axis, and the index that turns them into the result."""
     items = index if isinstance(index, tuple) else (index,)
-    axis_count = sum(item is not None and item is not ... for item in items)
+    items = tuple(
+        item if item is None or item is ... or isinstance(item, slice) else np.asarray(item)
+        for item in items
+    )
+    axis_count = sum(
+        item.ndim if _is_mask(item) else item is not None and item is not ... for item in items
+    )
     ellipsis_count = sum(item is ... for item in items)
     if axis_count > len(shape) or ellipsis_count > 1:
         raise IndexError(f"index {index!r} has too many items for shape {tuple(shape)}")
     axes: list[Indexes] = []
-    local_items = []
+    local_items: list[object] = []
     for item in items:
         if item is ...:
             axes += map(range, shape[len(axes) : len(axes) + len(shape) - axis_count])
-        elif item is not None:
-            indexes, item = _split_item(item, shape[len(axes)])
-            axes.append(indexes)
-        local_items.append(item)
+            local_items.append(item)
+        elif item is None or (_is_mask(item) and item.ndim == 0):
+            local_items.append(item)
+        else:
+            for axis_item in _expand_mask(item, shape[len(axes) :]) if _is_mask(item) else [item]:
+                indexes, local_item = _split_item(axis_item, shape[len(axes)])
+                axes.append(indexes)
+                local_items.append(local_item)
     return [*axes, *map(range, shape[len(axes) :])], tuple(local_items)
+
+
+def _is_mask(item: object) -> bool:
+    return isinstance(item, np.ndarray) and item.dtype == np.bool_
+
+
+def _expand_mask(mask: NDArray[np.bool_], shape: Sequence[int]) -> tuple[NDArray[np.intp], ...]:
+    """Returns an integer array for each of the leading axes of `shape` that `mask` covers."""
+    if mask.shape != (expected := tuple(shape[: mask.ndim])):
+        raise IndexError(f"a mask of shape {mask.shape} indexes axes of shape {expected}")
+    return mask.nonzero()
 
 
 def _split_item(item: object, length: int) -> tuple[Indexes, object]:
@@ -86,8 +111,6 @@ def _split_item(item: object, length: int) -> tuple[Indexes, object]:
         direction = slice(None, None, 1 if indexes.step > 0 else -1)
         return indexes[direction], direction
     values = np.asarray(item)
-    if values.dtype == np.bool_ and values.shape == (length,):
-        values = np.flatnonzero(values)
     if values.size and values.dtype.kind not in "iu":
         raise IndexError(f"{item!r} is not an integer, slice, integer array or mask of {length}")
     if values.size and not -length <= values.min() <= values.max() < length:

@@ -123,7 +123,8 @@ class Client:
         self._cluster_id = _compute_cluster_id(self.binding)
 
     def _create_binding(self, config: str) -> _native.Client:
-        return _native.Client(config, self._peer_settings, self._wait_limits)
+        # The JSON form of a filesystem has turned these tuples into lists.
+        return _native.Client(config, (*self._peer_settings,), (*self._wait_limits,))
 
     def __getstate__(self) -> dict[str, object]:
         return {name: value for name, value in vars(self).items() if name != "binding"}

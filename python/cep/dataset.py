@@ -16,7 +16,6 @@ import xarray as xr
 from cep._arguments import PathArgument, join_url, split_url
 from cep._blocks import load_blocks, split_indexes
 from cep._combination import open_combined_dataset
-from cep._coordinates import find_indexes
 from cep._iterator import BlockIterator
 from cep._storage import ClusterStorage, monitor_availability
 from cep._tiles import list_source_urls, load_arrays
@@ -105,8 +104,9 @@ class DatasetReader(ExitStack):
         tolerance: object = None,
     ) -> xr.Dataset:
         """Returns one selection in memory, like `read_dataset`."""
-        indexes = find_indexes(self._combined.dataset, sel or {}, isel or {}, method, tolerance)
-        subset, requests = self._combined.select_subset(list_names(variables), indexes)
+        names = list_names(variables)
+        indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
+        subset, requests = self._combined.select_subset(names, indexes)
         arrays = load_arrays(self._storage, list(requests.values()))
         for name, values in zip(requests, arrays, strict=True):
             subset.variables[name].data = values
@@ -129,8 +129,8 @@ class DatasetReader(ExitStack):
         one. If some bytes are unavailable, it yields every block before them and then raises. Until
         then, a loss anywhere in the selection's files is a warning on the logger `cep`.
         """
-        names, dataset = list_names(variables), self._combined.dataset
-        indexes = find_indexes(dataset, sel or {}, isel or {}, method, tolerance)
+        names = list_names(variables)
+        indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
         dataset = self._combined.select_variables(names)
         blocks = split_indexes(dataset, indexes, dimension, operator.index(size))
         urls = list_source_urls(self._combined.select_subset(names, indexes)[1].values())

@@ -29,6 +29,10 @@ class VersionNotFoundError(InvalidRequestError):
     """The version is unknown, not sealed or removed. This says nothing about any of its files."""
 
 
+class VersionRemovedError(VersionNotFoundError):
+    """The version was sealed and then removed, so a reader may still have it open."""
+
+
 class PathNotFoundError(CepError, FileNotFoundError):
     """The version has no such file or directory."""
 

@@ -5,9 +5,9 @@
 
 import asyncio
 import errno
+import hashlib
 import inspect
 import os
-import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
@@ -29,9 +29,15 @@ from cep._arguments import (
     split_url,
 )
 from cep._asyncio import run_operation
-from cep._file import CepFile, SmallReadCache
+from cep._file import CepFile, SmallReadCache, prevent_zarr_2_fill_values
 from cep.client import Client
-from cep.errors import CepError, InvalidRequestError, PathIsDirectoryError, PathNotFoundError
+from cep.errors import (
+    CepError,
+    InvalidRequestError,
+    PathIsDirectoryError,
+    PathNotFoundError,
+    VersionRemovedError,
+)
 
 # `get` passes files up to this size through memory, and streams larger ones to the disk.
 _MAX_BUFFERED_FILE_BYTES = 4 * 1024 * 1024
@@ -44,11 +50,19 @@ _Bounds = int | None | Iterable[int | None]
 
 
 class _ConfiguredType(type(AsyncFileSystem)):  # type: ignore[misc]
-    """Resolves `config` before fsspec uses it as the key of its instance cache and in pickles."""
+    """Resolves `config` before fsspec uses it as the key of its instance cache and in pickles.
+
+    The key includes the file's content, so a replaced file yields a new instance.
+    """
 
     def __call__(cls, config: PathArgument | None = None, **options: Any) -> Any:
-        config = config or fsspec_settings.get("cep", {}).get("config")
-        return super().__call__(config=find_config(config), **options)
+        config = find_config(config or fsspec_settings.get("cep", {}).get("config"))
+        try:
+            options["_config_hash"] = hashlib.sha256(Path(config).read_bytes()).hexdigest()
+        except OSError:
+            # The client reports the error or, if it was unpickled, uses `CEP_CONFIG`.
+            options["_config_hash"] = None
+        return super().__call__(config=config, **options)
 
 
 class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
@@ -97,25 +111,39 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     # Metadata
 
     async def _info(self, path: str, **options: Any) -> dict[str, Any]:
-        version, name = split_url(path)
-        if not version:
-            return _describe_entry("", "", None)
-        with _report_version_as_path():
-            entry = await run_operation(self.client.binding.stat(version, name))
-        return _describe_entry(version, *entry)
+        with _report_version_as_path(self.client, path):
+            return await self._stat_path_async(path)
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         """Returns the name, type and size of `path`."""
+        with _report_version_as_path(self.client, path):
+            return self._stat_path(path)
+
+    # Reads use the next two methods, for which only a path of a sealed version can be absent.
+
+    async def _stat_path_async(self, path: str) -> dict[str, Any]:
         version, name = split_url(path)
         if not version:
             return _describe_entry("", "", None)
-        with _report_version_as_path():
-            return _describe_entry(version, *self.client.binding.stat(version, name).wait())
+        return _describe_entry(
+            version, *await run_operation(self.client.binding.stat(version, name))
+        )
+
+    def _stat_path(self, path: str) -> dict[str, Any]:
+        version, name = split_url(path)
+        if not version:
+            return _describe_entry("", "", None)
+        return _describe_entry(version, *self.client.binding.stat(version, name).wait())
+
+    def ukey(self, path: str) -> str:
+        """Returns the key under which fsspec's file cache stores `path` when it is read."""
+        with prevent_zarr_2_fill_values():
+            return hashlib.sha256(str(self._stat_path(path)).encode()).hexdigest()
 
     async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         version, name = split_url(path)
         if version:
-            with _report_version_as_path():
+            with _report_version_as_path(self.client, path):
                 listing = self.client.binding.list_directory(version, name, False)
                 entries = [_describe_entry(version, *row) for row in await run_operation(listing)]
         else:
@@ -152,7 +180,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> bytes:
         version, name = split_url(path)
         reads = [build_slice_read(name, start, end)]
-        with _prevent_zarr_2_fill_values():
+        with prevent_zarr_2_fill_values():
             results = await run_operation(self.client.binding.read_all(version, reads, False))
         content: bytes = results[0]
         return content
@@ -161,7 +189,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         self, path: str, start: int | None = None, end: int | None = None, **options: Any
     ) -> bytes:
         """Returns `content[start:end]` of `path`, without using the event loop."""
-        return self.client.read(path, start, end)
+        with prevent_zarr_2_fill_values():
+            return self.client.read(path, start, end)
 
     async def _cat_ranges(
         self,
@@ -203,19 +232,25 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     async def _get_file(
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **options: Any
     ) -> None:
-        info = await self._info(rpath)
+        with prevent_zarr_2_fill_values():
+            info = await self._stat_path_async(rpath)
         if info["type"] == "directory":
             os.makedirs(lpath, exist_ok=True)
             return
         callback.set_size(info["size"])
         if hasattr(lpath, "write"):
             for start in range(0, info["size"], _MAX_BUFFERED_FILE_BYTES):
-                lpath.write(await self._cat_file(rpath, start, start + _MAX_BUFFERED_FILE_BYTES))
+                content = await self._cat_file(rpath, start, start + _MAX_BUFFERED_FILE_BYTES)
+                await asyncio.to_thread(lpath.write, content)
+        elif os.path.exists(lpath) and not os.path.isfile(lpath):
+            with await asyncio.to_thread(open, lpath, "wb") as file:
+                await self._get_file(rpath, file)
         elif info["size"] <= _MAX_BUFFERED_FILE_BYTES:
             content = await self._cat_file(rpath)
             await asyncio.to_thread(Path(lpath).write_bytes, content)
         else:
-            await self._download_file(rpath, Path(lpath))
+            with prevent_zarr_2_fill_values():
+                await self._download_file(rpath, Path(lpath).resolve())
         callback.absolute_update(info["size"])
 
     async def _download_file(self, url: str, output: Path) -> None:
@@ -240,7 +275,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             _refuse_write(path)
         if (cache_type, options.get("block_size")) == _XARRAY_DEFAULT_CACHE:
             cache_type, options["block_size"] = SmallReadCache.name, None
-        info = self.info(path)
+        with prevent_zarr_2_fill_values():
+            info = self._stat_path(path)
         if info["type"] == "directory":
             raise PathIsDirectoryError(f"{path!r} is a directory")
         return CepFile(self, path, cache_type=cache_type, size=info["size"], **options)
@@ -263,28 +299,21 @@ def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]
 
 
 @contextmanager
-def _report_version_as_path() -> Iterator[None]:
-    """Makes an unknown or invalid version an absent directory. Reads must not do so."""
-    try:
-        yield
-    except InvalidRequestError as error:
-        raise PathNotFoundError(str(error)) from None
+def _report_version_as_path(client: Client, path: str) -> Iterator[None]:
+    """Makes an unknown or invalid version an absent directory. Reads must not do so.
 
-
-@contextmanager
-def _prevent_zarr_2_fill_values() -> Iterator[None]:
-    """Turns a failed read into a `RuntimeError` if zarr-python 2 is loaded.
-
-    That library takes every `OSError` for a chunk that was never written.
+    fsspec's caches ask whether a file exists before they read it, so a path within a removed
+    version is not absent.
     """
-    try:
-        yield
-    except (PathNotFoundError, PathIsDirectoryError):
-        raise
-    except CepError as error:
-        if getattr(sys.modules.get("zarr"), "__version__", "").startswith("2."):
-            raise RuntimeError(f"{type(error).__name__}: {error}") from error
-        raise
+    with prevent_zarr_2_fill_values():
+        # An unpickled client may lack a configuration, which says nothing about the version.
+        _ = client.binding
+        try:
+            yield
+        except InvalidRequestError as error:
+            if isinstance(error, VersionRemovedError) and split_url(path)[1]:
+                raise
+            raise PathNotFoundError(str(error)) from None
 
 
 def _raise_unless_absent(error: OSError) -> None:

@@ -19,7 +19,6 @@ from xarray.core import indexing
 
 from cep._arguments import PathArgument, convert_patterns, split_url
 from cep._combination import open_combined_dataset
-from cep._coordinates import find_indexes
 from cep._description import SUFFIX, DatasetSelection, Description
 from cep._indexes import Indexes, convert_to_array, convert_to_indexer
 from cep._packed import PackedOutput, read_index
@@ -69,10 +68,9 @@ def download_dataset(
         )
     storage = RecordingStorage(filesystem.client)
     with open_combined_dataset(storage, urls, group, concat_dim, decode_options) as combined:
-        indexes = find_indexes(combined.dataset, sel or {}, isel or {}, method, tolerance)
-        selection = DatasetSelection(
-            urls, group, concat_dim, decode_options, list_names(variables), indexes
-        )
+        names = list_names(variables)
+        indexes = combined.find_indexes(names, sel, isel, method, tolerance)
+        selection = DatasetSelection(urls, group, concat_dim, decode_options, names, indexes)
         _check_description(path, selection, overwrite)
         _, requests = combined.select_subset(selection.variables, indexes)
         for block in plan_blocks(list(requests.values())):
@@ -104,7 +102,10 @@ def open_output(path: PathArgument) -> xr.Dataset:
         for name in output.requests:
             variable = dataset.variables[name]
             array = _OutputArray(manager, name, variable.shape, variable.dtype)
-            variable.data = indexing.LazilyIndexedArray(array)
+            # The same wrappers as in `xarray.open_dataset`, which keep assigned values.
+            lazy_array: Any = indexing.LazilyIndexedArray(array)
+            writable_array = indexing.CopyOnWriteArray(lazy_array)
+            variable.data = indexing.MemoryCachedArray(writable_array)  # type: ignore[no-untyped-call]
     dataset.set_close(manager.close)
     return dataset
 
@@ -132,6 +133,7 @@ class _Output(ExitStack):
                 selection.group,
                 selection.concat_dim,
                 selection.decode_options,
+                compares_copies=description.format_version > 1,
             )
         )
         self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)

@@ -283,6 +283,8 @@ def choose_label(generator: random.Random, values: NDArray[Any], is_exact: bool)
             "2021",
         ]
         bounds = sorted(generator.choices(candidates, k=2))
+        # A stop may also be the month or year that contains the start.
+        bounds[1] = generator.choice([bounds[1], bounds[1], bounds[0][:7], bounds[0][:4]])
     start, stop = (generator.choice([bound, bound, bound, None]) for bound in bounds)
     return slice(start, stop, generator.choice([None, None, None, 2]))
 

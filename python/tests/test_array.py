@@ -9,6 +9,7 @@ from local_cluster import LocalCluster
 from sample_data import get_real_file
 
 import cep
+from cep import _strided
 
 OFFSET, DTYPE, SHAPE = 1001, ">u4", (5, 30, 41, 100)
 
@@ -31,6 +32,10 @@ def build_expected(content: bytes, order: str = "C") -> np.ndarray:
         np.s_[[4, 0], ..., [[7], [-7]]],
         np.s_[[True, False, False, True, True], -99:99],
         np.s_[:, []],
+        np.s_[0:2, np.eye(30, 41, dtype=bool)],
+        np.s_[1, ..., np.eye(41, 100, 7, dtype=bool)],
+        np.s_[np.zeros((5, 30), bool), 3],
+        np.s_[2, True, 1:3],
     ],
     ids=repr,
 )
@@ -53,6 +58,20 @@ def test_random_slices_equal_numpy(url: str, content: bytes) -> None:
         index = tuple(map(draw_item, SHAPE))
         result = cep.read_array(url, OFFSET, DTYPE, SHAPE, index)
         np.testing.assert_array_equal(result, expected[index], strict=True, err_msg=repr(index))
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_patterns_that_exceed_one_request_are_divided(
+    url: str, content: bytes, order: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_strided, "MAX_REQUEST_PATTERN_COUNT", 3)
+    axes = list(map(np.array, [[0, 1, 4], [2, 3, 7, 8, 20], [0, 5, 6], [1, 2, 50, 51, 99]]))
+    batches = _strided.StoredArray.from_shape(
+        0, np.dtype(DTYPE), SHAPE, order
+    ).build_pattern_batches(axes)
+    assert max(map(len, batches)) <= 3
+    result = cep.read_array(url, OFFSET, DTYPE, SHAPE, np.ix_(*axes), order=order)
+    np.testing.assert_array_equal(result, build_expected(content, order)[np.ix_(*axes)])
 
 
 def test_result_is_writable(url: str) -> None:

@@ -1,5 +1,6 @@
 """Datasets in several files, and groups."""
 
+import tarfile
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -142,3 +143,121 @@ def test_absent_group_is_reported(cluster: LocalCluster, tmp_path: Path, name: s
     for group in ("absent", "so"):
         with pytest.raises(cep.InvalidRequestError, match=f"has no group '{group}'"):
             cep.read_dataset(url, group=group)
+
+
+def build_month(month: int, names: str, is_labeled: bool) -> xr.Dataset:
+    coordinates = {"month": ("time", [month])} if is_labeled else {}
+    return xr.Dataset(dict.fromkeys(names, (("time", "x"), [[month, month]])), coordinates)
+
+
+@pytest.mark.parametrize("is_labeled", [False, True])
+@pytest.mark.parametrize("first_names", ["v", "uv"])
+def test_later_files_may_add_a_variable(
+    cluster: LocalCluster, tmp_path: Path, is_labeled: bool, first_names: str
+) -> None:
+    months = {
+        f"{i}.nc": build_month(i, first_names if i < 2 else "vw", is_labeled) for i in range(4)
+    }
+    url = publish_datasets(cluster, tmp_path, months)
+    with cep.DatasetReader(f"{url}/*", concat_dim="time") as reader:
+        assert reader.read("v").v[:, 0].values.tolist() == [0, 1, 2, 3]
+        assert reader.read("w", isel={"time": [2, 3]}).w[:, 0].values.tolist() == [2, 3]
+        with pytest.raises(cep.InvalidRequestError, match="no file has variable 'w'"):
+            reader.read("w", isel={"time": 0})
+
+
+def test_variable_with_fewer_files_has_no_position(cluster: LocalCluster, tmp_path: Path) -> None:
+    months = {
+        f"{name}{i}": build_month(i, name, False) for name, i in zip("vvw", [0, 1, 1], strict=True)
+    }
+    url = publish_datasets(cluster, tmp_path, months)
+    with cep.DatasetReader(f"{url}/*", concat_dim="time") as reader:
+        assert reader.read("v").v[:, 0].values.tolist() == [0, 1]
+        with pytest.raises(cep.InvalidRequestError, match="w1 may start at any index from 0 to 1"):
+            reader.read("w", isel={"time": 0})
+
+
+@pytest.mark.parametrize("second_times", [range(3), range(1, 5)])
+def test_members_may_differ_in_their_times(
+    cluster: LocalCluster, tmp_path: Path, second_times: range
+) -> None:
+    members = {
+        f"{index}.nc": xr.Dataset({"v": ("time", [index] * len(times))}, {"time": times})
+        for index, times in enumerate([range(4), second_times, range(4)])
+    }
+    url = publish_datasets(cluster, tmp_path, members)
+    result = cep.read_dataset(f"{url}/*", concat_dim="member", sel={"time": 2})
+    assert result.v.values.tolist() == [0, 1, 2]
+
+
+def test_coordinate_comes_from_the_files_with_the_selected_data(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    """NEMO's T and U grids have one name for different longitudes. Each value is its longitude."""
+    datasets = {}
+    for name, shift in (("thetao", 0), ("uo", 0.5)):
+        for day in range(2):
+            longitudes = np.arange(4.0)[None] + shift + 10 * day
+            datasets[f"{name}-{day}.nc"] = xr.Dataset(
+                {name: (("time", "y", "x"), [longitudes])},
+                {"time": [day], "nav_lon": (("y", "x"), longitudes)},
+            )
+    with cep.DatasetReader(publish_datasets(cluster, tmp_path, datasets) + "/*") as reader:
+        for name, expected in (("thetao", [11, 12]), ("uo", [11.5])):
+            result = reader.read(name, sel={"nav_lon": slice(11, 12), "time": 1})
+            assert result.nav_lon.values.tolist() == result[name].values.tolist() == [expected]
+        for options in (
+            {"sel": {"time": 0}},
+            {"variables": "uo"},
+            {"variables": "uo", "sel": {"nav_lon": slice(11, 12)}},
+        ):
+            with pytest.raises(cep.InvalidRequestError, match="'nav_lon' of .* differs"):
+                reader.read(**options)
+
+
+def test_error_does_not_advise_a_given_concat_dim(cluster: LocalCluster, tmp_path: Path) -> None:
+    url = publish_datasets(
+        cluster, tmp_path, {f"{i}": build_step(i).assign(step=i) for i in (0, 1)}
+    )
+    with pytest.raises(cep.InvalidRequestError, match="'step' .* coordinates; select fewer"):
+        cep.read_dataset(f"{url}/*", concat_dim="time")
+
+
+def test_download_of_format_1_opens(tmp_path: Path) -> None:
+    """`fixtures/generate_download.py` describes the archive."""
+    with tarfile.open(Path(__file__).with_name("fixtures") / "download-e2b03d5.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with cep.open_output(tmp_path / "output") as dataset:
+        assert dataset.nav_lat.values.tolist() == [[3998, 3999]]
+        assert dataset.thetao.values.tolist() == [[[0, 0]], [[1, 1]]]
+        assert dataset.so.values.tolist() == [[[30, 30]], [[31, 31]]]
+
+
+def test_file_without_a_coordinate_hides_no_conflict(cluster: LocalCluster, tmp_path: Path) -> None:
+    datasets = {
+        "a.nc": xr.Dataset({"a": ("lat", [-30, 30])}, {"lat": [-30, 30]}),
+        "b.nc": xr.Dataset({"b": ("lat", [30, -30])}, {"lat": [30, -30]}),
+        "c.nc": xr.Dataset({"c": ("lat", [0, 1])}),
+    }
+    with pytest.raises(cep.InvalidRequestError, match="'lat' of .*b.nc differs"):
+        cep.read_dataset(publish_datasets(cluster, tmp_path, datasets) + "/*", "b")
+
+
+def test_later_block_may_need_a_finer_time_unit(cluster: LocalCluster, tmp_path: Path) -> None:
+    times = ("x", [0, 1.5, 3], {"units": "seconds since 2020-01-01"})
+    datasets = {f"{i}": xr.Dataset({"t": times}, {"x": range(i, i + 3)}) for i in (0, 3)}
+    url, coder = (
+        publish_datasets(cluster, tmp_path, datasets),
+        xr.coders.CFDatetimeCoder(time_unit="s"),
+    )
+    with pytest.warns(xr.SerializationWarning):
+        result = cep.read_dataset(f"{url}/*", decode_times=coder)
+    assert result.t.dt.microsecond.values.tolist() == [0, 500_000, 0] * 2
+
+
+def test_coordinate_with_a_second_dimension(cluster: LocalCluster, tmp_path: Path) -> None:
+    values = ("siglay", "node"), np.arange(6.0).reshape(2, 3)
+    original = xr.Dataset({"temp": values}, {"siglay": values})
+    url = publish_datasets(cluster, tmp_path, {"a.nc": original})
+    result = cep.read_dataset(f"{url}/a.nc", isel={"node": 1})
+    assert result.temp.values.tolist() == result.siglay.values.tolist() == [1, 4]

@@ -6,11 +6,19 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from cep._coordinates import find_indexes
+from cep import _coordinates
 from cep.errors import InvalidRequestError
 
 EASTERN, CENTERED, SHIFTED = [0, 90, 180, 270], [-180, -90, 0, 90], [20, 110, 200, 290, 370]
 UNSORTED, CYCLIC = [0, 90, -180, -90], [0, 90, 180, 270, 360]
+
+
+def find_indexes(
+    dataset: xr.Dataset, labels: dict[str, object], positions: dict[str, object]
+) -> _coordinates.DimensionIndexes:
+    return _coordinates.find_indexes(
+        dataset, lambda name, _: dataset.variables[name], labels, positions
+    )
 
 
 @pytest.mark.parametrize(
@@ -154,3 +162,30 @@ def test_partial_dates_without_an_index_cover_their_periods(calendar: str) -> No
         count = len(select_values(coordinate, "time", label))
         assert count == (expected_count if label.start == "2020-01" else 46)
     assert select_values(coordinate, "time", slice("2021", "2022")) == []
+
+
+@pytest.mark.parametrize("calendar", ["standard", "360_day"])
+@pytest.mark.parametrize("name", ["time", "center"])
+@pytest.mark.parametrize(
+    ("label", "expected"),
+    [
+        (slice("2020-07", "2020"), []),
+        (slice("2020-03-20", "2020-03"), []),
+        (slice("2020-05", "2020"), [4, 5]),
+        (slice("2020-03", "2020-02"), [1, 2]),
+        (slice("2021", "2020-05-20"), [5]),
+    ],
+)
+def test_bounds_are_exchanged_only_if_their_periods_are_disjoint(
+    calendar: str, name: str, label: slice, expected: list[int]
+) -> None:
+    times = xr.date_range("2020-01-15", periods=6, freq="30D", calendar=calendar)
+    dataset = xr.Dataset(coords={name: ("time", times.values)})
+    assert list(find_indexes(dataset, {name: label}, {})["time"]) == expected
+
+
+@pytest.mark.parametrize(("time", "expected_rows"), [(1, [1]), ([1, 0], [1, 2]), ([], [])])
+def test_mask_is_limited_to_the_selected_times(time: object, expected_rows: list[int]) -> None:
+    dataset = xr.Dataset(coords={"XLAT": (("Time", "y"), [[0, 1, 2], [1, 2, 3]])})
+    indexes = find_indexes(dataset, {"XLAT": slice(2, 2)}, {"Time": time})
+    assert (np.asarray(indexes["Time"]).tolist(), list(indexes["y"])) == (time, expected_rows)

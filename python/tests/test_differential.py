@@ -23,7 +23,7 @@ from random_datasets import (
 )
 
 import cep
-from cep import _tiles
+from cep import _storage, _strided, _tiles
 
 SEEDS = range(*map(int, os.environ.get("CEP_TEST_SEEDS", "0:72").split(":")))
 FORMATS = [*WRITERS, "NETCDF4", "NETCDF4", "zarr3"]
@@ -77,6 +77,9 @@ def check_selections(
         for index in range(SELECTION_COUNT):
             if index == SELECTION_COUNT - 1:
                 patch.setattr(_tiles, "_MAX_UNDIVIDED_BYTES", 0)
+            if index == SELECTION_COUNT - 2:
+                patch.setattr(_strided, "MAX_REQUEST_PATTERN_COUNT", 1)
+                patch.setattr(_storage, "MAX_REQUEST_PATTERN_COUNT", 50)
             selection = choose_selection(generator, original)
             print(selection)
             expected = select_with_xarray(original, selection)
@@ -92,6 +95,13 @@ def check_selections(
                 key = tuple(choose_position(generator, length, 0) for length in loaded.shape)
                 print(name, key)
                 xr.testing.assert_equal(lazy[key], loaded[key])
+        assert_same(dataset.load(), expected)
+    with cep.open_output(output) as dataset:
+        for name, variable in expected.data_vars.variables.items():
+            if variable.dtype.kind == "f" and variable.ndim and name != "covariance":
+                is_assigned_directly = generator.random() < 0.5
+                for target in (dataset.variables[name], variable):
+                    (target if is_assigned_directly else target.values)[:1] = np.nan
         assert_same(dataset.load(), expected)
 
 
@@ -138,3 +148,66 @@ def test_tiles_in_several_files(cluster: LocalCluster, tmp_path: Path, seed: int
     if all(part.stop - part.start == 1 for part in slices[2]):
         original = original.sortby("lat")
     check_selections(generator, url, original, tmp_path / "output")
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_concatenated_files(cluster: LocalCluster, tmp_path: Path, seed: int) -> None:
+    """Each step has its own length, division into variables, and auxiliary time coordinate."""
+    generator, values = random.Random(seed), np.random.default_rng(seed).random
+    dimensions = ("time", "y", "x")
+    original = xr.Dataset(
+        {name: (dimensions, values((6, 2, 4))) for name in "uvw"} | {"step": ("time", values(6))},
+        {
+            "x": np.arange(4.0),
+            "center": ("time", values(6)),
+            "nav_lat": (("y", "x"), values((2, 4))),
+        },
+    )
+    original = original.drop_vars(generator.choice([[], ["center"]]))
+    bounds = sorted({0, 6, *generator.choices(range(6), k=3)})
+    columns = generator.choice([[slice(4)], [slice(2), slice(2, 4)], [slice(3), slice(2, 4)]])
+    groups = generator.choice([["uvw"], ["uv", "w"], ["u", "v", "w"]])
+    first_time_of_u = generator.choice(bounds[:-1]) if len(groups[0]) > 1 else 0
+    (tmp_path / "source").mkdir()
+    parts = list(itertools.product(itertools.pairwise(bounds), columns, groups))
+    if generator.random() < 0.5:
+        parts.sort(key=lambda part: (part[2], part[1].stop))
+    for index, ((start, end), column, group) in enumerate(parts):
+        names = [name for name in group if name != "u" or start >= first_time_of_u]
+        dataset = original[[*names, "step"]].isel(time=slice(start, end), x=column)
+        dataset.to_netcdf(tmp_path / "source" / f"{index}.nc", engine="scipy")
+    version = cluster.publish_path(tmp_path / "source")
+    url = generator.choice([f"{version}/*", [f"{version}/{i}.nc" for i in range(len(parts))]])
+    for index, (names, start) in enumerate([(["v", "w"], 0), (["u", "step"], first_time_of_u)]):
+        options = {"isel": {"time": slice(start, None)}, "concat_dim": "time"}
+        expected = original[names].isel(options["isel"])
+        assert_same(cep.read_dataset(url, names, **options), expected)
+        cep.download_dataset(url, names, output=tmp_path / str(index), **options)
+        assert_same(cep.open_output(tmp_path / str(index)).load(), expected)
+
+
+@pytest.mark.parametrize("compression", ["zlib", "zstd", "bzip2", None])
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_result_can_be_written(
+    cluster: LocalCluster, tmp_path: Path, compression: str | None, engine: str
+) -> None:
+    original = xr.Dataset({"v": (("time", "x"), np.arange(600.0).reshape(2, 300))})
+    original.v.encoding = {"compression": compression} if compression else {}
+    file_format = "NETCDF4" if compression else "NETCDF3_64BIT"
+    original.to_netcdf(tmp_path / "a.nc", format=file_format, unlimited_dims=["time"])
+    url = f"{cluster.publish_path(tmp_path)}/a.nc"
+    for isel, unlimited in (({}, {"time"}), ({"time": 1}, set())):
+        cep.read_dataset(url, isel=isel).to_netcdf(tmp_path / "copy.nc", engine=engine)
+        copy = xr.load_dataset(tmp_path / "copy.nc")
+        assert_same(copy, original.isel(isel))
+        assert copy.encoding["unlimited_dims"] == unlimited
+
+
+@pytest.mark.parametrize("days", [[0, 1, 200_000], [0, 200_000, 1]])
+def test_times_beyond_2262(cluster: LocalCluster, tmp_path: Path, days: list[int]) -> None:
+    variable = xr.Variable("x", np.array(days, "f8"), {"units": "days since 2000-01-01"})
+    xr.Dataset({"date": variable}).to_netcdf(tmp_path / "a.nc")
+    url = f"{cluster.publish_path(tmp_path)}/a.nc"
+    for index in (slice(None), slice(1), slice(1, None)):
+        with xr.open_dataset(tmp_path / "a.nc") as original:
+            assert_same(cep.read_dataset(url, isel={"x": index}), original.isel(x=index).load())

@@ -3,8 +3,13 @@
 import asyncio
 import errno
 import io
+import os
+import pickle
 import random
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import fsspec
 import pytest
@@ -141,17 +146,52 @@ def test_absent_paths(filesystem: cep.CepFileSystem, tree: str, path: str) -> No
     path = path.format(tree)
     assert not filesystem.exists(path)
     assert filesystem.find(path) == []
-    for method in (filesystem.info, filesystem.ls, filesystem.open):
+    for method in (filesystem.info, filesystem.ls):
         with pytest.raises(FileNotFoundError):
             method(path)
+    with pytest.raises(FileNotFoundError if tree in path else cep.InvalidRequestError):
+        filesystem.open(path)
 
 
-def test_a_removed_version_is_not_an_absent_chunk(cluster: LocalCluster) -> None:
-    version = cluster.publish_files({"chunk": b"1"})
+@pytest.mark.parametrize("cache", [None, "simplecache", "filecache", "blockcache"])
+def test_a_removed_version_is_not_an_absent_chunk(cluster: LocalCluster, cache: str | None) -> None:
+    version, filesystem = cluster.publish_files({"chunk": b"1"}), cluster.create_filesystem()
     run_command("rm", version)
-    with pytest.raises(cep.VersionNotFoundError) as raised:
-        cluster.create_filesystem().cat_file(f"{version}/chunk")
-    assert not isinstance(raised.value, FileNotFoundError)
+    filesystem = fsspec.filesystem(cache, fs=filesystem) if cache else filesystem
+    for method in (filesystem.cat_file, filesystem.cat, filesystem.open):
+        with pytest.raises(cep.VersionNotFoundError) as raised:
+            method(f"{version}/chunk")
+        assert not isinstance(raised.value, FileNotFoundError)
+
+
+def test_a_missing_configuration_is_not_an_absent_path(
+    cluster: LocalCluster, tree: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    config = shutil.copy(cluster.config, tmp_path / "reader.toml")
+    pickled = pickle.dumps(cep.CepFileSystem(config))
+    config.unlink()
+    monkeypatch.delenv("CEP_CONFIG")
+    filesystem = pickle.loads(pickled)
+    for name in ("exists", "isfile", "isdir", "info", "ls", "glob", "find", "open"):
+        with pytest.raises(cep.InvalidRequestError, match="has no configuration"):
+            getattr(filesystem, name)(f"{tree}/a.nc")
+
+
+def test_an_unpickled_filesystem_has_a_json_form(filesystem: cep.CepFileSystem, tree: str) -> None:
+    text = pickle.loads(pickle.dumps(filesystem)).to_json()
+    assert fsspec.AbstractFileSystem.from_json(text).cat_file(f"{tree}/a.nc") == b"a.nc"
+
+
+def test_a_replaced_configuration_is_read_again(
+    cluster: LocalCluster, own_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    for value, member in enumerate([cluster, own_cluster]):
+        source = member.write_files({"a": bytes([value])})
+        member.client.publish("replaced@v1", source, member.get_node_directory(0))
+        member.client.seal("replaced@v1")
+        config = shutil.copy(member.config, tmp_path / "reader.toml")
+        assert cep.read_array("replaced@v1/a", 0, "u1", 1, 0, config=config) == value
+        assert cep.CepFileSystem(config) is cep.CepFileSystem(config)
 
 
 def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
@@ -161,6 +201,15 @@ def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
     version, filesystem = cluster.publish_files({"chunk": b"1"}), cluster.create_filesystem()
     results = filesystem.get_mapper().getitems([f"{version}/absent", "absent@v1/chunk"], "return")
     assert [type(result) for result in results.values()] == [KeyError, RuntimeError]
+
+    file = cluster.create_filesystem().open(f"{version}/chunk")
+    monkeypatch.setattr(file.fs.client, "read", Mock(side_effect=cep.RetryError("no leader")))
+    with pytest.raises(RuntimeError, match="no leader"):
+        file.read()
+    run_command("rm", version)
+    for name in ("cat_file", "exists", "info", "ls", "open"):
+        with pytest.raises(RuntimeError, match="was removed"):
+            getattr(cluster.create_filesystem(), name)(f"{version}/chunk")
 
 
 def test_gets_a_large_file_without_leaving_state(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -172,6 +221,14 @@ def test_gets_a_large_file_without_leaving_state(cluster: LocalCluster, tmp_path
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"output": content}
     filesystem.get_file(url, buffer)
     assert buffer.getvalue() == content
+
+    (tmp_path / "link").symlink_to("target")
+    filesystem.get(url, str(tmp_path / "link"))
+    assert (tmp_path / "target").read_bytes() == content
+    os.mkfifo(tmp_path / "fifo")
+    with ThreadPoolExecutor() as pool:
+        pool.submit(filesystem.get, url, str(tmp_path / "fifo"))
+        assert (tmp_path / "fifo").read_bytes() == content
 
 
 def test_is_read_only(filesystem: cep.CepFileSystem, url: str) -> None:

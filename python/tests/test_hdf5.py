@@ -156,3 +156,13 @@ def test_result_larger_than_memory_is_rejected(cluster: LocalCluster, tmp_path: 
         np.testing.assert_array_equal(reader.read(isel={"y": 5, "x": [7, -1]}).v, [3, np.nan])
         with pytest.raises(cep.InvalidRequestError, match="exceeds this machine's memory"):
             reader.read()
+
+
+def test_short_character_coordinate_drops_no_record(cluster: LocalCluster, tmp_path: Path) -> None:
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
+        file.createDimension("station", None)
+        file.createDimension("length", 1)
+        file.createVariable("station", "S1", ("station", "length"))[:] = np.array([["a"]], "S1")
+        file.createVariable("thetao", "f4", "station")[:] = [1, 2, 3]
+    result = cep.read_dataset(f"{cluster.publish_path(tmp_path)}/a.nc")
+    xr.testing.assert_identical(result, xr.load_dataset(tmp_path / "a.nc", engine="netcdf4"))

@@ -176,6 +176,9 @@ pub enum CallError {
     /// The incarnation was abandoned, or a later registration has replaced it.
     #[error("{0}")]
     IncarnationEnded(String),
+    /// A special case of `NotFound`: the name was sealed and then removed.
+    #[error("{0}")]
+    VersionRemoved(String),
 }
 
 /// A random number per session of a process. Registering twice with it yields one incarnation.

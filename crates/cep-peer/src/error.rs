@@ -31,6 +31,8 @@ pub struct Error {
     message: String,
     /// The path that a sealed version lacks, if that is the cause.
     pub(crate) absent_path: Option<Box<(VersionName, String)>>,
+    /// Whether the cause of [`ErrorKind::NotFound`] is the removal of the version.
+    pub is_version_removed: bool,
 }
 
 impl Error {
@@ -40,6 +42,7 @@ impl Error {
             kind,
             message,
             absent_path: None,
+            is_version_removed: false,
         }
     }
 

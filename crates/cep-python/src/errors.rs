@@ -13,6 +13,7 @@ import_exception!(cep.errors, PathNotFoundError);
 import_exception!(cep.errors, RetryError);
 import_exception!(cep.errors, UnavailableError);
 import_exception!(cep.errors, VersionNotFoundError);
+import_exception!(cep.errors, VersionRemovedError);
 
 /// The most entries of `UnavailableError.ranges`.
 const MAX_RANGE_COUNT: usize = 100_000;
@@ -39,6 +40,9 @@ pub fn convert_error(error: &ClientError) -> PyErr {
         }
         ClientError::Failed(error) => match error.kind() {
             ErrorKind::Invalid => InvalidRequestError::new_err(message),
+            ErrorKind::NotFound if error.is_version_removed => {
+                VersionRemovedError::new_err(message)
+            }
             ErrorKind::NotFound => VersionNotFoundError::new_err(message),
             ErrorKind::Retry => RetryError::new_err(message),
             ErrorKind::Unavailable => UnavailableError::new_err(message),

@@ -134,9 +134,10 @@ class _NetCdf3Array(EncodedArray):
 
     def _plan_read(self, selection: Selection) -> ReadPlan:
         def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
-            return self._array.view_values(results[0], selection)
+            return self._array.view_values(b"".join(results), selection)
 
-        return ReadPlan([Read(self.url, self._array.build_patterns(selection))], extract_values)
+        batches = self._array.build_pattern_batches(selection)
+        return ReadPlan([Read(self.url, patterns) for patterns in batches], extract_values)
 
 
 @contextmanager
@@ -163,7 +164,8 @@ def open_netcdf3(storage: Storage, url: str, file: StorageFile) -> Iterator[Enco
         arrays[name] = _NetCdf3Array(storage, url, shape, array)
         values = indexing.LazilyIndexedArray(arrays[name])
         variables[name] = xr.Variable(variable.dimensions, values, variable.attributes)
-    yield EncodedDataset(variables, arrays, header.attributes)
+    unlimited = {v.dimensions[0] for v in header.variables.values() if v.is_record}
+    yield EncodedDataset(variables, arrays, header.attributes, {"unlimited_dims": unlimited})
 
 
 def _align_size(byte_count: int) -> int:

@@ -8,6 +8,7 @@ import bisect
 import itertools
 import math
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
@@ -48,6 +49,15 @@ _DEFAULT_FILL_VALUES = {
     "f4": 9.9692099683868690e36,
     "f8": 9.9692099683868690e36,
 }
+_FILTER_ENCODING_KEYS = (
+    "compression",
+    "compression_opts",
+    "complevel",
+    "szip",
+    "zstd",
+    "bzip2",
+    "blosc",
+)
 # A selection is divided within an unfiltered chunk only if that has more elements than this.
 _MAX_UNDIVIDED_ELEMENT_COUNT = 1 << 18
 
@@ -107,8 +117,9 @@ class _NetCdf4Array(EncodedArray):
         handle: _Handle,
         dataset: h5py.Dataset,
         variable: xr.Variable,
+        shape: tuple[int, ...],
     ) -> None:
-        super().__init__(storage, variable.shape, variable.dtype)
+        super().__init__(storage, shape, variable.dtype)
         self.url, self._handle, self._name, self._variable = url, handle, dataset.name, variable
         self._properties = dataset.id.get_create_plist()
         self._is_filtered = self._properties.get_nfilters() > 0
@@ -257,32 +268,34 @@ class _NetCdf4Array(EncodedArray):
     def _plan_chunk_reads(self, selection: Selection, chunks: list[ChunkSelection]) -> ReadPlan:
         located = [(c, location) for c in chunks if (location := self._locations[c.grid_index])]
         chunk_shape, dtype = self._dataset.chunks or self._dataset.shape, self._dataset.dtype
-        reads = []
+        reads, read_bounds = [], [0]
         for chunk, (offset, length) in located:
             array = StoredArray.from_shape(offset, dtype, chunk_shape)
-            patterns = (
-                [[offset, length]]
+            batches = (
+                [[[offset, length]]]
                 if self._is_filtered
-                else array.build_patterns(chunk.local_indexes)
+                else array.build_pattern_batches(chunk.local_indexes)
             )
-            reads.append(Read(self.url, patterns))
+            reads += [Read(self.url, patterns) for patterns in batches]
+            read_bounds.append(len(reads))
 
-        def extract_chunk(index: int, content: bytes) -> NDArray[Any]:
+        def extract_chunk(index: int, results: Sequence[bytes]) -> NDArray[Any]:
             chunk, location = located[index]
+            content = b"".join(results[read_bounds[index] : read_bounds[index + 1]])
             if self._is_filtered:
                 return self._decode_chunk(chunk, location.offset, content)
             return np.frombuffer(content, dtype).reshape(list(map(len, chunk.local_indexes)))
 
         def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
             if len(chunks) == len(located) == 1:
-                return extract_chunk(0, results[0])
+                return extract_chunk(0, results)
             output = (
                 np.empty(list(map(len, selection)), self.dtype)
                 if len(chunks) == len(located)
                 else self._create_output(selection)
             )
-            for index, content in enumerate(results):
-                output[located[index][0].destination] = extract_chunk(index, content)
+            for index, (chunk, _) in enumerate(located):
+                output[chunk.destination] = extract_chunk(index, results)
             return output
 
         return ReadPlan(reads, extract_values)
@@ -336,12 +349,25 @@ def open_netcdf4(
             store = xr.backends.H5NetCDFStore(netcdf_file, group=group_path or None, mode="r")
             variables, attributes = store.load()  # type: ignore[no-untyped-call]
             encoding = store.get_encoding()  # type: ignore[no-untyped-call]
-        arrays: dict[Hashable, EncodedArray] = {}
+        datasets, sizes = {}, defaultdict[Hashable, int](int)
         for name, variable in variables.items():
             prefixed_name = _NON_COORDINATE_PREFIX + name
-            dataset = group[prefixed_name if prefixed_name in group else name]
-            arrays[name] = _NetCdf4Array(storage, url, handle, dataset, variable)
+            dataset = datasets[name] = group[prefixed_name if prefixed_name in group else name]
+            # h5netcdf takes the length of an unlimited dimension from a coordinate with several
+            # axes, which may lack the last records.
+            for dimension, *lengths in zip(
+                variable.dims, variable.shape, dataset.shape, strict=True
+            ):
+                sizes[dimension] = max(sizes[dimension], *lengths)
+        arrays: dict[Hashable, EncodedArray] = {}
+        for name, variable in variables.items():
+            shape = tuple(sizes[dimension] for dimension in variable.dims)
+            arrays[name] = _NetCdf4Array(storage, url, handle, datasets[name], variable, shape)
             variable.encoding["source"] = f"cep://{url}"
+            if variable.encoding.get("compression") is not None:
+                # xarray has `zlib` for the only filter that each of its engines can write.
+                for key in _FILTER_ENCODING_KEYS:
+                    variable.encoding.pop(key, None)
             variable.attrs = _decode_attributes(variable.attrs)
         attributes = _decode_attributes(attributes)
         yield EncodedDataset(variables, arrays, attributes, encoding, handle.release)

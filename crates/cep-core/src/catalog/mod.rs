@@ -192,6 +192,16 @@ impl Catalog {
 
     /// Returns the sealed version `name`, or an error that says why there is none.
     pub fn find_sealed(&self, name: &VersionName) -> Result<&SealedVersion, CallError> {
+        if self.removed_digests.contains_key(name) {
+            let state = if self.ids.contains_key(name) {
+                ", and is not sealed again yet"
+            } else {
+                ""
+            };
+            return Err(CallError::VersionRemoved(format!(
+                "version {name} was removed{state}"
+            )));
+        }
         self.get_sealed(self.find_version(name)?).ok_or_else(|| {
             CallError::NotFound(format!(
                 "version {name} is not sealed; run `cep seal {name}`"

@@ -226,11 +226,14 @@ impl From<CallError> for Error {
         let kind = match error {
             CallError::Invalid(_) => ErrorKind::Invalid,
             CallError::Denied(_) | CallError::Failed(_) => ErrorKind::Other,
-            CallError::NotFound(_) => ErrorKind::NotFound,
+            CallError::NotFound(_) | CallError::VersionRemoved(_) => ErrorKind::NotFound,
             CallError::IncarnationEnded(_) => ErrorKind::Retry,
             CallError::Retry(_) => ErrorKind::Retry,
         };
-        Self::new(kind, error)
+        let is_version_removed = matches!(error, CallError::VersionRemoved(_));
+        let mut error = Self::new(kind, error);
+        error.is_version_removed = is_version_removed;
+        error
     }
 }
 

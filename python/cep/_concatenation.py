@@ -1,0 +1,211 @@
+"""Finds the position of each file of a dataset along `concat_dim`."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Hashable, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import xarray as xr
+
+from cep._formats import EncodedArray
+
+
+class Placement(NamedTuple):
+    """The index of a file's first element along a dimension, and the indexes that it supplies."""
+
+    origin: int
+    extent: range
+
+
+class File(NamedTuple):
+    url: str
+    dataset: xr.Dataset
+    arrays: Mapping[Hashable, EncodedArray]
+    placements: dict[Hashable, Placement]
+    """The dimensions of which the file may have only a part."""
+
+
+def place_in_order(files: list[File], dimension: str, compares_copies: bool) -> tuple[int, str]:
+    """Places `files` along `dimension`, after they have been placed along all others.
+
+    Each file takes the lowest position that follows the earlier files with other values for its
+    elements. If it would fit a higher position too, it supplies no index.
+
+    Returns the length, and a description of such a file or an empty text.
+    """
+    files = [file for file in files if dimension in file.dataset.sizes] or files
+    order = _Order(files, dimension, compares_copies)
+    length = max(extent.stop for extent in order.extents)
+    # The coordinate is compared between all files, so distinct labels confirm each position.
+    is_labeled = _count_labels(files, dimension) == length
+    ambiguity = ""
+    for file, extent, highest in zip(
+        files, order.extents, order.find_highest_starts(length), strict=True
+    ):
+        if compares_copies and not is_labeled and extent.start != highest:
+            ambiguity = ambiguity or (
+                f"{file.url} may start at any index from {extent.start} to {highest} of "
+                f"{dimension!r}, because other variables or subdomains have more files; "
+                "read it separately, or add the missing files"
+            )
+            extent = extent[:0]
+        file.placements[dimension] = Placement(extent.start, extent)
+    return length, ambiguity
+
+
+class _Order:
+    """The lowest possible `extents` of `files` along `dimension`.
+
+    A *series* is the files with the same variables and the same extents along the other dimensions.
+    """
+
+    def __init__(self, files: list[File], dimension: str, compares_copies: bool) -> None:
+        self._files, self._dimension = files, dimension
+        series_by_key: dict[Hashable, int] = {}
+        self._series = []
+        for file in files:
+            key = (frozenset(file.placements.items()), _list_stacked_names(file, dimension))
+            self._series.append(series_by_key.setdefault(key, len(series_by_key)))
+        representatives = list(dict(zip(self._series, files, strict=True)).values())
+        self._nested, self._overlapping = _relate_series(representatives, dimension)
+        if not compares_copies:
+            self._overlapping.clear()
+        # The indexes of the placed files of each series.
+        self._members: dict[int, list[int]] = defaultdict(list)
+        # The files of overlapping series that follow a file.
+        self._successors: dict[int, list[int]] = defaultdict(list)
+        self.extents: list[range] = []
+        for index in range(len(files)):
+            self._place_file(index)
+
+    def _place_file(self, index: int) -> None:
+        series, length = (
+            self._series[index],
+            self._files[index].dataset.sizes.get(self._dimension, 1),
+        )
+        last_members = (
+            member for other in self._nested[series] for member in self._members[other][-1:]
+        )
+        start = max((self.extents[member].stop for member in last_members), default=0)
+        overlapping = list(self._overlapping[series])
+        while (other := self._find_conflict(index, range(start, start + length))) is not None:
+            start = self.extents[other].stop
+        for other in overlapping:
+            if count := self._count_members_before(other, start):
+                self._successors[self._members[other][count - 1]].append(index)
+        self.extents.append(range(start, start + length))
+        self._members[series].append(index)
+
+    def _count_members_before(self, series: int, start: int) -> int:
+        return bisect.bisect(self._members[series], start, key=lambda i: self.extents[i].stop)
+
+    def _find_conflict(self, index: int, extent: range) -> int | None:
+        """Returns a placed file that has other values than file `index` would have at `extent`."""
+        series, agreeing = self._series[index], []
+        for other in sorted(self._overlapping[series]):
+            members = self._members[other]
+            position = self._count_members_before(other, extent.start)
+            if (
+                position < len(members)
+                and self.extents[member := members[position]].start < extent.stop
+            ):
+                pair = self._move_file(index, extent), self._move_file(member, self.extents[member])
+                if not _are_copies_equal(*pair, self._dimension):
+                    return member
+                agreeing.append(other)
+        # Series that agree once, such as in a halo, are compared again only by their reads.
+        for other in agreeing:
+            self._overlapping[series].remove(other)
+            self._overlapping[other].remove(series)
+        return None
+
+    def _move_file(self, index: int, extent: range) -> File:
+        file = self._files[index]
+        placement = Placement(extent.start, extent)
+        return file._replace(placements=file.placements | {self._dimension: placement})
+
+    def find_highest_starts(self, length: int) -> list[int]:
+        """Returns the highest start of each file that keeps their order within `length`."""
+        starts = [0] * len(self._files)
+        series_starts: dict[int, int] = defaultdict(lambda: length)
+        for index, series in reversed(list(enumerate(self._series))):
+            limits = [series_starts[other] for other in self._nested[series]]
+            limits += [starts[other] for other in self._successors[index]]
+            starts[index] = series_starts[series] = min(limits) - len(self.extents[index])
+        return starts
+
+
+def _count_labels(files: list[File], dimension: str) -> int | None:
+    """Returns the number of distinct values of the coordinate, or None if a file lacks it."""
+    if any(dimension not in file.dataset.variables for file in files):
+        return None
+    return len({label for file in files for label in file.dataset.variables[dimension].values.flat})
+
+
+def _list_stacked_names(file: File, dimension: str) -> frozenset[Hashable]:
+    """Returns the data variables that have or get `dimension`, except the bounds of coordinates."""
+    variables = file.dataset.variables
+    bounds = {str(variable.attrs.get("bounds")) for variable in variables.values()}
+    return frozenset(
+        name
+        for name in file.dataset.data_vars.keys() - bounds
+        if dimension in variables[name].dims or dimension not in file.dataset.sizes
+    )
+
+
+def _relate_series(
+    files: Sequence[File], dimension: str
+) -> tuple[dict[int, set[int]], dict[int, set[int]]]:
+    """Returns two relations between the indexes of `files`, each of which stands for a series.
+
+    The first has those with the same variables and nested extents, which never share an index of
+    `dimension`. The second has the others with a common element, which do if their values agree.
+    """
+    others = list({name for file in files for name in file.placements})
+    unplaced = Placement(0, range(np.iinfo(np.int64).max))
+    extents = [[file.placements.get(name, unplaced).extent for name in others] for file in files]
+    starts = np.array([[extent.start for extent in row] for row in extents], np.int64)
+    stops = np.array([[extent.stop for extent in row] for row in extents], np.int64)
+    names = [_list_stacked_names(file, dimension) for file in files]
+    nested, overlapping = defaultdict[int, set[int]](set), defaultdict[int, set[int]](set)
+    for index in range(len(files)):
+        overlaps = (np.minimum(stops, stops[index]) - np.maximum(starts, starts[index])).clip(0)
+        is_nested = (overlaps == np.minimum(stops - starts, stops[index] - starts[index])).all(1)
+        for other in np.flatnonzero(is_nested | overlaps.all(1)).tolist():
+            if is_nested[other] and names[index] == names[other]:
+                nested[index].add(other)
+            elif names[index] & names[other]:
+                overlapping[index].add(other)
+    return nested, overlapping
+
+
+def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
+    """Returns whether two files agree on their common elements along `dimension`."""
+    pair = (left, right)
+    keys: list[dict[Hashable, slice]] = [{}, {}]
+    for name in left.placements.keys() & right.placements.keys():
+        placements = [file.placements[name] for file in pair]
+        start = max(placement.extent.start for placement in placements)
+        stop = max(start, min(placement.extent.stop for placement in placements))
+        for key, (origin, _) in zip(keys, placements, strict=True):
+            key[name] = slice(start - origin, stop - origin)
+    names = _list_stacked_names(left, dimension) & _list_stacked_names(right, dimension)
+    coordinates = [
+        name
+        for name in left.dataset.coords
+        if name in right.dataset.coords and dimension in (name, *left.dataset.variables[name].dims)
+    ]
+    # A download replays these reads, so their order must not depend on the process.
+    for name in (*coordinates, *sorted(names, key=str)):
+        first, second = (
+            file.dataset.variables[name].isel(key, missing_dims="ignore")
+            for file, key in zip(pair, keys, strict=True)
+        )
+        if first.shape != second.shape:
+            return False
+        # One plane at a time bounds the memory, and ends at the first difference.
+        for plane in np.ndindex(first.shape[:-2]):
+            if not xr.DataArray(first[plane]).equals(xr.DataArray(second[plane])):
+                return False
+    return True
