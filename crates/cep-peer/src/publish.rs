@@ -11,8 +11,8 @@ use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
 use cep_messages::publication::{PublicationId, UnservedBytes};
 use cep_store::holder::{
-    HolderError, NodeDirectory, PublicationMarker, PublicationSource, Scan, StagedPublication,
-    record_progress,
+    HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource, Scan,
+    StagedPublication,
 };
 use tokio::time::{Instant, sleep};
 
@@ -113,9 +113,11 @@ async fn run_disk_operation<T: Send + 'static>(
     path: &Path,
     operation: impl FnOnce() -> Result<T, HolderError> + Send + 'static,
 ) -> Result<T, Error> {
-    record_progress();
+    let clock = ProgressClock::start();
+    let shared_clock = clock.clone();
+    let operation = move || shared_clock.observe_steps(operation);
     let mut task = std::pin::pin!(cep_transport::run_on_thread("publish", operation));
-    let result = match wait_unless_stalled(&mut task, STALL_WARNING_DELAY).await {
+    let result = match wait_unless_stalled(&mut task, &clock, STALL_WARNING_DELAY).await {
         Some(result) => result,
         None => {
             tracing::warn!(

@@ -3,17 +3,18 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use cep_store::holder::get_stall_duration;
+use cep_store::holder::ProgressClock;
 use tokio::time::timeout;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the output of `operation`, or `None` once it has made no progress for `stall_timeout`.
+/// Returns the output of `operation`, or `None` once `clock` has shown no step for `stall_timeout`.
 pub(crate) async fn wait_unless_stalled<T>(
     operation: impl Future<Output = T>,
+    clock: &ProgressClock,
     stall_timeout: Duration,
 ) -> Option<T> {
-    let is_stalled = || get_stall_duration() >= stall_timeout;
+    let is_stalled = || clock.get_stall_duration() >= stall_timeout;
     let mut operation = pin!(operation);
     loop {
         // Two consecutive checks distinguish a stall from a pause of the whole process.

@@ -23,11 +23,13 @@ use super::parts::{PartEntry, PartTable, find_window_parts};
 use super::progress::record_progress;
 use super::source_file::SourceFile;
 use super::stored_tree::StoredTree;
-use crate::files::sync_file;
+use crate::files::{replace_file, sync_file};
 use crate::io_error::IoContext;
 
 pub(super) const SEGMENTS_EXTENSION: &str = "segments";
 pub(super) const TREES_EXTENSION: &str = "trees";
+/// A second copy of the trees of fragments, at the same offsets.
+pub(super) const BACKUP_EXTENSION: &str = "backup";
 /// The bytes of a binding of pinned copies, and the second copy of its index.
 pub(super) const DATA_EXTENSION: &str = "data";
 pub(super) const MIRROR_EXTENSION: &str = "mirror";
@@ -65,6 +67,30 @@ pub(super) struct BoundSegment {
 pub(super) struct Binding {
     pub version: VersionInfo,
     pub segments: Vec<BoundSegment>,
+}
+
+impl Binding {
+    /// Durably copies the trees of the fragments, if there are any, from the tree file beside `path`.
+    /// The hashes of their absent groups cannot be rebuilt from the node's bytes.
+    pub(super) fn write_backup(&self, path: &Path) -> Result<(), HolderError> {
+        let mut fragments = self
+            .segments
+            .iter()
+            .filter(|segment| segment.fragment.is_some())
+            .peekable();
+        if fragments.peek().is_none() {
+            return Ok(());
+        }
+        let trees_path = path.with_extension(TREES_EXTENSION);
+        let result = replace_file(path, |file| {
+            fragments.try_for_each(|segment| {
+                let tree = segment.locate_tree();
+                let (rows, result) = tree.read_rows(&trees_path, &segment.extent);
+                result.and_then(|()| tree.write_rows(file, &rows))
+            })
+        });
+        Ok(result.map(drop).context("copy hashes to", path)?)
+    }
 }
 
 impl SealedRecords<'_> {

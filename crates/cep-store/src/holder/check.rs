@@ -8,15 +8,21 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
+use std::time::Duration;
 
 use cep_layout::{Hash, RangeSet};
 use cep_proof::{GROUP_LEVEL, Node, Row};
+use parking_lot::MutexGuard;
 
+use super::binding::BACKUP_EXTENSION;
 use super::file_cache::FileCache;
 use super::groups::{find_differences, format_groups, hash_readable_groups, list_groups};
+use super::progress::{ProgressClock, record_progress};
 use super::segment::{Health, HeldSegment};
 use super::source_file::Fingerprint;
 use super::stored_tree::StoredTree;
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a check reads.
 pub(super) enum CheckScope {
@@ -27,11 +33,18 @@ pub(super) enum CheckScope {
     ChangedFile(Option<Fingerprint>),
 }
 
+/// The reads of a segment's checks that have failed, and may succeed later.
+#[derive(Default)]
+pub(super) struct FailedReads {
+    groups: RangeSet,
+    includes_tree: bool,
+}
+
 impl HeldSegment {
     /// Verifies the groups in `scope` and repairs the stored hashes. Returns whether the health has
     /// changed.
     pub(super) fn check(&self, files: &FileCache, scope: CheckScope) -> bool {
-        let _exclusive = self.check_lock.lock();
+        let _exclusive = self.lock_check();
         let previous = self.health.lock().clone();
         let source = &self.bound.source;
         let current_fingerprint = match scope {
@@ -68,10 +81,59 @@ impl HeldSegment {
         is_changed
     }
 
+    /// Waits for the end of another check, whose steps count as this thread's meanwhile.
+    fn lock_check(&self) -> MutexGuard<'_, ()> {
+        loop {
+            if let Some(guard) = self.check_lock.try_lock_for(LOCK_POLL_INTERVAL) {
+                *self.check_clock.lock() = Some(ProgressClock::get_current());
+                return guard;
+            }
+            let clock = self.check_clock.lock().clone();
+            if clock.is_some_and(|clock| clock.get_stall_duration() < 2 * LOCK_POLL_INTERVAL) {
+                record_progress();
+            }
+        }
+    }
+
+    /// Repeats one or two of the failed reads, which `attempt` selects. Returns whether one succeeds.
+    pub(super) fn repeat_failed_read(&self, attempt: u64) -> bool {
+        let (bound, failed) = (&self.bound, self.failed_reads.lock());
+        let position = attempt % failed.groups.count().max(1);
+        let (group, includes_tree) = (
+            failed.groups.iter().flatten().nth(position as usize),
+            failed.includes_tree,
+        );
+        drop(failed);
+        let is_readable = |group| {
+            let row = hash_readable_groups(&bound.source, &bound.extent, (group..group + 1).into());
+            row.hashes() != [Hash::default()]
+        };
+        group.is_some_and(is_readable)
+            || includes_tree
+                && self
+                    .get_tree()
+                    .read_rows(&self.trees_path, &bound.extent)
+                    .1
+                    .is_ok()
+    }
+
+    /// Hashes `groups` of the published file, and records which of them are unreadable.
+    fn hash_groups(&self, groups: RangeSet) -> Row {
+        let row = hash_readable_groups(&self.bound.source, &self.bound.extent, groups);
+        let unreadable = row.iter().filter(|(_, hash)| *hash == Hash::default());
+        let unreadable = unreadable
+            .map(|(node, _)| node.index..node.index + 1)
+            .collect();
+        let mut failed = self.failed_reads.lock();
+        failed.groups = failed.groups.subtract(row.indexes()).union(&unreadable);
+        row
+    }
+
     fn find_damaged_groups(&self, checked: RangeSet, known_damage: &RangeSet) -> RangeSet {
         let bound = &self.bound;
         let tree = self.get_tree();
-        let (stored, _) = tree.read_rows(&self.trees_path, &bound.extent);
+        let (stored, result) = tree.read_rows(&self.trees_path, &bound.extent);
+        self.failed_reads.lock().includes_tree = result.is_err();
         let expected = match stored.first() {
             Some(groups) => groups.clone(),
             None => Row::new(GROUP_LEVEL, list_groups(&bound.extent), vec![bound.root]),
@@ -86,7 +148,7 @@ impl HeldSegment {
         let expected = expected.map(|(_, hash)| hash).collect();
         let expected = Row::new(GROUP_LEVEL, checked.clone(), expected);
         let unchecked_damage = known_damage.subtract(&checked);
-        let actual = hash_readable_groups(&bound.source, &bound.extent, checked);
+        let actual = self.hash_groups(checked);
         find_differences(&expected, &actual).union(&unchecked_damage)
     }
 
@@ -97,11 +159,21 @@ impl HeldSegment {
         let groups = list_groups(&bound.extent);
         let (actual, _) = tree.fold_rows(self.hash_published_groups(&stored[0]));
         let (refolded, _) = tree.fold_rows(stored[0].clone());
+        // Only a fragment has a backup.
+        let (backup, _) = tree.read_rows(
+            &self.trees_path.with_extension(BACKUP_EXTENSION),
+            &bound.extent,
+        );
         let top_index = groups.bounds().unwrap_or_default().start >> stored.len();
         let mut trusted = HashMap::from([(top_index, bound.root)]);
         let mut confirmed = BTreeMap::new();
         for level in (0..stored.len()).rev() {
-            let candidates = [&actual[level], &stored[level], &refolded[level]];
+            let candidates = [
+                &actual[level],
+                &stored[level],
+                &refolded[level],
+                &backup[level],
+            ];
             trusted = select_trusted_hashes(&candidates, &trusted);
             let level = stored[level].level();
             confirmed.extend(
@@ -121,14 +193,20 @@ impl HeldSegment {
         let damaged: RangeSet = damaged
             .map(|(node, _)| node.index..node.index + 1)
             .collect();
-        damaged.subtract(bound.get_absent_groups())
+        // The bytes of edges are in the index, so they need only their hashes.
+        let edges = bound
+            .fragment
+            .iter()
+            .flat_map(|fragment| fragment.copied_groups.iter().flatten());
+        let edges = edges
+            .filter(|group| trusted.contains_key(group))
+            .map(|group| group..group + 1);
+        damaged.subtract(&bound.get_absent_groups().union(&edges.collect()))
     }
 
     /// Returns the `stored` group hashes, in which those of the published file are computed anew.
     fn hash_published_groups(&self, stored: &Row) -> Row {
-        let bound = &self.bound;
-        let actual =
-            hash_readable_groups(&bound.source, &bound.extent, bound.list_published_groups());
+        let actual = self.hash_groups(self.bound.list_published_groups());
         let mut actual = actual.iter().peekable();
         let hashes = stored.iter().map(|(node, stored_hash)| {
             let computed = actual.next_if(|(actual_node, _)| *actual_node == node);

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::error::HolderError;
 use super::pinned::FetchBlocks;
-use super::progress::record_progress;
+use super::progress::{ProgressClock, record_progress};
 
 /// A block has at most this many groups, and a pull ends with the block that reaches it: 1 MiB.
 const GROUPS_PER_PULL: usize = 64;
@@ -120,13 +120,23 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
             }
             Ok::<_, HolderError>(())
         };
-        let run_thread =
-            || pull_remaining().inspect_err(|_| has_failed.store(true, Ordering::Relaxed));
+        let clock = ProgressClock::get_current();
+        let run_thread = || {
+            clock
+                .observe_steps(pull_remaining)
+                .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
+        };
         std::thread::scope(|scope| {
-            let mut threads = [(); THREAD_COUNT]
-                .map(|()| scope.spawn(run_thread))
-                .into_iter();
-            threads.try_for_each(|thread| thread.join().expect("a download does not panic"))
+            // At the thread limit, this thread pulls everything.
+            let start_thread = |_| {
+                std::thread::Builder::new()
+                    .spawn_scoped(scope, run_thread)
+                    .ok()
+            };
+            let threads: Vec<_> = (1..THREAD_COUNT).filter_map(start_thread).collect();
+            threads.into_iter().fold(run_thread(), |result, thread| {
+                result.and(thread.join().expect("a download does not panic"))
+            })
         })?;
         Ok(absent.into_inner())
     }

@@ -77,9 +77,18 @@ impl Overlap<'_> {
         let own_hashes = self.groups.iter().map(|(node, hash)| (node.index, hash));
         let mut hashes: BTreeMap<u64, Hash> = own_hashes.collect();
         let mut fragment = Fragment::default();
-        for groups in incomplete_groups.chunks(GROUPS_PER_PULL) {
+        let mut pulls: Vec<_> = incomplete_groups.chunks(GROUPS_PER_PULL).rev().collect();
+        while let Some(groups) = pulls.pop() {
             let leaves = groups.iter().flat_map(|&group| self.select_leaves(group));
-            let block = pull_block(segment, leaves.collect(), fetch_block)?;
+            let block = match pull_block(segment, leaves.collect(), fetch_block) {
+                // Holders with fragments or damage may serve the groups only together.
+                Err(_) if groups.len() > 1 => {
+                    let (first, second) = groups.split_at(groups.len() / 2);
+                    pulls.extend([second, first]);
+                    continue;
+                }
+                result => result?,
+            };
             for &index in groups {
                 // The proof has no hash for a group that is the whole segment.
                 let node = Node {

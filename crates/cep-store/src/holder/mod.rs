@@ -51,7 +51,7 @@ pub use marker::PublicationMarker;
 pub use monitor::Monitor;
 pub use open_file::{CallClock, OpenFile, ReadMode};
 pub use pinned::{FetchBlocks, StagedCopies};
-pub use progress::{get_stall_duration, record_progress};
+pub use progress::{ProgressClock, record_progress};
 pub use scan::{PublicationSource, Scan};
 pub use segment::{CacheMiss, UncachedBlock};
 pub use stage::StagedPublication;
@@ -62,7 +62,9 @@ pub use writer::HolderWriter;
 fn run_on_all_cores<T: Send>(
     work: impl FnOnce() -> Result<T, HolderError> + Send,
 ) -> Result<T, HolderError> {
-    if let Ok(pool) = rayon::ThreadPoolBuilder::new().build() {
+    let clock = ProgressClock::get_current();
+    let builder = rayon::ThreadPoolBuilder::new().start_handler(move |_| clock.observe_thread());
+    if let Ok(pool) = builder.build() {
         return pool.install(work);
     }
     // At the thread limit, this thread becomes a pool of its own, which rayon cannot undo.

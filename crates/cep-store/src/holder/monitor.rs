@@ -2,21 +2,27 @@
 //!
 //! It compares fingerprints, and reads only the segments whose files have changed.
 
+mod runner;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cep_layout::VersionId;
+use parking_lot::Mutex;
 
 use super::check::CheckScope;
 use super::recent_change::wait_for_timestamp_intervals;
-use super::segment::CopyKey;
+use super::segment::{CopyKey, HeldSegment};
+use super::source_file::Fingerprint;
 use super::store::HolderStore;
+use runner::{Job, JobRunner, JobTarget};
 
 /// The fingerprints that one step compares. Each is a request to a shared file system's server.
 const SEGMENTS_PER_STEP: usize = 250;
 /// Damage may come from a temporary I/O error, so damaged groups are read again even if their file
-/// looks unchanged: after this many steps, and then at doubling intervals.
-const FIRST_RETRY_STEP_COUNT: u64 = 4;
+/// looks unchanged: after this many steps, and then at doubling intervals. One of the reads that
+/// have failed is repeated at this constant interval.
+const RETRY_STEP_COUNT: u64 = 4;
 
 /// Visits all segments of a store in turn.
 pub struct Monitor {
@@ -25,6 +31,9 @@ pub struct Monitor {
     cursor: (VersionId, CopyKey),
     /// For each damaged or missing segment, the number of steps since it was found.
     damage_ages: BTreeMap<(VersionId, CopyKey), u64>,
+    /// The new fingerprints of the segments that have yet to be hashed.
+    changed: Arc<Mutex<BTreeMap<(VersionId, CopyKey), Fingerprint>>>,
+    runner: JobRunner,
 }
 
 impl Monitor {
@@ -40,6 +49,8 @@ impl Monitor {
             store,
             cursor: Default::default(),
             damage_ages,
+            changed: Arc::default(),
+            runner: JobRunner::default(),
         }
     }
 
@@ -49,13 +60,23 @@ impl Monitor {
         for key in std::mem::take(&mut *self.store.newly_damaged.lock()) {
             self.damage_ages.entry(key).or_default();
         }
-        segments.extend(self.damage_ages.keys());
+        let damaged = self.advance_damage_ages();
+        segments.extend(damaged.keys());
         self.check_changed_files(segments);
-        self.retry_damaged_groups();
-        self.save_health();
-        if let Err(error) = self.store.directory.clean_incoming() {
-            tracing::debug!("cannot remove abandoned publications: {error}");
-        }
+        self.retry_damaged_groups(damaged);
+        let store = self.store.clone();
+        let target = JobTarget {
+            version: None,
+            path: store.directory.root().to_owned(),
+        };
+        let update_directory = move || {
+            store.save_health();
+            if let Err(error) = store.directory.clean_incoming() {
+                tracing::debug!("cannot remove abandoned publications: {error}");
+            }
+        };
+        let job: Job = (target, Box::new(update_directory));
+        self.runner.run_jobs([job].into());
     }
 
     fn take_next_segments(&mut self) -> BTreeSet<(VersionId, CopyKey)> {
@@ -84,53 +105,84 @@ impl Monitor {
         segments
     }
 
-    /// Reads all fingerprints first, so that recently changed files share one wait.
-    fn check_changed_files(&self, segments: BTreeSet<(VersionId, CopyKey)>) {
-        let mut changed = Vec::new();
-        for (version, key) in segments {
-            let Some(segment) = self.store.get_segment(version, key) else {
-                continue;
-            };
-            let fingerprint = segment.bound.source.read_fingerprint();
-            if fingerprint.is_some() && fingerprint != segment.health.lock().fingerprint {
-                changed.push((version, segment, fingerprint));
-            } else {
-                self.store
-                    .check_segment(version, &segment, CheckScope::ChangedFile(fingerprint));
-            }
-        }
-        wait_for_timestamp_intervals(changed.iter().filter_map(|change| change.2));
-        for (version, segment, fingerprint) in changed {
-            self.store
-                .check_segment(version, &segment, CheckScope::ChangedFile(fingerprint));
-        }
-    }
-
-    fn retry_damaged_groups(&mut self) {
-        self.damage_ages.retain(|&(version, key), age| {
-            let segment = self.store.get_segment(version, key);
-            let Some(segment) = segment.filter(|segment| !segment.is_intact()) else {
+    /// Returns the new ages of the damaged segments, except those of which the node has a whole copy
+    /// in another file. Such a segment may stay missing for good, because its file was moved.
+    fn advance_damage_ages(&mut self) -> BTreeMap<(VersionId, CopyKey), u64> {
+        let mut ages = BTreeMap::new();
+        self.damage_ages.retain(|&(id, key), age| {
+            let Some(version) = self.store.get_version(id) else {
                 return false;
             };
-            *age += 1;
-            if *age >= FIRST_RETRY_STEP_COUNT && age.is_power_of_two() {
-                let groups = segment.health.lock().damaged_groups.clone();
-                self.store
-                    .check_segment(version, &segment, CheckScope::Groups(groups));
+            let is_damaged = version
+                .segments
+                .get(&key)
+                .is_some_and(|copy| !copy.is_intact());
+            let mut copies = version.iter_copies(key.0);
+            if is_damaged && !copies.any(|copy| copy.is_intact() && copy.bound.fragment.is_none()) {
+                *age += 1;
+                ages.insert((id, key), *age);
             }
-            true
+            is_damaged
         });
+        ages
     }
 
-    fn save_health(&self) {
-        let unsaved = std::mem::take(&mut *self.store.unsaved.lock());
-        for version in unsaved
+    /// Reads all fingerprints first, so that recently changed files share one wait.
+    fn check_changed_files(&mut self, segments: BTreeSet<(VersionId, CopyKey)>) {
+        let jobs = segments.into_iter().filter_map(|key| {
+            let changed = self.changed.clone();
+            self.create_check(key, move |segment| {
+                let fingerprint = segment.bound.source.read_fingerprint();
+                let health = segment.health.lock();
+                if let Some(fingerprint) = fingerprint.filter(|_| fingerprint != health.fingerprint)
+                {
+                    changed.lock().insert(key, fingerprint);
+                    return None;
+                }
+                (fingerprint.is_none() != health.is_source_missing)
+                    .then_some(CheckScope::ChangedFile(fingerprint))
+            })
+        });
+        self.runner.run_jobs(jobs.collect());
+        let changed = std::mem::take(&mut *self.changed.lock());
+        wait_for_timestamp_intervals(changed.values().copied());
+        let jobs = changed.into_iter().filter_map(|(key, fingerprint)| {
+            self.create_check(key, move |_| {
+                Some(CheckScope::ChangedFile(Some(fingerprint)))
+            })
+        });
+        self.runner.run_jobs(jobs.collect());
+    }
+
+    fn retry_damaged_groups(&mut self, ages: BTreeMap<(VersionId, CopyKey), u64>) {
+        let due = ages
             .into_iter()
-            .filter_map(|id| self.store.get_version(id))
-        {
-            if let Err(error) = version.save_health() {
-                tracing::warn!("{error}");
+            .filter(|(_, age)| age % RETRY_STEP_COUNT == 0);
+        let jobs = due.filter_map(|(key, age)| {
+            self.create_check(key, move |segment| {
+                (age.is_power_of_two() || segment.repeat_failed_read(age / RETRY_STEP_COUNT))
+                    .then(|| CheckScope::Groups(segment.health.lock().damaged_groups.clone()))
+            })
+        });
+        self.runner.run_jobs(jobs.collect());
+    }
+
+    /// Returns a job that checks the segment if `select_scope` returns a scope.
+    fn create_check(
+        &self,
+        (version, key): (VersionId, CopyKey),
+        select_scope: impl FnOnce(&HeldSegment) -> Option<CheckScope> + Send + 'static,
+    ) -> Option<Job> {
+        let (store, segment) = (self.store.clone(), self.store.get_segment(version, key)?);
+        let target = JobTarget {
+            version: Some(version),
+            path: segment.bound.source.path.clone(),
+        };
+        let check = move || {
+            if let Some(scope) = select_scope(&segment) {
+                store.check_segment(version, &segment, scope);
             }
-        }
+        };
+        Some((target, Box::new(check)))
     }
 }

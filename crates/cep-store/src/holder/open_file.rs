@@ -82,6 +82,8 @@ pub struct OpenFile {
     path: Arc<Path>,
     device: u64,
     inode: u64,
+    /// Whether `path` is known to have contained no symbolic link.
+    has_canonical_path: bool,
     is_in_memory: bool,
     /// Each of these is cleared by the first call that shows otherwise.
     has_cachestat: AtomicBool,
@@ -96,6 +98,8 @@ impl OpenFile {
             path: path.into(),
             device: metadata.dev(),
             inode: metadata.ino(),
+            has_canonical_path: std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))
+                .is_ok_and(|target| target == path),
             is_in_memory: rustix::fs::fstatfs(&file)
                 .is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC),
             has_cachestat: AtomicBool::new(true),
@@ -114,6 +118,11 @@ impl OpenFile {
 
     pub fn inode(&self) -> u64 {
         self.inode
+    }
+
+    /// Returns whether this is certainly the file that was published at its path with `inode`.
+    pub(super) fn is_original(&self, inode: u64) -> bool {
+        self.has_canonical_path && self.inode == inode
     }
 
     /// Brings `positions` into the page cache, by reading them into `buffer`. An error is left to

@@ -1,21 +1,80 @@
-//! The time at which this process last completed a step of hashing or indexing.
+//! The time at which an operation last completed a step of hashing or indexing.
 //!
 //! A publication or a seal may take hours, so only the time between its steps distinguishes a
-//! blocked disk from a slow one. Serving blocks is not a step.
+//! blocked disk from a slow one. The steps of other operations do not count.
 
-use std::sync::LazyLock;
+use std::cell::RefCell;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-static LAST_STEP_AT: LazyLock<Mutex<Instant>> = LazyLock::new(|| Mutex::new(Instant::now()));
-
-/// Records that a step has completed, or that an operation starts.
-pub fn record_progress() {
-    *LAST_STEP_AT.lock() = Instant::now();
+thread_local! {
+    static CURRENT_CLOCK: RefCell<ProgressClock> = RefCell::new(ProgressClock::start());
 }
 
-/// Returns the time since the last call of [`record_progress`].
-pub fn get_stall_duration() -> Duration {
-    LAST_STEP_AT.lock().elapsed()
+/// The time of an operation's last step, which its threads share.
+#[derive(Clone)]
+pub struct ProgressClock(Arc<Mutex<Instant>>);
+
+impl ProgressClock {
+    pub fn start() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+
+    /// Returns the clock that [`record_progress`] restarts on this thread.
+    pub(super) fn get_current() -> Self {
+        CURRENT_CLOCK.with_borrow(Self::clone)
+    }
+
+    /// Runs `work`, whose start and steps restart this clock.
+    pub fn observe_steps<T>(&self, work: impl FnOnce() -> T) -> T {
+        let previous = CURRENT_CLOCK.replace(self.clone());
+        self.restart();
+        let result = work();
+        CURRENT_CLOCK.set(previous);
+        result
+    }
+
+    /// Makes all further steps of this thread restart this clock.
+    pub(super) fn observe_thread(&self) {
+        CURRENT_CLOCK.set(self.clone());
+    }
+
+    pub fn restart(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
+    /// Returns the time since the last step.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.0.lock().elapsed()
+    }
+}
+
+/// Records that this thread has completed a step.
+pub fn record_progress() {
+    CURRENT_CLOCK.with_borrow(ProgressClock::restart);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::holder::run_on_all_cores;
+
+    #[test]
+    fn only_the_steps_of_its_own_operation_restart_a_clock() {
+        let [blocked, active] = [(); 2].map(|()| ProgressClock::start());
+        let blocked_at = *blocked.0.lock();
+        let unreached_time = Instant::now() + Duration::from_secs(3600);
+        active.observe_steps(|| {
+            *active.0.lock() = unreached_time;
+            let step = || {
+                record_progress();
+                Ok(())
+            };
+            run_on_all_cores(step).unwrap();
+        });
+        assert!(*active.0.lock() < unreached_time);
+        assert_eq!(*blocked.0.lock(), blocked_at);
+    }
 }

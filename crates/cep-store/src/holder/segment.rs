@@ -7,15 +7,17 @@ use std::sync::{Arc, OnceLock};
 
 use cep_layout::{Hash, RangeSet, SegmentId, intersect_ranges};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
-use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource, get_covering_leaves};
+use cep_proof::{Anchors, Block, GROUP_LEVEL, Node, Tree, TreeSource, get_covering_leaves};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::binding::BoundSegment;
+use super::check::FailedReads;
 use super::file_cache::FileCache;
 use super::fragment::Fragment;
 use super::groups::{get_covering_groups, get_group_bytes};
 use super::open_file::{ModalReader, OpenFile, ReadMode};
+use super::progress::ProgressClock;
 use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
 
@@ -74,6 +76,9 @@ pub(super) struct HeldSegment {
     pub health: Mutex<Health>,
     /// Held during a check, so that many reports of one fault cause one repair.
     pub check_lock: Mutex<()>,
+    /// The clock of the latest holder of `check_lock`.
+    pub check_clock: Mutex<Option<ProgressClock>>,
+    pub failed_reads: Mutex<FailedReads>,
     tree: OnceLock<StoredTree>,
 }
 
@@ -86,6 +91,8 @@ impl HeldSegment {
             trees_path,
             health,
             check_lock: Mutex::new(()),
+            check_clock: Mutex::default(),
+            failed_reads: Mutex::default(),
             tree: OnceLock::new(),
         }
     }
@@ -152,17 +159,32 @@ impl HeldSegment {
             mode => mode,
         };
         let data_reader = data_file.with_mode(mode);
-        block.encode(
-            &mut SegmentSource {
-                reader: SourceReader::new(&data_reader, &self.bound.source),
-                fragment: self.bound.fragment.as_deref(),
-                tree,
-                trees_reader: trees_file.as_ref().map(|file| file.with_mode(trees_mode)),
-                hash_page: HashPage::default(),
-            },
-            payload,
-        )?;
+        let mut source = SegmentSource {
+            reader: SourceReader::new(&data_reader, &self.bound.source),
+            fragment: self.bound.fragment.as_deref(),
+            tree,
+            trees_reader: trees_file.as_ref().map(|file| file.with_mode(trees_mode)),
+            hash_page: HashPage::default(),
+        };
+        if !self.is_pinned() && !data_file.is_original(self.bound.source.fingerprint.inode) {
+            if mode == ReadMode::Nonblocking {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+            self.verify_leaves(&mut source, served)?;
+        }
+        block.encode(&mut source, payload)?;
         Ok(outcome)
+    }
+
+    /// Fails unless `leaves` have the sealed content. Whoever can write to a published directory can
+    /// make a path lead to a file that only the node may read, so a receiver's check is too late.
+    fn verify_leaves(&self, source: &mut SegmentSource, leaves: &RangeSet) -> io::Result<()> {
+        let (anchors, mut payload) = (Anchors::root(), Vec::new());
+        let block = Block::new(Tree::new(&self.bound.extent), leaves, &anchors, leaves);
+        let block = block.map_err(io::Error::other)?;
+        block.encode(source, &mut payload)?;
+        let result = block.verify(&self.bound.root, &payload, |_| None);
+        result.map(drop).map_err(io::Error::other)
     }
 
     /// Describes what a read of `request` needs of the published file.

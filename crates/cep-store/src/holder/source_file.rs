@@ -21,7 +21,7 @@ const MAX_READ_SPAN_BYTES: u64 = 256 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Fingerprint {
     pub length: u64,
-    inode: u64,
+    pub inode: u64,
     modification_time: (i64, i64),
     pub change_time: (i64, i64),
 }

@@ -36,6 +36,8 @@ pub struct HolderStore {
     /// The versions whose holdings have changed since they were last taken, or saved.
     unannounced: Mutex<BTreeSet<VersionId>>,
     pub(super) unsaved: Mutex<BTreeSet<VersionId>>,
+    /// The versions whose last save has failed. Locked during a save.
+    failed_saves: Mutex<BTreeSet<VersionId>>,
     /// The segments that a check has left damaged since the monitor last took them.
     pub(super) newly_damaged: Mutex<BTreeSet<(VersionId, CopyKey)>>,
     _lock: File,
@@ -69,6 +71,7 @@ impl HolderStore {
             blocked_files: Mutex::default(),
             unannounced: Mutex::default(),
             unsaved: Mutex::default(),
+            failed_saves: Mutex::default(),
             newly_damaged: Mutex::default(),
             _lock: lock,
         })
@@ -173,6 +176,21 @@ impl HolderStore {
             self.newly_damaged
                 .lock()
                 .insert((version, segment.get_key()));
+        }
+    }
+
+    /// Durably records what the checks have found. The next call repeats a failed write.
+    pub fn save_health(&self) {
+        let mut failed = self.failed_saves.lock();
+        let previously_failed = std::mem::take(&mut *failed);
+        let unsaved = std::mem::take(&mut *self.unsaved.lock());
+        for &id in unsaved.union(&previously_failed) {
+            if let Some(Err(error)) = self.get_version(id).map(|version| version.save_health()) {
+                failed.insert(id);
+                if !previously_failed.contains(&id) {
+                    tracing::warn!("{error}");
+                }
+            }
         }
     }
 

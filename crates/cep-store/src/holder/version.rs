@@ -1,6 +1,7 @@
 //! The segments that a node holds of one sealed version, from all of its bindings.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +11,8 @@ use cep_messages::dispatch::Holdings;
 use serde::de::DeserializeOwned;
 
 use super::binding::{
-    Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION, TREES_EXTENSION,
+    BACKUP_EXTENSION, Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION,
+    TREES_EXTENSION,
 };
 use super::error::HolderError;
 use super::groups::{get_group_bytes, list_groups};
@@ -52,6 +54,12 @@ impl HeldVersion {
             };
             if let Some(binding) = read(SEGMENTS_EXTENSION).or_else(|| read(MIRROR_EXTENSION)) {
                 let binding = binding?;
+                let backup_path = directory.join(format!("{number}.{BACKUP_EXTENSION}"));
+                if !backup_path.exists()
+                    && let Err(error) = binding.write_backup(&backup_path)
+                {
+                    tracing::warn!("{error}");
+                }
                 let create = || Self::new(binding.version.clone(), directory.to_owned());
                 version
                     .get_or_insert_with(create)
@@ -101,6 +109,7 @@ impl HeldVersion {
         number: u64,
         binding: Binding,
     ) -> Result<(), HolderError> {
+        binding.write_backup(&self.get_binding_path(number, BACKUP_EXTENSION))?;
         write_index(&self.get_binding_path(number, SEGMENTS_EXTENSION), &binding)?;
         // Published files can be published again, but pinned bytes are unusable without their index.
         if binding.segments.iter().any(is_stored_as_pinned) {
@@ -127,6 +136,7 @@ impl HeldVersion {
         for extension in [
             DATA_EXTENSION,
             TREES_EXTENSION,
+            BACKUP_EXTENSION,
             MIRROR_EXTENSION,
             SEGMENTS_EXTENSION,
         ] {
@@ -150,7 +160,9 @@ impl HeldVersion {
             .iter()
             .filter(|(_, health)| health.is_source_missing);
         let missing: Vec<CopyKey> = missing.map(|(key, _)| *key).collect();
-        write_index(&self.get_health_path(), &records)?;
+        let path = self.get_health_path();
+        // An empty file needs no space, and makes the next start check every segment.
+        write_index(&path, &records).inspect_err(|_| drop(File::create(&path)))?;
         write_index(&self.get_missing_path(), &missing)
     }
 

@@ -10,7 +10,7 @@ use cep_store::holder::StagedCopies;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-use super::{BlockFetcher, RETRY_DELAY, TaskRunner, borrow_records};
+use super::{BlockFetcher, ProgressClock, RETRY_DELAY, TaskRunner, borrow_records};
 use crate::{Error, ErrorKind, catalog};
 
 impl TaskRunner {
@@ -46,13 +46,14 @@ impl TaskRunner {
             self.commit_copies(version, &segments, staged).await?;
         } else {
             let (store, segments) = (self.store.clone(), segments.clone());
-            self.run_disk_operation(async {}, move |()| {
+            self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
                 store.scrub_segments(id, &segments, &processed_bytes)
             })
             .await?;
         }
         let store = self.store.clone();
-        self.run_disk_operation(async {}, move |()| {
+        self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
+            store.save_health();
             Ok(CopyReport {
                 copied_bytes,
                 unreachable_sources,
@@ -106,18 +107,22 @@ impl TaskRunner {
         let page = catalog::fetch_segment_records(&self.client, version, segments).await?;
         let (store, endpoint) = (self.store.clone(), self.endpoint.clone());
         let (runtime, limiter) = (Handle::current(), self.download_limiter.clone());
-        self.run_disk_operation(self.staging_lock.clone().lock_owned(), move |exclusive| {
-            let create_fetcher =
-                || BlockFetcher::new(endpoint.clone(), runtime.clone(), limiter.clone(), &page);
-            store.stage_copies(
-                exclusive,
-                &borrow_records(&page),
-                &sources,
-                &shared_segments,
-                create_fetcher,
-                &processed_bytes,
-            )
-        })
+        self.run_disk_operation(
+            self.staging_lock.clone().lock_owned(),
+            &self.staging_clock,
+            move |exclusive| {
+                let create_fetcher =
+                    || BlockFetcher::new(endpoint.clone(), runtime.clone(), limiter.clone(), &page);
+                store.stage_copies(
+                    exclusive,
+                    &borrow_records(&page),
+                    &sources,
+                    &shared_segments,
+                    create_fetcher,
+                    &processed_bytes,
+                )
+            },
+        )
         .await
     }
 

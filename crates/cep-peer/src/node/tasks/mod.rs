@@ -17,7 +17,7 @@ use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
 use cep_messages::publication::{PublicationId, Replica, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
-use cep_store::holder::{HolderError, HolderStore, HolderWriter, SealedRecords, record_progress};
+use cep_store::holder::{HolderError, HolderStore, HolderWriter, ProgressClock, SealedRecords};
 use cep_transport::{Endpoint, RateLimiter};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -41,8 +41,10 @@ pub(super) struct TaskRunner {
     store: Arc<HolderStore>,
     /// An operation that has timed out keeps the lock until its disk answers.
     writer: Arc<tokio::sync::Mutex<HolderWriter>>,
+    writer_clock: ProgressClock,
     /// One download of pinned copies runs at a time, so a repeated task finds the first one's result.
     staging_lock: Arc<tokio::sync::Mutex<()>>,
+    staging_clock: ProgressClock,
     /// Keeps a reconciliation from releasing a version ID that another one has just freed.
     reconciliation_lock: tokio::sync::Mutex<()>,
     download_limiter: RateLimiter,
@@ -70,7 +72,9 @@ impl TaskRunner {
             endpoint,
             node,
             writer: Arc::new(HolderWriter::new(store.clone()).into()),
+            writer_clock: ProgressClock::start(),
             staging_lock: Arc::default(),
+            staging_clock: ProgressClock::start(),
             reconciliation_lock: tokio::sync::Mutex::default(),
             download_limiter: RateLimiter::new(download_limit),
             disk_timeout,
@@ -312,22 +316,27 @@ impl TaskRunner {
         operation: impl FnOnce(&mut HolderWriter) -> Result<T, HolderError> + Send + 'static,
     ) -> Result<T, Error> {
         let lock = self.writer.clone().lock_owned();
-        self.run_disk_operation(lock, |mut writer| operation(&mut writer))
-            .await
+        self.run_disk_operation(lock, &self.writer_clock, |mut writer| {
+            operation(&mut writer)
+        })
+        .await
     }
 
-    /// Runs the blocking `operation` with the guard of `lock`. Fails if either is blocked.
+    /// Runs the blocking `operation` with the guard of `lock`. Fails if either is blocked. All
+    /// users of one lock share `clock`, so the progress of its holder counts for those that wait.
     async fn run_disk_operation<G: Send + 'static, T: Send + 'static>(
         &self,
         lock: impl Future<Output = G>,
+        clock: &ProgressClock,
         operation: impl FnOnce(G) -> Result<T, HolderError> + Send + 'static,
     ) -> Result<T, Error> {
         let run = async {
             let guard = lock.await;
-            record_progress();
-            tokio::task::spawn_blocking(move || operation(guard)).await
+            clock.restart();
+            let clock = clock.clone();
+            tokio::task::spawn_blocking(move || clock.observe_steps(|| operation(guard))).await
         };
-        let Some(result) = wait_unless_stalled(run, self.disk_timeout).await else {
+        let Some(result) = wait_unless_stalled(run, clock, self.disk_timeout).await else {
             return Err(Error::other(format_args!(
                 "the node's data directory or a published file has been blocked for {:?} \
                  (see `cep node --disk-timeout`)",

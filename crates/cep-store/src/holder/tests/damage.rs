@@ -8,7 +8,12 @@ fn get_damaged_cells(fixture: &Fixture) -> RangeSet {
 }
 
 fn run_monitor(fixture: &Fixture) {
+    let owner_count = Arc::strong_count(&fixture.store);
     Monitor::new(fixture.store.clone()).run_step();
+    // A slow fsync outlasts the step.
+    while Arc::strong_count(&fixture.store) > owner_count {
+        std::thread::yield_now();
+    }
 }
 
 #[test]
@@ -261,4 +266,85 @@ fn holder_finds_a_changed_byte_itself_and_lists_exactly_its_group() {
     fs::remove_file(&fixture.path).unwrap();
     store.check_block(VERSION, &request);
     assert!(store.list_absences(VERSION, &no_files).segments[&Absence::NotHeld].contains(0));
+}
+
+#[test]
+fn no_byte_of_a_link_target_is_sent_unless_it_has_the_sealed_content() {
+    for create_link in [
+        std::os::unix::fs::symlink::<PathBuf, PathBuf>,
+        fs::hard_link,
+    ] {
+        let (fixture, sealed) = Fixture::create_sealed();
+        let target = fixture.path.with_file_name("target");
+        fs::write(&target, &fixture.content).unwrap();
+        flip_byte(&target, 0);
+        fs::remove_file(&fixture.path).unwrap();
+        create_link(target, fixture.path.clone()).unwrap();
+
+        assert_eq!(
+            fixture.get_outcome(0..1),
+            BlockOutcome::absent(Absence::Damaged)
+        );
+        assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..1));
+    }
+}
+
+#[test]
+fn file_is_served_soon_after_a_long_period_of_read_errors() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    let segment = fixture.store.get_segment(VERSION, (0, 1)).unwrap();
+    let mut monitor = Monitor::new(fixture.store.clone());
+    fs::remove_file(&fixture.path).unwrap();
+    fs::create_dir(&fixture.path).unwrap();
+    (0..130).for_each(|_| monitor.run_step());
+    assert_eq!(get_damaged_cells(&fixture), (0..41).into());
+
+    fs::remove_dir(&fixture.path).unwrap();
+    fs::write(&fixture.path, &fixture.content).unwrap();
+    // The end of read errors changes no fingerprint.
+    segment.health.lock().fingerprint = segment.bound.source.read_fingerprint();
+    (0..8).for_each(|_| monitor.run_step());
+
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn blocked_check_does_not_stop_the_checks_of_other_files() {
+    let mut fixture = Fixture::new();
+    let paths = [fixture.path.clone(), fixture.path.with_file_name("other")];
+    let patterns = ["0:16384", &format!("16384:{}", FILE_BYTES - 16384)];
+    for (path, pattern) in paths.iter().zip(patterns) {
+        fs::write(path, &fixture.content).unwrap();
+        let source = PublicationSource {
+            path: path.clone(),
+            file_name: Some("a".into()),
+            ..fixture.describe_source(&[pattern])
+        };
+        fixture.publish(&source).unwrap();
+    }
+    let sealed = Sealed::new(&fixture.content, &patterns.map(parse_extent));
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    paths.iter().try_for_each(fs::remove_file).unwrap();
+    let blocked_segment = fixture.store.get_segment(VERSION, (0, 1)).unwrap();
+    let _blocked_check = blocked_segment.check_lock.lock();
+
+    Monitor::new(fixture.store.clone()).run_step();
+
+    assert_eq!(get_damaged_cells(&fixture), (1..41).into());
+}
+
+#[test]
+fn failed_write_of_the_health_is_repeated_and_noticed_by_a_restart() {
+    let (fixture, _) = Fixture::create_sealed();
+    let [health_path, temporary_path] =
+        ["health", "health.tmp"].map(|name| fixture.get_version_path(name));
+    fs::create_dir(&temporary_path).unwrap();
+    flip_byte(&fixture.path, 0);
+    run_monitor(&fixture);
+    assert_eq!(health_path.metadata().unwrap().len(), 0);
+
+    fs::remove_dir(&temporary_path).unwrap();
+    run_monitor(&fixture);
+
+    assert_eq!(get_damaged_cells(&fixture.restart()), (0..1).into());
 }

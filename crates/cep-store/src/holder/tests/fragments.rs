@@ -208,3 +208,51 @@ fn missing_file_does_not_deny_the_fragment_in_another_file() {
         BlockOutcome::absent(Absence::NotPublished)
     );
 }
+
+#[test]
+fn holders_that_serve_a_segment_only_together_verify_a_part() {
+    let halves = ["0:300000", &format!("300000:{}", FILE_BYTES - 300_000)].map(|pattern| {
+        let mut pair = Pair::with_one_segment();
+        pair.add_replica(&[pattern]).unwrap();
+        pair.replica
+    });
+    let Pair {
+        mut replica,
+        sealed,
+        ..
+    } = Pair::with_one_segment();
+    let staged = replica
+        .stage(&replica.describe_source(&["20000:80000"]))
+        .unwrap();
+    let mut fetch_block = |node: NodeId, block: &BlockRequest| {
+        let mut payload = Vec::new();
+        halves[node.0 as usize]
+            .store
+            .read_block(VERSION, block, &mut payload);
+        Some(payload)
+    };
+
+    replica
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut fetch_block)
+        .unwrap();
+
+    assert_eq!(
+        replica.find_missing_bytes(&sealed),
+        get_other_groups(1..7).ranges()
+    );
+}
+
+#[test]
+fn truncated_hashes_of_a_fragment_are_restored() {
+    let mut pair = Pair::with_one_segment();
+    pair.add_replica(&["20000:80000"]).unwrap();
+    for _ in 0..2 {
+        fs::write(pair.replica.get_version_path("1.trees"), "").unwrap();
+
+        assert_eq!(pair.find_missing_bytes(), get_other_groups(1..7));
+
+        fs::remove_file(pair.replica.get_version_path("1.backup")).unwrap();
+        pair.replica = pair.replica.restart();
+    }
+}
