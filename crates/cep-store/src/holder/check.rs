@@ -16,8 +16,11 @@ use parking_lot::MutexGuard;
 
 use super::binding::BACKUP_EXTENSION;
 use super::file_cache::FileCache;
-use super::groups::{find_differences, format_groups, hash_readable_groups, list_groups};
+use super::groups::{
+    find_differences, format_groups, hash_opened_groups, hash_readable_groups, list_groups,
+};
 use super::progress::{ProgressClock, record_progress};
+use super::scrub::direct_file::DirectFile;
 use super::segment::{Health, HeldSegment};
 use super::source_file::Fingerprint;
 use super::stored_tree::StoredTree;
@@ -28,6 +31,8 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) enum CheckScope {
     /// These groups. Any other damage stays on record.
     Groups(RangeSet),
+    /// Every group, without the page cache.
+    Direct,
     /// Every group, if this fingerprint differs from that of the last such check. The caller has
     /// waited for its timestamp interval. `None` stands for an inaccessible file.
     ChangedFile(Option<Fingerprint>),
@@ -48,15 +53,17 @@ impl HeldSegment {
         let previous = self.health.lock().clone();
         let source = &self.bound.source;
         let current_fingerprint = match scope {
-            CheckScope::Groups(_) => source.read_fingerprint(),
+            CheckScope::Groups(_) | CheckScope::Direct => source.read_fingerprint(),
             CheckScope::ChangedFile(fingerprint) => fingerprint,
         };
         let mut health = Health {
             is_source_missing: current_fingerprint.is_none(),
             ..previous.clone()
         };
+        let is_direct = matches!(scope, CheckScope::Direct);
         let checked = match scope {
             _ if health.is_source_missing => None,
+            CheckScope::Direct => Some(self.bound.list_published_groups()),
             CheckScope::Groups(groups) => {
                 Some(groups.intersect(&self.bound.list_published_groups()))
             }
@@ -73,7 +80,8 @@ impl HeldSegment {
         files.close(&source.path);
         files.close(&self.trees_path);
         if let Some(checked) = checked {
-            health.damaged_groups = self.find_damaged_groups(checked, &previous.damaged_groups);
+            health.damaged_groups =
+                self.find_damaged_groups(checked, &previous.damaged_groups, is_direct);
         }
         self.log_change(&previous, &health);
         let is_changed = health != previous;
@@ -118,8 +126,14 @@ impl HeldSegment {
     }
 
     /// Hashes `groups` of the published file, and records which of them are unreadable.
-    fn hash_groups(&self, groups: RangeSet) -> Row {
-        let row = hash_readable_groups(&self.bound.source, &self.bound.extent, groups);
+    fn hash_groups(&self, groups: RangeSet, is_direct: bool) -> Row {
+        let (source, extent) = (&self.bound.source, &self.bound.extent);
+        let row = if is_direct {
+            let file = DirectFile::open(&source.path, source.get_positions(extent.bounds()).end);
+            hash_opened_groups(file, source, extent, groups)
+        } else {
+            hash_readable_groups(source, extent, groups)
+        };
         let unreadable = row.iter().filter(|(_, hash)| *hash == Hash::default());
         let unreadable = unreadable
             .map(|(node, _)| node.index..node.index + 1)
@@ -129,7 +143,12 @@ impl HeldSegment {
         row
     }
 
-    fn find_damaged_groups(&self, checked: RangeSet, known_damage: &RangeSet) -> RangeSet {
+    fn find_damaged_groups(
+        &self,
+        checked: RangeSet,
+        known_damage: &RangeSet,
+        is_direct: bool,
+    ) -> RangeSet {
         let bound = &self.bound;
         let tree = self.get_tree();
         let (stored, result) = tree.read_rows(&self.trees_path, &bound.extent);
@@ -140,7 +159,7 @@ impl HeldSegment {
         };
         let (rows, root) = tree.fold_rows(expected.clone());
         if root != bound.root || rows != stored {
-            return self.rebuild_tree(tree, &stored);
+            return self.rebuild_tree(tree, &stored, is_direct);
         }
         let expected = expected
             .iter()
@@ -148,16 +167,21 @@ impl HeldSegment {
         let expected = expected.map(|(_, hash)| hash).collect();
         let expected = Row::new(GROUP_LEVEL, checked.clone(), expected);
         let unchecked_damage = known_damage.subtract(&checked);
-        let actual = self.hash_groups(checked);
+        let actual = self.hash_groups(checked, is_direct);
         find_differences(&expected, &actual).union(&unchecked_damage)
     }
 
     /// Hashes the whole segment, stores every hash that the root confirms, and returns the groups
     /// that it does not confirm.
-    pub(super) fn rebuild_tree(&self, tree: &StoredTree, stored: &[Row]) -> RangeSet {
+    pub(super) fn rebuild_tree(
+        &self,
+        tree: &StoredTree,
+        stored: &[Row],
+        is_direct: bool,
+    ) -> RangeSet {
         let bound = &self.bound;
         let groups = list_groups(&bound.extent);
-        let (actual, _) = tree.fold_rows(self.hash_published_groups(&stored[0]));
+        let (actual, _) = tree.fold_rows(self.hash_published_groups(&stored[0], is_direct));
         let (refolded, _) = tree.fold_rows(stored[0].clone());
         // Only a fragment has a backup.
         let (backup, _) = tree.read_rows(
@@ -205,8 +229,8 @@ impl HeldSegment {
     }
 
     /// Returns the `stored` group hashes, in which those of the published file are computed anew.
-    fn hash_published_groups(&self, stored: &Row) -> Row {
-        let actual = self.hash_groups(self.bound.list_published_groups());
+    fn hash_published_groups(&self, stored: &Row, is_direct: bool) -> Row {
+        let actual = self.hash_groups(self.bound.list_published_groups(), is_direct);
         let mut actual = actual.iter().peekable();
         let hashes = stored.iter().map(|(node, stored_hash)| {
             let computed = actual.next_if(|(actual_node, _)| *actual_node == node);

@@ -16,6 +16,7 @@
 //! | `versions/VERSION/missing` | node | the segments whose files are inaccessible |
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ use super::error::HolderError;
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use super::marker::read_unconfirmed;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
-use crate::files::create_directories;
+use crate::files::{create_directories, ignore_not_found};
 use crate::io_error::IoContext;
 
 /// A publisher's probe, or a killed node's exit, holds the lock briefly, so a node retries.
@@ -117,6 +118,19 @@ impl NodeDirectory {
             std::thread::sleep(LOCK_RETRY_DELAY);
         }
         Err(HolderError::Locked(self.root.clone()))
+    }
+
+    /// Fails unless `lock`, the result of [`Self::lock`], is still in the directory.
+    pub(super) fn check_lock(&self, lock: &File) -> Result<(), HolderError> {
+        let path = self.root.join("lock");
+        let expected = lock.metadata().context("access", &path)?;
+        let actual = ignore_not_found(path.metadata()).context("access", &path)?;
+        if actual
+            .is_some_and(|actual| (actual.dev(), actual.ino()) == (expected.dev(), expected.ino()))
+        {
+            return Ok(());
+        }
+        Err(HolderError::DirectoryReplaced(self.root.clone()))
     }
 
     /// Refuses a directory that no node has used, if it has content under a name that a node needs.

@@ -21,6 +21,11 @@ pub enum HolderError {
     },
     #[error("data directory {0:?} is in use by another node process")]
     Locked(PathBuf),
+    #[error(
+        "data directory {0:?} no longer has the node's lock file; if it was unmounted or moved, put \
+         it back, and restart the node"
+    )]
+    DirectoryReplaced(PathBuf),
     #[error("{path:?} has changed since its publication, in {ranges}; publish it again")]
     Changed { path: PathBuf, ranges: String },
     #[error("the stored hashes of {0:?} are damaged; publish it again")]

@@ -8,6 +8,7 @@ use cep_layout::{Extent, GROUP_BYTES, Hash, RangeSet, format_ranges};
 use cep_proof::{GROUP_LEVEL, Row, Tree};
 use rayon::prelude::*;
 
+use super::open_file::ReadAt;
 use super::progress::record_progress;
 use super::source_file::{SourceFile, SourceReader};
 
@@ -97,8 +98,18 @@ pub(super) fn hash_groups(file: &File, source: &SourceFile, extent: &Extent) -> 
 
 /// Hashes `groups` of `extent` on this thread. An unreadable group gets a hash that matches none.
 pub(super) fn hash_readable_groups(source: &SourceFile, extent: &Extent, groups: RangeSet) -> Row {
+    hash_opened_groups(File::open(&source.path), source, extent, groups)
+}
+
+/// Like [`hash_readable_groups`], given the result of opening the file of `source`.
+pub(super) fn hash_opened_groups(
+    file: io::Result<impl ReadAt>,
+    source: &SourceFile,
+    extent: &Extent,
+    groups: RangeSet,
+) -> Row {
     let mut hashes = Vec::new();
-    if let Ok(file) = File::open(&source.path) {
+    if let Ok(file) = file {
         let mut reader = SourceReader::new(&file, source);
         let mut data = Vec::new();
         let mut hash_run =

@@ -164,7 +164,7 @@ impl OpenFile {
 
     /// Unlike a read with `RWF_NOWAIT`, this starts no I/O.
     #[expect(unsafe_code, reason = "no safe binding has cachestat")]
-    fn count_cached_pages(&self, positions: Range<u64>) -> Option<u64> {
+    pub(super) fn count_cached_pages(&self, positions: Range<u64>) -> Option<u64> {
         if !self.has_cachestat.load(Ordering::Relaxed) {
             return None;
         }

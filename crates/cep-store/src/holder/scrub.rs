@@ -1,8 +1,9 @@
 //! The check of whole segments on an operator's request, and the report of what the node lacks.
 
+pub(super) mod direct_file;
 pub(super) mod page_cache;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use cep_layout::{RangeSet, SegmentId, VersionId};
 use cep_messages::replication::{CopyReport, FileIdentity, SegmentKeys, get_group_keys};
 
-use self::page_cache::evict_pages;
+use self::page_cache::{evict_pages, is_evicted};
 use super::check::CheckScope;
 use super::error::HolderError;
 use super::groups::list_groups;
@@ -35,11 +36,17 @@ impl HolderStore {
         let Some(held) = self.get_version(version) else {
             return Ok(());
         };
-        flush_page_cache(held.select_copies(segments))?;
+        let cached_files = flush_page_cache(held.select_copies(segments))?;
         for copy in held.select_copies(segments) {
             record_progress();
             let extent = &copy.bound.extent;
-            self.check_segment(version, copy, CheckScope::Groups(list_groups(extent)));
+            // No other process maps a pinned copy.
+            let scope = if !copy.is_pinned() && cached_files.contains(&*copy.bound.source.path) {
+                CheckScope::Direct
+            } else {
+                CheckScope::Groups(list_groups(extent))
+            };
+            self.check_segment(version, copy, scope);
             checked_bytes.fetch_add(extent.byte_count(), Ordering::Relaxed);
         }
         Ok(())
@@ -175,8 +182,10 @@ impl HeldSegment {
 }
 
 /// Evicts the bytes and the hashes of `copies` from the page cache, so that a check reads what a
-/// power loss would leave.
-fn flush_page_cache<'a>(copies: impl Iterator<Item = &'a HeldSegment>) -> Result<(), HolderError> {
+/// power loss would leave. Returns the files that may have kept pages, as a mapped one does.
+fn flush_page_cache<'a>(
+    copies: impl Iterator<Item = &'a HeldSegment>,
+) -> Result<BTreeSet<&'a Path>, HolderError> {
     let mut files = BTreeMap::<&Path, Vec<_>>::new();
     for copy in copies {
         let (source, tree) = (&copy.bound.source, copy.get_tree());
@@ -189,11 +198,12 @@ fn flush_page_cache<'a>(copies: impl Iterator<Item = &'a HeldSegment>) -> Result
         let positions = files.entry(&copy.trees_path).or_default();
         positions.push(tree.get_start_offset()..tree.get_end_offset());
     }
-    for (path, positions) in files {
+    files.retain(|path, positions| {
         record_progress();
-        evict_pages(path, positions);
-    }
-    Ok(())
+        evict_pages(path, positions.clone());
+        !is_evicted(path, positions)
+    });
+    Ok(files.into_keys().collect())
 }
 
 fn intersect_all(sets: impl Iterator<Item = RangeSet>) -> Option<RangeSet> {

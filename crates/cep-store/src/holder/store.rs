@@ -40,7 +40,7 @@ pub struct HolderStore {
     failed_saves: Mutex<BTreeSet<VersionId>>,
     /// The segments that a check has left damaged since the monitor last took them.
     pub(super) newly_damaged: Mutex<BTreeSet<(VersionId, CopyKey)>>,
-    _lock: File,
+    lock: File,
 }
 
 impl HolderStore {
@@ -73,8 +73,13 @@ impl HolderStore {
             unsaved: Mutex::default(),
             failed_saves: Mutex::default(),
             newly_damaged: Mutex::default(),
-            _lock: lock,
+            lock,
         })
+    }
+
+    /// Fails if the path of the data directory no longer leads to the one that the node has locked.
+    pub fn check_directory(&self) -> Result<(), HolderError> {
+        self.directory.check_lock(&self.lock)
     }
 
     /// Makes the next [`Self::take_announcements`] include `version`, or every version.

@@ -330,6 +330,13 @@ impl TaskRunner {
         clock: &ProgressClock,
         operation: impl FnOnce(G) -> Result<T, HolderError> + Send + 'static,
     ) -> Result<T, Error> {
+        let store = self.store.clone();
+        // Files below a bare mount point would vanish when the disk is mounted again.
+        let operation = move |guard| {
+            store.check_directory()?;
+            let output = operation(guard)?;
+            store.check_directory().map(|()| output)
+        };
         let run = async {
             let guard = lock.await;
             clock.restart();

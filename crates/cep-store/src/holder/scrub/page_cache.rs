@@ -8,6 +8,8 @@ use std::path::Path;
 use cep_layout::RangeSet;
 use rustix::fs::{Advice, fadvise};
 
+use crate::holder::open_file::OpenFile;
+
 /// Evicts at least `positions` of the file at `path`, if that can be opened.
 pub fn evict_pages(path: &Path, positions: Vec<Range<u64>>) {
     let Ok(file) = File::open(path) else {
@@ -21,6 +23,13 @@ pub fn evict_pages(path: &Path, positions: Vec<Range<u64>>) {
             Advice::DontNeed,
         );
     }
+}
+
+/// Returns whether the kernel confirms that it caches none of `positions` of the file at `path`.
+pub fn is_evicted(path: &Path, positions: &[Range<u64>]) -> bool {
+    let mut runs = positions.iter().filter(|run| !run.is_empty());
+    OpenFile::open(path)
+        .is_ok_and(|file| runs.all(|run| file.count_cached_pages(run.clone()) == Some(0)))
 }
 
 /// Evicts all of the file at `path`, if that can be opened.

@@ -139,7 +139,7 @@ fn rebuild_overwrites_no_hash_that_it_cannot_confirm() {
     let (stored, result) = tree.read_rows(fixture.directory.path(), &segment.bound.extent);
     assert!(result.is_err());
 
-    segment.rebuild_tree(tree, &stored);
+    segment.rebuild_tree(tree, &stored, false);
 
     assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(6..7));
 }

@@ -112,3 +112,26 @@ fn dry_run_reports_only_the_groups_that_no_holder_serves_and_calls_them_corrupt(
         0,
     );
 }
+
+#[test]
+fn node_whose_directory_is_replaced_stores_no_copy_until_it_returns() {
+    let content = generate_bytes(6, 100_000);
+    let cluster = start_with_one_copy(2, &content);
+    let [directory, moved] = ["cluster/node-1", "moved"].map(|path| cluster.get_path(path));
+    fs::rename(&directory, &moved).unwrap();
+    fs::create_dir_all(&directory).unwrap();
+
+    let outcome = cluster.cep("drain node-0").run();
+
+    fs::rename(&directory, cluster.get_path("replacement")).unwrap();
+    fs::rename(&moved, &directory).unwrap();
+    assert!(
+        outcome
+            .expect_status(1)
+            .stderr
+            .contains("unmounted or moved")
+    );
+    cluster.cep("drain node-0").expect_success();
+    cluster.kill("node-0");
+    cluster.assert_download(&content);
+}
