@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::record::{self, FormatError};
+use super::write_monitor::WriteMonitor;
 use crate::raft::metadata::ClusterMetadata;
 
 /// The part of the identity that comes from the configuration and never changes.
@@ -51,6 +52,7 @@ pub(in crate::raft) struct IdentityFile {
     metadata: Mutex<ClusterMetadata>,
     /// Serializes updates, so that readers of `metadata` never wait for the disk.
     update_lock: Mutex<()>,
+    pub(super) write_monitor: WriteMonitor,
 }
 
 impl IdentityFile {
@@ -60,6 +62,7 @@ impl IdentityFile {
             owner,
             metadata: Mutex::new(metadata),
             update_lock: Mutex::new(()),
+            write_monitor: WriteMonitor::default(),
         };
         file.write_metadata(&file.get_metadata())?;
         Ok(file)
@@ -79,7 +82,8 @@ impl IdentityFile {
         let mut metadata = self.get_metadata();
         change(&mut metadata);
         if metadata != self.get_metadata() {
-            self.write_metadata(&metadata)?;
+            self.write_monitor
+                .run_write(|| self.write_metadata(&metadata))?;
             *self.metadata.lock() = metadata;
         }
         Ok(())

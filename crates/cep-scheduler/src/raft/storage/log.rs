@@ -19,6 +19,7 @@ use openraft::{
 use parking_lot::Mutex;
 
 use super::log_file::{self, LogOperation, WriteRequest};
+use super::write_monitor::WriteMonitor;
 use crate::raft::types::{
     Entry, LogId, TypeConfig, Vote, encode_term, estimate_entry_bytes, get_log_position,
 };
@@ -93,14 +94,22 @@ impl LogContent {
 pub(in crate::raft) struct LogStore {
     content: Arc<Mutex<LogContent>>,
     writer: mpsc::Sender<WriteRequest>,
+    pub(super) write_monitor: Arc<WriteMonitor>,
     election_timer: Arc<Mutex<ElectionTimer>>,
 }
 
 impl LogStore {
     /// Writes `content` to `path` and opens it for appending.
     pub(super) fn create(path: &Path, content: LogContent, is_only_copy: bool) -> io::Result<Self> {
+        let write_monitor = Arc::<WriteMonitor>::default();
         Ok(Self {
-            writer: log_file::start_writer(path, &content.to_operations(), is_only_copy)?,
+            writer: log_file::start_writer(
+                path,
+                &content.to_operations(),
+                is_only_copy,
+                write_monitor.clone(),
+            )?,
+            write_monitor,
             content: Arc::new(Mutex::new(content)),
             election_timer: Arc::new(Mutex::new(ElectionTimer::new(Instant::now()))),
         })

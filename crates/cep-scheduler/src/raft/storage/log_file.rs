@@ -13,7 +13,7 @@ use std::{
     io::{self, Seek, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::{Arc, mpsc},
     thread,
 };
 
@@ -22,6 +22,7 @@ use openraft::storage::IOFlushed;
 use serde::{Deserialize, Serialize};
 
 use super::record::{self, FormatError};
+use super::write_monitor::WriteMonitor;
 use crate::raft::types::{Entry, LogId, TypeConfig, Vote, estimate_entry_bytes};
 
 /// A record is closed once its entries reach this size.
@@ -116,6 +117,7 @@ pub(super) fn start_writer(
     path: &Path,
     operations: &[LogOperation],
     is_only_copy: bool,
+    monitor: Arc<WriteMonitor>,
 ) -> io::Result<mpsc::Sender<WriteRequest>> {
     let writer = LogWriter {
         file: rewrite_log(path, operations)?,
@@ -125,7 +127,7 @@ pub(super) fn start_writer(
     };
     let (sender, receiver) = mpsc::channel();
     let builder = thread::Builder::new().name("raft-log".to_owned());
-    builder.spawn(move || writer.run(receiver))?;
+    builder.spawn(move || writer.run(receiver, &monitor))?;
     Ok(sender)
 }
 
@@ -139,7 +141,7 @@ struct LogWriter {
 }
 
 impl LogWriter {
-    fn run(mut self, receiver: mpsc::Receiver<WriteRequest>) {
+    fn run(mut self, receiver: mpsc::Receiver<WriteRequest>, monitor: &WriteMonitor) {
         while let Ok(first_request) = receiver.recv() {
             let (mut operations, mut callbacks, mut is_rewrite) = (Vec::new(), Vec::new(), false);
             for request in [first_request].into_iter().chain(receiver.try_iter()) {
@@ -151,7 +153,8 @@ impl LogWriter {
                 callbacks.push(request.callback);
             }
             if self.failure.is_none()
-                && let Err(error) = self.write_operations(&operations, is_rewrite)
+                && let Err(error) =
+                    monitor.run_write(|| self.write_operations(&operations, is_rewrite))
             {
                 self.failure = Some(format!("cannot write {:?}: {error}", self.path));
             }

@@ -12,6 +12,7 @@ mod snapshot;
 mod state_machine;
 #[cfg(test)]
 mod tests;
+mod write_monitor;
 
 use std::{
     collections::BTreeSet,
@@ -19,6 +20,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use cep_core::recovery::History;
@@ -109,6 +111,13 @@ impl Storage {
             directory,
             _lock: lock,
         })
+    }
+
+    pub fn is_disk_blocked(&self) -> bool {
+        let monitors = [&*self.log.write_monitor, &self.identity.write_monitor];
+        monitors
+            .iter()
+            .any(|monitor| monitor.is_blocked(Instant::now()))
     }
 
     /// Returns the history of the applied state and of the log entries that follow it.
