@@ -174,7 +174,10 @@ impl RaftHandle {
     /// Returns whether another replica is known to use a credential of `name`.
     pub fn is_peer_credential_name(&self, name: &str) -> bool {
         let mut peers = self.0.context.peers.values();
-        peers.any(|peer| peer.has_credential_name(name))
+        let state_machine = &self.0.context.storage.state_machine;
+        peers.any(|peer| peer.get_credential_name().as_deref() == Some(name))
+            || state_machine
+                .read(|state| state.credential_names.values().any(|known| known == name))
     }
 
     /// Tells the other replicas the address of this one's status page.

@@ -154,6 +154,29 @@ fn create_identifier(storage: &Storage, term: u64) -> LogCommand {
     })
 }
 
+/// Commits the names of the replicas' credentials, so that no later leader revokes that of a stopped one.
+pub(super) async fn commit_credential_names(replica: &Replica, raft: &Raft) -> Infallible {
+    let context = &replica.context;
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let peers = (context.peers.iter())
+            .filter_map(|(&id, peer)| Some((id, peer.get_credential_name()?)));
+        let names =
+            Vec::from_iter(peers.chain([(context.id, context.endpoint.identity().name.clone())]));
+        for (id, name) in names {
+            let is_serving = replica.leadership.borrow().is_serving;
+            let state_machine = &context.storage.state_machine;
+            if is_serving
+                && state_machine.read(|state| state.credential_names.get(&id) != Some(&name))
+            {
+                let _ = raft
+                    .client_write(LogCommand::CredentialName(id, name))
+                    .await;
+            }
+        }
+    }
+}
+
 /// Returns once this replica has learned that another has taken over its name.
 pub(super) async fn wait_for_replacement(context: &ReplicaContext) -> Error {
     loop {

@@ -72,6 +72,7 @@ impl Replica {
             tokio::select! {
                 error = monitor::publish_changes(self, &raft) => Err(error),
                 never = monitor::commit_identifiers(self, &raft) => Ok(never),
+                never = monitor::commit_credential_names(self, &raft) => Ok(never),
                 never = monitor::schedule_snapshots(self, &raft, snapshot_threshold_bytes) => Ok(never),
             }
         };

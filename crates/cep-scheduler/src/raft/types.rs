@@ -41,6 +41,8 @@ pub(super) enum LogCommand {
     Application(Bytes),
     ClusterMetadata(MetadataChange),
     TermMarker(TermMarker),
+    /// The name in the credential that a replica runs with.
+    CredentialName(ReplicaId, String),
 }
 
 impl fmt::Display for LogCommand {
@@ -49,6 +51,7 @@ impl fmt::Display for LogCommand {
             Self::Application(bytes) => write!(formatter, "command of {} bytes", bytes.len()),
             Self::ClusterMetadata(change) => write!(formatter, "{change:?}"),
             Self::TermMarker(marker) => write!(formatter, "{marker:?}"),
+            Self::CredentialName(id, name) => write!(formatter, "credential {name} of {id}"),
         }
     }
 }

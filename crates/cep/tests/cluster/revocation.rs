@@ -6,7 +6,9 @@ use cep_messages::session::MAX_FRAME_BYTES;
 use cep_transport::{Config, Endpoint, Error, Service};
 
 use crate::harness::{Cluster, Worker, generate_bytes, wait_until};
-use crate::scheduler_recovery::{get_replica_status, list_replicas, remove_disk, start_replica};
+use crate::scheduler_recovery::{
+    WITH_SCHEDULER_CONFIG, get_replica_status, list_replicas, remove_disk, start_replica,
+};
 
 const REVOKED_MESSAGE: &str = "credential has been revoked";
 
@@ -134,6 +136,35 @@ fn revocation_needs_a_scheduler_credential_and_spares_the_schedulers() {
     cluster
         .cep("ls --config cluster/reader.toml")
         .expect_success();
+}
+
+#[test]
+fn name_of_a_stopped_scheduler_is_refused_by_a_leader_that_has_never_seen_it() {
+    let cluster = Cluster::start(0);
+    let [leader, other, absent] = list_replicas(&cluster);
+    let run_as_scheduler =
+        |command: &str| cluster.cep(&format!("{command} {WITH_SCHEDULER_CONFIG}"));
+    run_as_scheduler("credential issue --role scheduler --name host9 --output host9.toml")
+        .expect_success();
+    cluster.kill(&absent);
+    let command = format!("scheduler --name {absent} --data cluster/{absent} --config host9.toml");
+    let replica = cluster.cep(&command).spawn();
+    wait_until("the name in the log", || {
+        let log = std::fs::read(cluster.get_path(format!("cluster/{other}/log"))).unwrap();
+        log.windows(5).any(|bytes| bytes == b"host9")
+    });
+    drop(replica);
+    let _replicas = [leader, other].map(|name| {
+        cluster.kill(&name);
+        let replica = start_replica(&cluster, &name, "");
+        wait_until("the replica's start", || {
+            get_replica_status(&cluster, &name)["state"] == "recovering"
+        });
+        replica
+    });
+    run_as_scheduler(&format!("recover --without {absent} --accept-data-loss")).expect_success();
+
+    run_as_scheduler("credential revoke host9").expect_failure(2, &["a scheduler runs with"]);
 }
 
 #[test]

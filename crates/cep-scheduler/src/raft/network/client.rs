@@ -176,9 +176,9 @@ impl PeerClient {
         self.is_stopped.load(Ordering::Relaxed)
     }
 
-    /// Returns whether the peer was last connected with a credential of `name`.
-    pub fn has_credential_name(&self, name: &str) -> bool {
-        self.credential_name.lock().as_deref() == Some(name)
+    /// Returns the name in the credential with which the peer was last connected.
+    pub fn get_credential_name(&self) -> Option<String> {
+        self.credential_name.lock().clone()
     }
 
     pub fn get_status(&self) -> PeerReplicaStatus {

@@ -3,6 +3,7 @@
 //! All of that runs on blocking threads, so that it never delays a heartbeat.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -15,6 +16,7 @@ use cep_messages::{
     DecodeError,
     catalog::CatalogCommand,
     log::{Command, CommandResult},
+    raft::ReplicaId,
     session::CallError,
 };
 use futures_util::{Stream, TryStreamExt};
@@ -49,6 +51,7 @@ pub(in crate::raft) struct AppliedState {
     pub metadata: ClusterMetadata,
     pub cluster: ClusterState,
     pub history: History,
+    pub credential_names: BTreeMap<ReplicaId, String>,
 }
 
 impl AppliedState {
@@ -93,6 +96,9 @@ impl AppliedState {
             }
             EntryPayload::Normal(LogCommand::ClusterMetadata(change)) => {
                 self.metadata.apply(change);
+            }
+            EntryPayload::Normal(LogCommand::CredentialName(id, name)) => {
+                self.credential_names.insert(id, name);
             }
         }
         Some(match command? {
