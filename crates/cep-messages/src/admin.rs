@@ -67,6 +67,8 @@ pub enum AdminReply {
     Requests(Vec<RequestStatus>),
     Done,
     Incarnation(PeerId),
+    /// The time up to which the credentials are revoked.
+    Revoked(UnixMilliseconds),
     LostCells(LostCells),
     Nodes(BTreeMap<NodeId, NodeEntry>),
 }

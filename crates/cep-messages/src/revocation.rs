@@ -27,6 +27,11 @@ impl Revocations {
         self.0.get(name).is_some_and(|&time| issued_at <= time)
     }
 
+    /// Returns the time up to which the credentials of `name` are revoked.
+    pub fn get_time(&self, name: &str) -> Option<UnixMilliseconds> {
+        self.0.get(name).copied()
+    }
+
     /// Returns whether `name` can be added within [`MAX_REVOKED_NAME_COUNT`].
     pub fn has_capacity_for(&self, name: &str) -> bool {
         self.0.len() < MAX_REVOKED_NAME_COUNT || self.0.contains_key(name)

@@ -6,13 +6,14 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use cep_messages::revocation::UnixMilliseconds;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
     PKCS_ED25519, SanType,
 };
 
 use crate::{
-    Config, ConfigError, Identity, Role, SchedulerAddress,
+    Config, ConfigError, CredentialClock, Identity, Role, SchedulerAddress,
     config::{FORMAT_VERSION, validate_schedulers, write_private_file},
     identity::validate_name,
     tls,
@@ -49,7 +50,7 @@ pub fn init_cluster(directory: &Path, schedulers: &[SchedulerAddress]) -> Result
     fs::create_dir_all(directory).map_err(ConfigError::from_io(directory))?;
     write_private_file(&key_path, &authority.issuer.key().serialize_pem())?;
     for (role, path) in Role::ALL.into_iter().zip(config_paths) {
-        let config = authority.issue(role, role.as_str(), DEFAULT_VALIDITY)?;
+        let config = authority.issue_in_order(&path, role, role.as_str(), DEFAULT_VALIDITY)?;
         config.save(path)?;
     }
     Ok(())
@@ -77,7 +78,7 @@ pub fn issue_credential(
         certificate: config.authority,
         schedulers: config.schedulers,
     };
-    let issued = authority.issue(role, name, validity)?;
+    let issued = authority.issue_in_order(config_path, role, name, validity)?;
     // Detects a key file that belongs to another cluster.
     tls::build_configs(&issued, &SharedRevocations::default())
         .map_err(ConfigError::from_field(AUTHORITY_KEY_FILE))?;
@@ -108,10 +109,22 @@ impl Authority {
     ///
     /// It is valid from 1970 on, so a clock that is behind the issuer's does not reject it.
     pub fn issue(&self, role: Role, name: &str, validity: Duration) -> Result<Config, ConfigError> {
-        if !(Duration::from_secs(1)..=MAX_VALIDITY).contains(&validity) {
-            return Err(ConfigError::InvalidValidity(validity));
-        }
-        self.issue_until(role, name, SystemTime::now() + validity)
+        self.issue_until(role, name, compute_expiry(validity)?)
+    }
+
+    /// Like [`Self::issue`], dated by the [`CredentialClock`] beside `config_path`.
+    fn issue_in_order(
+        &self,
+        config_path: &Path,
+        role: Role,
+        name: &str,
+        validity: Duration,
+    ) -> Result<Config, ConfigError> {
+        let clock = CredentialClock::new(config_path, name)?;
+        let issued_at = clock.get_time()?;
+        let config = self.sign_credential(role, name, issued_at, compute_expiry(validity)?)?;
+        clock.record_time(issued_at)?;
+        Ok(config)
     }
 
     /// Issues a credential that expires at `expiry`.
@@ -121,11 +134,21 @@ impl Authority {
         name: &str,
         expiry: SystemTime,
     ) -> Result<Config, ConfigError> {
+        self.sign_credential(role, name, get_unix_milliseconds(), expiry)
+    }
+
+    fn sign_credential(
+        &self,
+        role: Role,
+        name: &str,
+        issued_at: UnixMilliseconds,
+        expiry: SystemTime,
+    ) -> Result<Config, ConfigError> {
         validate_name(name)?;
         let identity = Identity {
             role,
             name: name.to_owned(),
-            issued_at: get_unix_milliseconds(),
+            issued_at,
         };
         let mut parameters = create_parameters(name);
         for uri in identity.to_uris() {
@@ -143,6 +166,13 @@ impl Authority {
             schedulers: self.schedulers.clone(),
         })
     }
+}
+
+fn compute_expiry(validity: Duration) -> Result<SystemTime, ConfigError> {
+    if !(Duration::from_secs(1)..=MAX_VALIDITY).contains(&validity) {
+        return Err(ConfigError::InvalidValidity(validity));
+    }
+    Ok(SystemTime::now() + validity)
 }
 
 fn create_authority_parameters() -> CertificateParams {

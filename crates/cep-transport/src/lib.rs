@@ -6,6 +6,7 @@
 mod config;
 mod config_error;
 mod connect;
+mod credential_clock;
 pub mod credentials;
 mod endpoint;
 mod entropy;
@@ -29,6 +30,7 @@ mod validity;
 
 pub use config::{Config, MAX_SCHEDULERS, SchedulerAddress};
 pub use config_error::ConfigError;
+pub use credential_clock::CredentialClock;
 pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service};
 pub use error::Error;
 pub use frame::{FrameReader, FrameWriter};

@@ -103,10 +103,10 @@ impl Sessions {
                 propose_request_command(&self.0.raft, command).await?;
                 Ok(AdminReply::Done)
             }
-            AdminCall::RevokeCredentials { name, time } => {
-                self.revoke_credentials(identity, name, time).await?;
-                Ok(AdminReply::Done)
-            }
+            AdminCall::RevokeCredentials { name, time } => self
+                .revoke_credentials(identity, name, time)
+                .await
+                .map(AdminReply::Revoked),
             AdminCall::SetOrigin(request, origin) => {
                 self.0.raft.read(|state| {
                     self.0

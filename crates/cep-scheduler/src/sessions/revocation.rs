@@ -27,12 +27,13 @@ impl Sessions {
     }
 
     /// The issuer's clock dates a credential, and the caller's `time` is most likely that clock.
+    /// Returns the time up to which the credentials are now revoked.
     pub(super) async fn revoke_credentials(
         &self,
         caller: &Identity,
         name: String,
         time: UnixMilliseconds,
-    ) -> Result<(), CallError> {
+    ) -> Result<UnixMilliseconds, CallError> {
         if caller.role != Role::Scheduler {
             return Err(CallError::Denied(format!(
                 "revoking credentials requires a scheduler credential, but {:?} has role {}",
@@ -50,9 +51,12 @@ impl Sessions {
                 "cannot revoke {name:?} with a credential of that name"
             )));
         }
-        let time = time.max(get_unix_milliseconds());
+        let known_time = self.0.endpoint.watch_revocations().borrow().get_time(&name);
+        let time = time
+            .max(get_unix_milliseconds())
+            .max(known_time.unwrap_or(0));
         tracing::info!("{:?} revokes the credentials of {name:?}", caller.name);
         let command = Command::RevokeCredentials { name, time };
-        self.0.raft.propose(command).await.map(drop)
+        self.0.raft.propose(command).await.map(|_| time)
     }
 }

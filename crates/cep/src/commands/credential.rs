@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_messages::admin::AdminCall;
+use cep_messages::admin::{AdminCall, AdminReply};
 use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
-use cep_transport::{Role, get_unix_milliseconds};
+use cep_transport::{CredentialClock, Role};
 
 use crate::arguments::{ConfigArguments, parse_duration};
 use crate::exit::build_invalid_error;
@@ -53,11 +53,14 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     match arguments {
         Arguments::Issue(arguments) => write_credential(arguments, config),
         Arguments::Revoke { name } => {
+            let clock = CredentialClock::new(config.get_path()?, &name)?;
             let call = AdminCall::RevokeCredentials {
                 name: name.clone(),
-                time: get_unix_milliseconds(),
+                time: clock.get_time()?,
             };
-            config.create_client()?.call_admin(call).await?;
+            if let AdminReply::Revoked(time) = config.create_client()?.call_admin(call).await? {
+                clock.record_time(time)?;
+            }
             print_line(format_args!("Revoked the credentials of {name}"));
             Ok(())
         }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use cep_messages::admin::AdminCall;
 use cep_messages::session::MAX_FRAME_BYTES;
-use cep_transport::{Config, Endpoint, Error, Service};
+use cep_peer::SchedulerClient;
+use cep_transport::{Config, Endpoint, Error, Service, get_unix_milliseconds};
 
 use crate::harness::{Cluster, Worker, generate_bytes, wait_until};
 use crate::scheduler_recovery::{
@@ -165,6 +167,33 @@ fn name_of_a_stopped_scheduler_is_refused_by_a_leader_that_has_never_seen_it() {
     run_as_scheduler(&format!("recover --without {absent} --accept-data-loss")).expect_success();
 
     run_as_scheduler("credential revoke host9").expect_failure(2, &["a scheduler runs with"]);
+}
+
+#[test]
+fn issues_and_revocations_keep_their_order_after_a_clock_was_ahead() {
+    let cluster = Cluster::start(0);
+    let config_path = cluster.get_path("cluster/scheduler.toml");
+    let call = AdminCall::RevokeCredentials {
+        name: "leaver".to_owned(),
+        time: get_unix_milliseconds() + 3_600_000,
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = SchedulerClient::new(&Config::load(config_path).unwrap()).unwrap();
+        client.call_admin(call).await.unwrap();
+    });
+    revoke_name(&cluster, "leaver");
+
+    // This credential is dated an hour ahead of every clock.
+    issue_reader(&cluster, "leaver", "new", "");
+    cluster.cep("ls --config new.toml").expect_success();
+    revoke_name(&cluster, "leaver");
+    wait_until("the refusal", || {
+        cluster
+            .cep("ls --config new.toml")
+            .run()
+            .stderr
+            .contains(REVOKED_MESSAGE)
+    });
 }
 
 #[test]
