@@ -168,7 +168,7 @@ pub struct Overview {
     pub request_counts: Vec<(RequestState, u64)>,
     /// The active requests that were registered first.
     pub oldest_requests: Vec<RequestStatus>,
-    /// The requests that ended last. Only a search lists those that are complete or cancelled.
+    /// The requests of each state that ended last. Only a search lists those that are complete or cancelled.
     pub ended_requests: Vec<RequestStatus>,
     pub total_progress: Option<TotalProgress>,
     /// The number of attached workers, including those that only relay.
@@ -216,15 +216,8 @@ pub struct TotalProgress {
     pub requested_bytes: u64,
     pub held_bytes: u64,
     pub download_bytes_per_s: u64,
-}
-
-impl TotalProgress {
-    /// Returns the time that the missing bytes take at the current rate, unless that is zero.
-    pub fn estimate_remaining_time(&self) -> Option<Duration> {
-        let missing_bytes = self.requested_bytes.saturating_sub(self.held_bytes);
-        let seconds = missing_bytes.checked_div(self.download_bytes_per_s);
-        seconds.map(Duration::from_secs)
-    }
+    /// The longest time that one request needs at its current rate. `None` if one cannot finish so.
+    pub remaining_time: Option<Duration>,
 }
 
 /// Where a worker runs, by its own account.

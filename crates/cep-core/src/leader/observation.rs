@@ -78,7 +78,10 @@ impl Leader {
 
     /// Sums the progress of `requests`, each with its requested bytes, that have a session.
     pub fn sum_progress(&self, requests: &[(RequestId, u64)]) -> TotalProgress {
-        let mut total = TotalProgress::default();
+        let mut total = TotalProgress {
+            remaining_time: Some(Duration::ZERO),
+            ..TotalProgress::default()
+        };
         for &(request, requested_bytes) in requests {
             let session = self.get_session(Subject::Request(request));
             if let Some((held_bytes, bytes_per_s)) =
@@ -87,6 +90,15 @@ impl Leader {
                 total.requested_bytes += requested_bytes;
                 total.held_bytes += held_bytes.min(requested_bytes);
                 total.download_bytes_per_s += bytes_per_s;
+                let has_loss = session.is_some_and(|session| session.has_lost_cells);
+                let remaining_s = match requested_bytes.saturating_sub(held_bytes) {
+                    0 => Some(0),
+                    missing_bytes => missing_bytes.checked_div(bytes_per_s).filter(|_| !has_loss),
+                };
+                let times = total
+                    .remaining_time
+                    .zip(remaining_s.map(Duration::from_secs));
+                total.remaining_time = times.map(|(longest, own)| longest.max(own));
             }
         }
         total

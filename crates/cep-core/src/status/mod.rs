@@ -84,7 +84,10 @@ impl OverviewDraft {
             versions,
             request_counts: request_counts.to_vec(),
             oldest_requests: list_matches(active),
-            ended_requests: list_matches(ended),
+            ended_requests: ended
+                .into_iter()
+                .map(|record| origins.describe_request(record))
+                .collect(),
             ..Overview::default()
         };
         Self {

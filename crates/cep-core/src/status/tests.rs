@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use cep_layout::{Extent, ManifestBuilder};
 use cep_messages::admin::{Availability, MAX_OVERVIEW_VERSIONS};
+use cep_messages::log::RequestCommand;
+use cep_messages::session::Outcome;
 
 use super::*;
 use crate::leader::HolderObservation;
-use crate::state_fixture::{SEGMENT_BYTES, StateFixture, VERSION, create_holdings};
+use crate::state_fixture::{OWNER, SEGMENT_BYTES, StateFixture, VERSION, create_holdings};
 
 /// Returns the overview of nodes 1 and 2, of which those in `live_holdings` are alive.
 fn create_overview(live_holdings: Vec<(u64, Holdings)>) -> Overview {
@@ -210,6 +212,36 @@ fn search_finds_requests_beyond_the_first_page_and_only_an_owner_sets_an_origin(
     let lists = [overview.oldest_requests, overview.ended_requests];
     let ids = lists.map(|rows| rows.iter().map(|row| row.id.0).collect::<Vec<_>>());
     assert_eq!(ids, [[250], [300]]);
+}
+
+#[test]
+fn failed_requests_do_not_displace_an_older_unavailable_one() {
+    let mut fixture = StateFixture::new();
+    for request in 0..150 {
+        let peer = fixture.register(request, 1).unwrap();
+        let outcome = if request == 0 {
+            Outcome::Unavailable
+        } else {
+            Outcome::Failed
+        };
+        let (owner, request) = (OWNER.to_owned(), RequestId(request));
+        fixture
+            .apply_request(RequestCommand::Finish {
+                owner,
+                request,
+                peer,
+                outcome,
+            })
+            .unwrap();
+    }
+
+    let overview = OverviewDraft::new(&fixture.state, &OriginTable::default(), "").overview;
+
+    assert_eq!(overview.ended_requests.len(), MAX_OVERVIEW_REQUESTS + 1);
+    assert_eq!(
+        overview.ended_requests[MAX_OVERVIEW_REQUESTS].id,
+        RequestId(0)
+    );
 }
 
 #[test]

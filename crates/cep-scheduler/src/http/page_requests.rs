@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use cep_messages::admin::{Overview, RequestStatus, TotalProgress};
+use cep_messages::admin::{
+    MAX_OVERVIEW_REQUESTS, Overview, RequestState, RequestStatus, TotalProgress,
+};
 use indicatif::{DecimalBytes, HumanDuration};
 use maud::{Markup, html};
 
@@ -17,8 +19,8 @@ pub(super) fn render_total_progress(total: TotalProgress) -> Markup {
             p {
                 "Active requests hold " (DecimalBytes(total.held_bytes)) " of " (DecimalBytes(total.requested_bytes))
                 ", at " (DecimalBytes(total.download_bytes_per_s)) "/s."
-                @if let Some(time) = total.estimate_remaining_time() {
-                    " At that rate they finish in " (HumanDuration(time)) "."
+                @if let Some(time) = total.remaining_time {
+                    " At their current rates they finish in " (HumanDuration(time)) "."
                 }
             }
         } @else {
@@ -32,8 +34,21 @@ pub(super) fn render_total_progress(total: TotalProgress) -> Markup {
 }
 
 pub(super) fn render_requests(overview: &Overview) -> Markup {
+    let is_at_limit = |state| {
+        let rows = overview
+            .oldest_requests
+            .iter()
+            .chain(&overview.ended_requests);
+        rows.filter(|row| row.state == state).count() >= MAX_OVERVIEW_REQUESTS
+    };
     html! {
         p.note { (overview.describe_request_counts()) }
+        @if RequestState::ALL.into_iter().any(is_at_limit) {
+            p.banner {
+                "At most " (MAX_OVERVIEW_REQUESTS) " requests of each state are shown. "
+                "Search for others, or list all with " code { "cep requests" } "."
+            }
+        }
         @if !overview.oldest_requests.is_empty() {
             table {
                 tr { (render_column_names("Oldest active")) th colspan="3" { "Progress" } th { "Status" } }

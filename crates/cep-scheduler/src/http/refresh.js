@@ -33,6 +33,8 @@ async function refreshPage() {
   try {
     const response = await fetch(location.href, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
+    // A proxy answers with a page of its own if the scheduler is down.
+    if (!response.ok || !page.querySelector("#header[data-refresh]")) throw new Error("not a status page");
     const isStale = document.body.classList.contains("stale");
     if (getSelection().toString() === "" || isStale) {
       for (const section of page.querySelectorAll("[data-refresh]")) {

@@ -1,5 +1,8 @@
 //! The status page, in a browser.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
 use rustix::process::Signal;
 
 use crate::harness::{Browser, Cluster, Worker, fetch_page, generate_bytes, wait_until};
@@ -143,4 +146,58 @@ fn page_of_a_hung_leader_stops_calling_it_the_leader() {
 
     assert_eq!(title, format!("cep {leader}, not answering"));
     browser.wait_for_text("Updated at");
+}
+
+#[test]
+fn error_page_of_a_proxy_does_not_count_as_an_update() {
+    let cluster = Cluster::start(0);
+    let leader = cluster.find_leader();
+    let address = cluster.find_http_address(&leader);
+    let Some(mut browser) = open_page(&cluster, &leader) else {
+        return;
+    };
+    browser.wait_for_text("Updated at");
+    cluster.kill(&leader);
+    let proxy = TcpListener::bind(address).unwrap();
+
+    // The page sends its second request after it has handled the first response.
+    let mut requests = proxy.incoming().flatten().filter(|stream| {
+        let lines = BufReader::new(stream).lines().map_while(Result::ok);
+        let header = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        header
+            .first()
+            .is_some_and(|line| line.starts_with("GET / "))
+    });
+    let response = b"HTTP/1.0 502 Bad Gateway\r\n\r\n<h1>Bad Gateway</h1>";
+    requests.next().unwrap().write_all(response).unwrap();
+    let _second_request = requests.next();
+
+    let title = browser.evaluate("document.querySelector('h1').innerText");
+    assert_eq!(title, format!("cep {leader}, not answering"));
+}
+
+#[test]
+fn finish_time_is_that_of_the_slowest_request() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(3, FILE_BYTES));
+    let config = cep_transport::Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let _workers = ["20kB", "400kB"].map(|rate| {
+        cluster
+            .cep(&format!(
+                "get ocean@v1 --download-limit {rate} --output {rate}"
+            ))
+            .spawn()
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+
+    wait_until("a finish time far beyond that of the summed rates", || {
+        let status = runtime
+            .block_on(cep_peer::get_cluster_status(&config))
+            .unwrap();
+        let total = status
+            .overview
+            .and_then(|overview| overview.total_progress)
+            .unwrap_or_default();
+        let remaining_s = total.remaining_time.unwrap_or_default().as_secs();
+        remaining_s * total.download_bytes_per_s > 2 * total.requested_bytes
+    });
 }
