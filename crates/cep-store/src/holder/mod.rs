@@ -30,6 +30,7 @@ mod pinned;
 mod progress;
 mod recent_change;
 mod replica;
+mod revocations;
 mod scan;
 mod scrub;
 mod segment;
