@@ -132,6 +132,9 @@ impl Leader {
         let request = worker.request;
         let record = state.requests.get(request);
         record.map_or(Ok(()), |record| record.check_owner(caller))?;
+        if state.requests.is_cancelled(request, peer) {
+            return Ok(Reply::Cancelled);
+        }
         let record = record
             .filter(|record| record.peer == peer && record.state != RequestState::Abandoned)
             .ok_or_else(|| {

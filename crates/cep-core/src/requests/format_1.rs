@@ -50,6 +50,7 @@ impl From<RequestTableV1> for RequestTable {
         Self {
             records: records.collect::<BTreeMap<_, _>>().into(),
             ended: Retention::from_wall_clock(table.ended, table.time),
+            cancellations: BTreeSet::new(),
             total_selection_bytes: table.total_selection_bytes,
             active_selection_bytes: table.active_selection_bytes,
             time: table.time,

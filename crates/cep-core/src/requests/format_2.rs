@@ -23,6 +23,7 @@ impl From<RequestTableV2> for RequestTable {
         Self {
             records: table.records,
             ended: Retention::from_wall_clock(table.ended, table.time),
+            cancellations: BTreeSet::new(),
             total_selection_bytes: table.total_selection_bytes,
             active_selection_bytes: table.active_selection_bytes,
             time: table.time,

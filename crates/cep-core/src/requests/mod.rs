@@ -12,7 +12,7 @@ mod retention;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use cep_layout::{PeerId, RequestId, Selection, VersionId};
 use cep_messages::admin::RequestState;
@@ -85,6 +85,9 @@ impl RequestRecord {
 pub struct RequestTable {
     records: Records,
     ended: Retention,
+    /// The latest [`MAX_REQUESTS`] incarnations that a caller has cancelled. They outlive their records,
+    /// because a worker can be paused for longer.
+    cancellations: BTreeSet<(PeerId, RequestId)>,
     /// The sums of `selection_bytes` over all records, and over the active ones.
     total_selection_bytes: u64,
     active_selection_bytes: u64,
@@ -113,6 +116,11 @@ impl RequestTable {
     /// Returns the record of `request`.
     pub fn get(&self, request: RequestId) -> Option<&RequestRecord> {
         self.records.get(request)
+    }
+
+    /// Returns whether a caller has cancelled the incarnation `peer` of `request`.
+    pub(crate) fn is_cancelled(&self, request: RequestId, peer: PeerId) -> bool {
+        self.cancellations.contains(&(peer, request))
     }
 
     /// Iterates in ID order over the records with an ID above `after`.
@@ -247,7 +255,13 @@ impl RequestTable {
         caller.map_or(Ok(()), |caller| record.check_owner(caller))?;
         match record.state {
             _ if peer.is_some_and(|peer| peer != record.peer) => {}
-            RequestState::Active => self.end(request, RequestState::Cancelled),
+            RequestState::Active => {
+                self.cancellations.insert((record.peer, request));
+                if self.cancellations.len() > MAX_REQUESTS {
+                    self.cancellations.pop_first();
+                }
+                self.end(request, RequestState::Cancelled);
+            }
             RequestState::Cancelled => {}
             state => {
                 return Err(CallError::Invalid(format!(
@@ -301,7 +315,7 @@ impl RequestTable {
     fn evict_ended(&mut self) {
         while (self.records.len() > MAX_REQUESTS
             || self.total_selection_bytes > MAX_TOTAL_SELECTION_BYTES)
-            && let Some(request) = self.ended.find_evictable()
+            && let Some(request) = self.ended.find_oldest()
         {
             self.remove(request);
         }
@@ -313,7 +327,7 @@ impl RequestTable {
             if record.ended_at.is_none() {
                 record.ended_at = Some(self.time);
                 self.active_selection_bytes -= record.registration.selection_bytes;
-                self.ended.insert(request, state == RequestState::Cancelled);
+                self.ended.insert(request);
             }
         });
         if matches!(state, RequestState::Cancelled | RequestState::Abandoned) {

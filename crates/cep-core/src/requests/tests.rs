@@ -188,12 +188,21 @@ fn retention_counts_the_serving_time_of_leaders_and_no_wall_clock() {
 }
 
 #[test]
-fn cancelled_requests_are_evicted_last() {
-    let mut retention = Retention::default();
-    retention.insert(RequestId(1), true);
-    retention.set_clock(5);
-    retention.insert(RequestId(2), false);
-    assert_eq!(retention.find_evictable(), Some(RequestId(2)));
+fn cancellation_outlives_its_record() {
+    let mut fixture = StateFixture::new();
+    let peer = fixture.register(7, 1).unwrap();
+    fixture.cancel(None, 7).unwrap();
+    fixture.time += 2 * RETENTION_SECONDS;
+    fixture.register(8, 1).unwrap();
+    assert_eq!(fixture.get_request_state(7), None);
+
+    let registration = Registration::Worker(create_worker_registration(7, Extent::from(0..1)));
+    let attachment = Attachment::from_incarnation(peer, registration, Location::default());
+    let (now, state) = (Duration::ZERO, &fixture.state);
+    let reply =
+        Leader::new(now, 1).handle_attach(now, state, SessionId(1), OWNER, attachment.unwrap());
+
+    assert!(matches!(reply, Ok(cep_messages::session::Reply::Cancelled)));
 }
 
 #[test]
