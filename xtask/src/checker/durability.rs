@@ -4,7 +4,6 @@ use super::faults::measure_longest_gap;
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::Sources;
 use super::{Promise, Verdict};
-use crate::blackbox::output::OutputStatus;
 use crate::blackbox::record::{Client, Effect, Exit};
 
 /// A request must be acknowledged once a majority has been reachable for this long.
@@ -87,13 +86,6 @@ pub fn check_answers(history: &History, request: &RequestHistory, verdict: &mut 
 
 /// Returns whether `attempt` has the stored state of an acknowledged request, and so needs no leader.
 fn is_resumable(history: &History, request: &RequestHistory, attempt: &AttemptHistory) -> bool {
-    // A complete output has no state any more. Its rerun verifies it against the catalog.
-    let is_complete = |(time_s, status): &(f64, OutputStatus)| {
-        *time_s <= attempt.lifetime.start && *status == OutputStatus::Correct
-    };
-    if request.output_checks.iter().any(is_complete) {
-        return false;
-    }
     let acknowledgements = request
         .attempts
         .iter()

@@ -324,7 +324,7 @@ fn waiting_python_read_must_log_its_report() {
 }
 
 #[test]
-fn verification_of_a_complete_output_may_need_a_quorum() {
+fn verification_of_a_complete_output_needs_no_quorum() {
     Scenario::new()
         .add_fault(2.0, 25.0, "s0", json!("down"))
         .add_fault(2.0, 25.0, "s1", json!("down"))
@@ -333,5 +333,5 @@ fn verification_of_a_complete_output_may_need_a_quorum() {
         .start_unacknowledged(3.0)
         .add_line(24.0, json!({"state": "retry"}))
         .exit(24.0, json!({"status": 4}), json!("correct"))
-        .assert_violations(&[]);
+        .assert_violations(&[DurableRequests]);
 }
