@@ -4,7 +4,7 @@
 //! `stride` apart, and follow each other in the output from `output_offset`.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -156,7 +156,18 @@ impl Index {
 /// Returns whether `path` is an index, as opposed to nothing or a file of the user.
 fn is_index(path: &Path) -> Result<bool, StoreError> {
     let mut header = Vec::new();
-    if path.is_file() {
+    let is_file = match fs::metadata(path) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::NotFound | ErrorKind::InvalidFilename
+            ) =>
+        {
+            false
+        }
+        result => result.context("stat", path)?.is_file(),
+    };
+    if is_file {
         File::open(path)
             .and_then(|file| file.take(HEADER.len() as u64).read_to_end(&mut header))
             .context("read", path)?;

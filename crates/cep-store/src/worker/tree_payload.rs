@@ -19,7 +19,7 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
 use super::error::StoreError;
-use super::state::remove_path;
+use super::state::{is_file_at, remove_path};
 use super::write_hints::write_and_start_writeback;
 use crate::files::{
     close_file, evict_cached_pages, evict_clean_pages, ignore_not_found, run_in_parallel,
@@ -278,8 +278,12 @@ impl TreePayload {
     }
 
     fn list_complete_files(&self) -> Result<(Vec<FileId>, Option<String>), StoreError> {
-        if !self.path.is_dir() {
-            return Ok((Vec::new(), Some("it is not a directory".to_owned())));
+        let metadata = self.root.metadata().context("stat", &self.path)?;
+        if !metadata.is_dir() || !is_file_at(&self.root, &self.path)? {
+            return Ok((
+                Vec::new(),
+                Some("it is not the expected directory".to_owned()),
+            ));
         }
         let scan = self.scan_entries()?;
         let defect = match (scan.unexpected_paths.first(), scan.short_file_count) {
