@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use cep_layout::{MAX_SELECTION_FILE_BYTES, SelectionFile};
 use cep_peer::{PeerOptions, PeerSettings, SchedulerClient};
-use cep_transport::Config;
+use cep_transport::{Config, ConfigError};
 
-use crate::exit::build_invalid_error;
+use crate::exit::{build_input_error, build_invalid_error};
 
 /// The longest accepted duration. Adding a much larger one to a point in time could overflow.
 const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -44,7 +44,10 @@ impl ConfigArguments {
 
     /// Reads the configuration file.
     pub fn load(&self) -> Result<Config> {
-        Config::load(self.get_path()?).map_err(build_invalid_error)
+        Config::load(self.get_path()?).map_err(|error| match &error {
+            ConfigError::Io { cause, .. } => build_input_error(cause, &error),
+            _ => build_invalid_error(error),
+        })
     }
 
     /// Returns a client of the configured schedulers. It requires a runtime.
@@ -115,17 +118,21 @@ pub fn read_selection_file(path: &Path) -> Result<SelectionFile> {
     let describe = |cause: &dyn std::fmt::Display| {
         build_invalid_error(format_args!("selection file {}: {cause}", path.display()))
     };
+    let describe_io = |error: std::io::Error| {
+        build_input_error(
+            &error,
+            format_args!("selection file {}: {error}", path.display()),
+        )
+    };
     let reader: Box<dyn Read> = if path == Path::new("-") {
         Box::new(std::io::stdin())
     } else {
-        Box::new(std::fs::File::open(path).map_err(|error| describe(&error))?)
+        Box::new(std::fs::File::open(path).map_err(describe_io)?)
     };
     let mut content = Vec::new();
     // One byte more than the limit lets the parser report the excess.
     let mut reader = reader.take(MAX_SELECTION_FILE_BYTES as u64 + 1);
-    reader
-        .read_to_end(&mut content)
-        .map_err(|error| describe(&error))?;
+    reader.read_to_end(&mut content).map_err(describe_io)?;
     let file = cep_layout::parse_selection_file(&content).map_err(|error| describe(&error))?;
     // Further down, an empty list would stand for whole files.
     if file.patterns.is_empty() {

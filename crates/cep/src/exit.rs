@@ -16,6 +16,20 @@ pub fn build_invalid_error(message: impl std::fmt::Display) -> anyhow::Error {
     cep_peer::Error::invalid(message).into()
 }
 
+/// Returns the error for an input file that cannot be read because of `cause`. It leads to the
+/// status [`INVALID`] only if the path or the content is wrong, since other causes may pass.
+pub fn build_input_error(cause: &std::io::Error, message: impl std::fmt::Display) -> anyhow::Error {
+    use std::io::ErrorKind::{
+        InvalidData, InvalidFilename, InvalidInput, IsADirectory, NotADirectory, NotFound,
+        PermissionDenied,
+    };
+    match cause.kind() {
+        InvalidData | InvalidFilename | InvalidInput | IsADirectory | NotADirectory | NotFound
+        | PermissionDenied => build_invalid_error(message),
+        _ => cep_peer::Error::other(message).into(),
+    }
+}
+
 /// Returns `error` with its class, and with its causes in the message.
 pub fn convert_error(error: &anyhow::Error) -> cep_peer::Error {
     let is_invalid = match error.downcast_ref::<ConfigError>() {

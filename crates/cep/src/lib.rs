@@ -8,6 +8,7 @@ mod exit;
 mod launcher;
 mod local;
 mod process;
+mod standard_streams;
 mod terminal;
 
 use std::ffi::OsString;
@@ -30,6 +31,7 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>, launcher: &Launcher) -
         if has_summary_line {
             get::print_failure(Error::other(format_args!("internal error: {panic}")));
         }
+        standard_streams::flush_queue_blocking(get::FLUSH_GRACE_PERIOD);
     });
     match Cli::try_parse_from(&arguments) {
         Ok(cli) => cli

@@ -14,6 +14,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::exit::build_invalid_error;
+use crate::standard_streams::StandardStream;
 use crate::terminal::print_diagnostic;
 
 /// Selects what is logged, for example `debug` or `info,cep_peer=trace`.
@@ -45,7 +46,7 @@ pub fn initialize_logging(default_level: LevelFilter) {
         _ => default,
     };
     let output = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(|| StandardStream::Stderr)
         .with_ansi(io::stderr().is_terminal())
         .log_internal_errors(false);
     // An embedding program may have installed its own subscriber.

@@ -1,44 +1,26 @@
-//! Output to stdout and stderr.
-//!
-//! `println!` panics when the reader of a pipe has exited. A transfer must outlive its log reader,
-//! so these functions discard what cannot be written, and [`check_stdout`] reports that afterwards.
+//! Lines, tables and progress bars on stdout and stderr.
 
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::io::{self, Write};
 use std::os::fd::AsFd;
-use std::sync::OnceLock;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 
+use crate::standard_streams::StandardStream;
+
 const BAR_TEMPLATE: &str =
     "{wide_bar} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} ETA {eta}";
 
-/// The first failure to write to stdout, other than a closed pipe.
-static STDOUT_ERROR: OnceLock<io::Error> = OnceLock::new();
-
 /// Writes one line to stdout.
 pub fn print_line(line: impl Display) {
-    if let Err(error) = write_line(io::stdout(), line)
-        && error.kind() != io::ErrorKind::BrokenPipe
-    {
-        STDOUT_ERROR.get_or_init(|| error);
-    }
+    StandardStream::Stdout.write_text(format!("{line}\n").into());
 }
 
 /// Writes one line to stderr.
 pub fn print_diagnostic(line: impl Display) {
-    let _ = write_line(io::stderr(), line);
-}
-
-/// Fails if stdout lacks some output, for example because its disk is full.
-pub fn check_stdout() -> anyhow::Result<()> {
-    match STDOUT_ERROR.get() {
-        Some(error) => anyhow::bail!("cannot write to stdout: {error}"),
-        None => Ok(()),
-    }
+    StandardStream::Stderr.write_text(format!("{line}\n").into());
 }
 
 /// Writes `value` to stdout as one line of JSON.
@@ -56,11 +38,6 @@ pub fn create_progress_bar() -> ProgressBar {
 pub fn is_writable(stream: impl AsFd) -> bool {
     let mut descriptors = [PollFd::new(&stream, PollFlags::OUT)];
     poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
-}
-
-/// Uses a single write, so that lines of processes that share a log do not interleave.
-fn write_line(mut stream: impl Write, line: impl Display) -> io::Result<()> {
-    stream.write_all(format!("{line}\n").as_bytes())
 }
 
 /// Escapes control characters, so that a name chosen by another user cannot control the terminal.

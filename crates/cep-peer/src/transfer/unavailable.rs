@@ -143,6 +143,14 @@ impl UnavailableRanges {
         }
     }
 
+    /// Returns the ranges as a JSON object of strided patterns.
+    pub fn encode_patterns(&self) -> String {
+        let mut bytes = Vec::new();
+        let result = self.write_patterns(&mut bytes, MAX_JSON_PATTERN_COUNT);
+        result.expect("a vector accepts every write");
+        String::from_utf8(bytes).expect("JSON is UTF-8")
+    }
+
     fn fits_flat_json(&self, max_bytes: usize) -> bool {
         let mut byte_count = "[".len();
         self.iter().all(|range| {

@@ -116,7 +116,7 @@ impl Cli {
             Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),
             Command::Completions(arguments) => completions::run(&arguments),
         }?;
-        crate::terminal::check_stdout()?;
+        crate::standard_streams::check_stdout()?;
         Ok(crate::exit::SUCCESS)
     }
 }

@@ -147,7 +147,10 @@ impl Arguments {
             titles,
         } = match self.selection.clone() {
             // Reading stdin can block, and signals must still be handled.
-            Some(path) => tokio::task::spawn_blocking(move || read_selection_file(&path)).await??,
+            Some(path) => {
+                cep_transport::run_on_thread("selection", move || read_selection_file(&path))
+                    .await??
+            }
             None => Default::default(),
         };
         let ranges = self.ranges.iter().cloned();

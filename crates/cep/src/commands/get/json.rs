@@ -9,7 +9,9 @@ use cep_peer::{Stall, Summary, UnavailableRange, UnavailableRanges};
 use cep_store::files::replace_file;
 use cep_store::worker::get_state_directory;
 use serde::Serialize;
+use serde_json::value::RawValue;
 
+use crate::standard_streams::StandardStream;
 use crate::terminal::{self, print_diagnostic};
 
 /// The most entries of `unavailable` in one line.
@@ -25,9 +27,9 @@ pub fn redirect_to_stderr() {
 /// Returns whether a line can be printed without blocking.
 pub fn is_writable() -> bool {
     if USES_STDERR.load(Ordering::Relaxed) {
-        terminal::is_writable(std::io::stderr())
+        StandardStream::Stderr.is_idle()
     } else {
-        terminal::is_writable(std::io::stdout())
+        StandardStream::Stdout.is_idle()
     }
 }
 
@@ -57,6 +59,8 @@ struct Line<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     unavailable_path: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    unavailable_patterns: Option<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'a str>,
     /// The holders of `unavailable`, or those that a stall concerns.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -79,6 +83,7 @@ impl Line<'_> {
             durable_bytes: summary.durable_bytes,
             unavailable: has_unavailable.then(|| listed.collect()),
             unavailable_path: None,
+            unavailable_patterns: None,
             reason: None,
             nodes: (has_unavailable && !summary.unavailable.is_empty())
                 .then(|| summary.unavailable.list_nodes()),
@@ -104,20 +109,24 @@ pub fn print_stall(summary: &Summary, stall: &Stall) {
     });
 }
 
-/// Prints the last line. A list that is too long goes to the state directory of `output`.
+/// Prints the last line. A list that is too long goes to the state directory of `output`, or else
+/// into the line as patterns.
 pub fn print_summary(summary: &Summary, output: Option<&Path>) {
     let state = crate::exit::get_state_name(summary.error.as_ref());
+    let is_cut = summary
+        .unavailable
+        .iter()
+        .nth(MAX_UNAVAILABLE_ENTRIES)
+        .is_some();
     let unavailable_path = output
-        .filter(|_| {
-            summary
-                .unavailable
-                .iter()
-                .nth(MAX_UNAVAILABLE_ENTRIES)
-                .is_some()
-        })
+        .filter(|_| is_cut)
         .and_then(|output| save_unavailable(&summary.unavailable, output));
+    let encode_patterns = || RawValue::from_string(summary.unavailable.encode_patterns()).ok();
     print_json(&Line {
         state: Some(state),
+        unavailable_patterns: (is_cut && unavailable_path.is_none())
+            .then(encode_patterns)
+            .flatten(),
         unavailable_path,
         ..Line::new(summary, true)
     });

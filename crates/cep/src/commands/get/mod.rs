@@ -22,6 +22,7 @@ use self::reporter::Reporter;
 use crate::arguments::ConfigArguments;
 use crate::exit;
 use crate::process::{Termination, get_signal_name};
+use crate::standard_streams::{enable_queue, flush_queue};
 
 /// The mean interval at which `--wait-for-version` asks for the version.
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,17 +30,21 @@ const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How long an interrupted process waits for its disk to make the received data durable.
 const SYNC_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// How long an interrupted process waits for the reader of its stdout or stderr.
+pub const FLUSH_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let mut termination = Termination::listen()?;
+    let started_at = Instant::now();
+    enable_queue();
     let reporter = Reporter::new(&arguments);
     let mut transfer = None;
     let result = tokio::select! {
         result = download(&arguments, config, &reporter, &mut transfer) => Ok(result),
-        error = wait_for_interruption(&mut termination, &arguments) => Err(error),
+        error = wait_for_interruption(&mut termination, &arguments, started_at) => Err(error),
         never = reporter.repeat_progress() => match never {},
     };
-    let is_interrupted = result.is_err();
+    let mut interrupted_at = result.is_err().then(Instant::now);
     let summary = match result {
         Ok(Ok(summary)) => summary,
         Ok(Err(error)) => summarize_error(exit::convert_error(&error)),
@@ -54,6 +59,16 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         },
     };
     reporter.print_summary(&summary);
+    if summary.error.is_none() {
+        // COMMAND shares stdout, and its lines follow the summary.
+        flush_output(
+            &mut termination,
+            &arguments,
+            started_at,
+            &mut interrupted_at,
+        )
+        .await;
+    }
     let result = match summary.error {
         // The summary has the message, and is the last line of stderr.
         Some(error) if arguments.json && arguments.is_stream() => {
@@ -61,12 +76,13 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         }
         Some(error) => Err(error.into()),
         // The output was completed during the shutdown, but the command must not start any more.
-        None if is_interrupted && !arguments.command.is_empty() => {
+        None if interrupted_at.is_some() && !arguments.command.is_empty() => {
             Err(Error::retry("the output is complete, but COMMAND was not started").into())
         }
         None if transfer.is_none() => Ok(exit::SUCCESS),
         None => relay(&arguments, &mut termination).await,
     };
+    let status = result.unwrap_or_else(|error| exit::report_error(&error));
     if let Some(transfer) = transfer {
         // The output is durable, so after a signal the leader gets little time to record that.
         tokio::select! {
@@ -75,7 +91,37 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
             _ = termination.wait() => {}
         }
     }
-    result
+    flush_output(
+        &mut termination,
+        &arguments,
+        started_at,
+        &mut interrupted_at,
+    )
+    .await;
+    Ok(status)
+}
+
+/// Waits for the reader of stdout or stderr, for a limited time after an interruption. Sets
+/// `interrupted_at` if that occurs meanwhile.
+async fn flush_output(
+    termination: &mut Termination,
+    arguments: &Arguments,
+    started_at: Instant,
+    interrupted_at: &mut Option<Instant>,
+) {
+    let wait_for_deadline = async {
+        if interrupted_at.is_none() && !termination.has_fired() {
+            wait_for_interruption(termination, arguments, started_at).await;
+        }
+        let deadline = *interrupted_at.get_or_insert_with(Instant::now) + FLUSH_GRACE_PERIOD;
+        // The disk may have used up the period.
+        sleep_until(deadline.max(Instant::now() + OUTCOME_GRACE_PERIOD)).await;
+    };
+    tokio::select! {
+        biased;
+        () = flush_queue() => {}
+        () = wait_for_deadline => {}
+    }
 }
 
 /// Returns whether the command line `arguments`, which need not be valid, asks for `get --json`.
@@ -139,7 +185,14 @@ async fn download(
     let Some(reader) = transfer.take_reader() else {
         return Ok(report_events(transfer, reporter).await);
     };
-    let events = async { Ok(report_events(transfer, reporter).await) };
+    let events = async {
+        let summary = report_events(transfer, reporter).await;
+        match summary.error {
+            // The consumer may block indefinitely.
+            Some(error) if error.kind() == ErrorKind::Cancelled => Err(error),
+            _ => Ok(summary),
+        }
+    };
     Ok(
         match tokio::try_join!(events, stdout::write_stream(reader)) {
             Ok((summary, ())) => summary,
@@ -151,6 +204,8 @@ async fn download(
 /// Reports the events of `transfer`, and returns its last summary.
 async fn report_events(transfer: &mut Transfer, reporter: &Reporter) -> Summary {
     loop {
+        // Events wait in their compact form while nobody reads the lines.
+        flush_queue().await;
         let event = transfer.next_event().await;
         reporter.print_warning(&event);
         match event {
@@ -187,11 +242,15 @@ async fn wait_for_version(
 }
 
 /// Waits for a termination signal or the end of `--timeout`, and describes it.
-async fn wait_for_interruption(termination: &mut Termination, arguments: &Arguments) -> Error {
+async fn wait_for_interruption(
+    termination: &mut Termination,
+    arguments: &Arguments,
+    started_at: Instant,
+) -> Error {
     let timeout = arguments.batch.timeout;
     let cause = tokio::select! {
         signal = termination.wait() => format!("interrupted by {}", get_signal_name(signal)),
-        () = sleep(timeout.unwrap_or_default()), if timeout.is_some() => {
+        () = sleep(timeout.unwrap_or_default().saturating_sub(started_at.elapsed())), if timeout.is_some() => {
             format!("not complete within --timeout {:?}", timeout.unwrap_or_default())
         }
     };

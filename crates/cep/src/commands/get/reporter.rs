@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::{Arguments, json};
+use crate::standard_streams::StandardStream::Stderr;
 use crate::terminal::{create_progress_bar, format_bytes, print_diagnostic, print_line};
 
 /// The longest time between two progress lines.
@@ -84,11 +85,11 @@ impl Reporter {
 
     pub fn print_progress(&self, summary: Summary) {
         match &self.bar {
-            Some(bar) if summary.request_id.is_some() => bar.update(|state| {
+            Some(bar) if summary.request_id.is_some() && Stderr.is_idle() => bar.update(|state| {
                 state.set_len(summary.requested_bytes);
                 state.set_pos(summary.resumed_bytes + summary.received_bytes);
             }),
-            // Blocking on a pipe that nobody reads would stall the transfer.
+            // The lines for a pipe that nobody reads would accumulate.
             None if json::is_writable() => json::print_event("progress", &summary),
             _ => {}
         }
@@ -121,8 +122,8 @@ impl Reporter {
     /// Prints a line on stderr, above the progress bar.
     pub fn print_notice(&self, notice: impl Display) {
         match &self.bar {
-            Some(bar) => bar.suspend(|| print_diagnostic(notice)),
-            None => print_diagnostic(notice),
+            Some(bar) if Stderr.is_idle() => bar.suspend(|| print_diagnostic(notice)),
+            _ => print_diagnostic(notice),
         }
     }
 
@@ -132,6 +133,9 @@ impl Reporter {
             let output = self.output.as_deref().filter(|_| !self.is_stream);
             return json::print_summary(summary, output);
         };
+        if !Stderr.is_idle() {
+            bar.set_draw_target(indicatif::ProgressDrawTarget::hidden());
+        }
         bar.finish_and_clear();
         print_ranges(&summary.unavailable);
         match (&summary.error, &self.output) {
