@@ -68,6 +68,8 @@ pub(super) enum Comparison {
     Consistent {
         common_bytes: u64,
         unheld_bytes: u64,
+        /// Whether it is a partial output whose index has the digest of the version.
+        has_digest: bool,
     },
 }
 
@@ -96,6 +98,7 @@ impl WorkerStore {
             Comparison::Consistent {
                 common_bytes,
                 unheld_bytes: existing.packed_offsets.count() - common_bytes,
+                has_digest: matches!(existing.payload, Payload::Partial(_)),
             }
         } else {
             Comparison::Different

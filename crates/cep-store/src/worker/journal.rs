@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 
 use super::error::StoreError;
-use crate::checksummed_record::{RECORD_HEADER_BYTES, parse_record, scan_readable_records};
+use crate::checksummed_record::{
+    RECORD_HEADER_BYTES, parse_record, scan_readable_records, scan_records,
+};
 use crate::files::sync_file;
 use crate::io_error::IoContext;
 
@@ -54,9 +56,15 @@ impl Journal {
     pub fn replay(
         file: File,
         path: &Path,
+        skips_unreadable_pages: bool,
         mut visit: impl FnMut(Location, &[u8]),
     ) -> Result<Self, StoreError> {
-        let offset = scan_readable_records(&file, MAX_RECORD_BYTES, |offset, body| {
+        let scan = if skips_unreadable_pages {
+            scan_readable_records
+        } else {
+            scan_records
+        };
+        let offset = scan(&file, MAX_RECORD_BYTES, |offset, body: &[u8]| {
             let length = (RECORD_HEADER_BYTES + body.len()) as u32;
             visit(Location { offset, length }, body);
         });

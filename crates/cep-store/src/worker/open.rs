@@ -14,7 +14,7 @@ use super::reverify::{Damage, Unverified};
 use super::state::{
     OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata, open_for_update, remove_path,
 };
-use crate::files::{evict_cached_pages, ignore_not_found};
+use crate::files::{evict_cached_pages, ignore_not_found, write_file};
 use crate::io_error::IoContext;
 
 /// What [`verify_output`] has checked an output against.
@@ -45,7 +45,7 @@ fn verify_against_state(paths: &StatePaths) -> Result<VerifiedOutput, StoreError
     };
     let payload = Payload::open_for_reading(&paths.output, &request)?;
     check_no_defect(paths, payload.find_defect()?)?;
-    let store = WorkerStore::open_read_only(paths, &request, payload)?;
+    let store = WorkerStore::open_read_only(paths, &request, payload, false)?;
     store.verify_recorded_bytes(paths)?;
     if store.check_complete().is_err() {
         let path = paths.journal.clone();
@@ -92,8 +92,7 @@ impl WorkerStore {
         }
         lock.check_output_type(&request.form)?;
         if has_other_request {
-            lock.has_displaced_writer = lock.has_earlier_token()?;
-            lock.write_token()?;
+            lock.has_displaced_writer = lock.remove_earlier_token()?;
             lock.stored_request = paths
                 .load_previous_request()?
                 .filter(|stored| !is_other(stored));
@@ -121,7 +120,11 @@ impl WorkerStore {
             Some(Inspection::Replaceable(output)) => output,
             None => None,
         };
+        let has_earlier_writer = lock.remove_earlier_token()?;
         lock.write_token()?;
+        if has_earlier_writer {
+            lock.replace_journal();
+        }
         if has_output && lock.stored_request.is_none() && lock.overwrite {
             paths.mark_unknown_output()?;
         }
@@ -155,7 +158,7 @@ impl WorkerStore {
         if has_payload && lock.overwrite {
             return Ok(Some(Inspection::Replaceable(Some(existing.payload))));
         }
-        let store = Self::open_read_only(paths, request, existing.payload)?;
+        let store = Self::open_read_only(paths, request, existing.payload, true)?;
         let recorded_bytes = store.unverified.lock().count_bytes(&request.layout);
         let was_finished = !has_payload && recorded_bytes == request.layout.requested_bytes();
         let defect = match existing.defect {
@@ -170,6 +173,10 @@ impl WorkerStore {
                 Err(StoreError::OutputExists { path })
             }
             Err(error) if !lock.overwrite => Err(error),
+            _ if !lock.overwrite && paths.has_previous_state()? => {
+                let path = paths.output.clone();
+                Err(StoreError::OutputExists { path })
+            }
             _ => Ok(Some(Inspection::Replaceable(Some(store.payload)))),
         }
     }
@@ -187,7 +194,7 @@ impl WorkerStore {
         if metadata.len() > 0 {
             evict_cached_pages(&journal_file).context("fsync", &paths.journal)?;
         }
-        let mut store = Self::replay(paths, request, payload, journal_file)?;
+        let mut store = Self::replay(paths, request, payload, &journal_file, true)?;
         let unverified = store.unverified.get_mut();
         let files = unverified.list_files(&request.layout);
         unverified.output = output.filter(|_| !files.is_empty());
@@ -204,16 +211,38 @@ impl WorkerStore {
         self
     }
 
+    /// A read error may be temporary, so it fails the run. Only if the next run has one too are the
+    /// unreadable records skipped. Without `is_locked`, nothing is modified.
     fn replay(
         paths: &StatePaths,
         request: &StoredRequest,
         payload: Payload,
-        journal_file: File,
+        journal_file: &File,
+        is_locked: bool,
     ) -> Result<Self, StoreError> {
-        let mut unverified = Unverified::default();
-        let journal = Journal::replay(journal_file, &paths.journal, |location, body| {
-            unverified.add_record(&request.layout, location, body);
-        })?;
+        let read_records = |skips_unreadable_pages| {
+            let file = journal_file.try_clone().context("open", &paths.journal)?;
+            let mut unverified = Unverified::default();
+            let journal = Journal::replay(
+                file,
+                &paths.journal,
+                skips_unreadable_pages,
+                |location, body| {
+                    unverified.add_record(&request.layout, location, body);
+                },
+            )?;
+            Ok::<_, StoreError>((journal, unverified))
+        };
+        let marker_path = paths.directory.join("journal.unreadable");
+        let (journal, unverified) = match read_records(false) {
+            Err(_) if get_metadata(&marker_path)?.is_some() => read_records(true)?,
+            Err(error) if is_locked => {
+                write_file(&marker_path, &[]).context("write", &marker_path)?;
+                return Err(error);
+            }
+            Ok(replayed) if is_locked => remove_path(&marker_path).map(|()| replayed)?,
+            result => result?,
+        };
         let mut store = Self::new(request.layout.clone(), payload, journal);
         *store.unverified.get_mut() = unverified;
         Ok(store)
@@ -224,10 +253,11 @@ impl WorkerStore {
         paths: &StatePaths,
         request: &StoredRequest,
         output: Payload,
+        is_locked: bool,
     ) -> Result<Self, StoreError> {
         let journal_file = ignore_not_found(File::open(&paths.journal));
         match journal_file.context("open", &paths.journal)? {
-            Some(file) => Self::replay(paths, request, output, file),
+            Some(file) => Self::replay(paths, request, output, &file, is_locked),
             None => Ok(Self::new(
                 request.layout.clone(),
                 output,

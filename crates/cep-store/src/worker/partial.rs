@@ -27,8 +27,8 @@ impl WorkerStore {
     /// An output of this request with bytes that are not held is kept: it may be their last copy.
     pub fn finish_partial(&self) -> Result<u64, StoreError> {
         let output = self.get_output()?;
-        let is_different =
-            self.unverified.lock().is_output_modified || output.paths.has_previous_state()?;
+        let is_different = self.unverified.lock().is_output_modified
+            || output.paths.load_previous_request()?.is_some();
         // The copy and its index must describe the same bytes.
         let _gate = self.write_gate.write();
         self.sync()?;
@@ -44,6 +44,16 @@ impl WorkerStore {
         let path = output.paths.output.clone();
         let comparison = if output.overwrite && is_different {
             Some(Comparison::Different)
+        } else if output.overwrite && output.paths.has_previous_state()? {
+            // Only its index can show that an output without a request has bytes of this version.
+            match self.compare_output() {
+                Ok(
+                    comparison @ Some(Comparison::Consistent {
+                        has_digest: true, ..
+                    }),
+                ) => comparison,
+                _ => Some(Comparison::Different),
+            }
         } else {
             self.compare_output()?
         };
@@ -54,9 +64,10 @@ impl WorkerStore {
             Some(Comparison::Consistent {
                 common_bytes,
                 unheld_bytes,
+                has_digest,
             }) if unheld_bytes > 0 => {
                 // With `overwrite`, the caller may know that the unverified bytes are wrong.
-                if common_bytes == self.get_held_bytes() && !output.overwrite {
+                if has_digest && common_bytes == self.get_held_bytes() && !output.overwrite {
                     Ok(byte_count)
                 } else {
                     let byte_count = unheld_bytes;

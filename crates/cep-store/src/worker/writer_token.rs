@@ -3,12 +3,13 @@
 //! Each run that changes the payload first puts a random token into the file `writer`. The latest
 //! run wins: an earlier one fails at its next sync, and never completes the output.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::path::PathBuf;
 
 use super::error::StoreError;
-use super::state::{OutputLock, StoredRequest, get_metadata, remove_path};
-use crate::files::{ignore_not_found, write_file};
+use super::state::{OutputLock, StoredRequest, remove_path};
+use crate::files::{append_suffix, ignore_not_found, replace_file, write_file};
 use crate::io_error::IoContext;
 
 pub(super) type WriterToken = [u8; 16];
@@ -34,9 +35,23 @@ impl OutputLock {
         Ok(())
     }
 
-    /// Returns whether an earlier writer was killed, or is still running on another host.
-    pub(super) fn has_earlier_token(&self) -> Result<bool, StoreError> {
-        Ok(get_metadata(&self.get_token_path())?.is_some())
+    /// Stops an earlier writer, which needs no disk space. Returns whether one was killed, or is
+    /// still running on another host.
+    pub(super) fn remove_earlier_token(&self) -> Result<bool, StoreError> {
+        let path = self.get_token_path();
+        Ok(ignore_not_found(fs::remove_file(&path))
+            .context("remove", &path)?
+            .is_some())
+    }
+
+    /// Replaces the journal by a copy, so that the last records of an earlier writer cannot
+    /// overwrite those of this run. A failure leaves the journal as it is.
+    pub(super) fn replace_journal(&self) {
+        let path = &self.paths.journal;
+        let copy = |target: &mut File| io::copy(&mut File::open(path)?, target).map(drop);
+        if replace_file(path, copy).is_err() {
+            let _ = fs::remove_file(append_suffix(path, ".tmp"));
+        }
     }
 
     /// Fails unless this run is still the writer.

@@ -120,10 +120,11 @@ fn partial_tree_restores_a_lost_payload() {
 
 #[test]
 fn partial_output_without_a_journal_is_kept_until_its_bytes_are_held() {
-    for overwrite in [false, true] {
+    for (overwrite, name) in [(false, "journal"), (true, "journal"), (true, "request")] {
         let (version, output) = create_partial_file();
         let expected = output.read();
         fs::write(output.get_state_path("journal"), "").unwrap();
+        fs::write(output.get_state_path(name), "").unwrap();
         let store = output.try_open(&version.select(None), overwrite).unwrap();
 
         assert_eq!(store.finish_partial().is_err(), overwrite);
@@ -154,6 +155,17 @@ fn partial_output_overwrites_the_output_of_another_request() {
 
         assert_eq!(output.read(), b"");
     }
+}
+
+#[test]
+fn output_of_another_version_never_passes_for_a_partial_one() {
+    let (_, output) = create_complete_file();
+    let layout = Version::generate_file(2).select(None);
+    drop(output.try_open(&layout, true).unwrap());
+    assert_error!(output.try_open(&layout, false), OutputExists);
+
+    fs::remove_file(output.get_state_path("request.previous")).unwrap();
+    assert_error!(output.open(&layout).finish_partial(), OutputKept);
 }
 
 #[test]

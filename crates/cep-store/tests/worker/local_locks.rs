@@ -68,3 +68,15 @@ fn request_that_appears_after_the_lock_is_not_shared() {
 
     assert!(matches!(result, Err(StoreError::Locked { .. })));
 }
+
+#[test]
+fn displaced_writer_does_not_overwrite_the_records_of_its_successor() {
+    let (version, output) = (Version::generate_file(1), Output::new(OutputForm::Packed));
+    let first = output.open(&version.select(None));
+    let second = overwrite_from_other_host(&output, &version);
+    complete(&second, &version);
+
+    pull_segment(&first, &version, 1);
+
+    cep_store::worker::verify_output(&output.path).unwrap();
+}
