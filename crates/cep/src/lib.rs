@@ -31,12 +31,19 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>, launcher: &Launcher) -
         if has_summary_line {
             get::print_failure(Error::other(format_args!("internal error: {panic}")));
         }
-        standard_streams::flush_queue_blocking(get::FLUSH_GRACE_PERIOD);
+        standard_streams::flush_queue_blocking();
     });
     match Cli::try_parse_from(&arguments) {
-        Ok(cli) => cli
-            .run(launcher)
-            .unwrap_or_else(|error| exit::report_error(&error)),
+        Ok(cli) => {
+            let is_server = cli.is_server();
+            let status = cli
+                .run(launcher)
+                .unwrap_or_else(|error| exit::report_error(&error));
+            if is_server {
+                standard_streams::flush_queue_blocking();
+            }
+            status
+        }
         Err(error) => {
             let _ = error.print();
             if !error.use_stderr() {

@@ -6,8 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -15,16 +14,49 @@ use rustix::io::Errno;
 
 use crate::terminal::is_writable;
 
+/// How long a process that has to exit waits for its stdout or stderr.
+pub const FLUSH_GRACE_PERIOD: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Log lines are dropped while this many writes are pending.
+const MAX_PENDING_COUNT: usize = 10_000;
 
 /// The first failure to write to stdout, other than a closed pipe.
 static STDOUT_ERROR: OnceLock<io::Error> = OnceLock::new();
-static IS_QUEUE_ENABLED: AtomicBool = AtomicBool::new(false);
-/// The text for the writing thread, or `None` while there is no such thread. Both streams share it,
-/// because they may be one pipe.
-static QUEUE: Mutex<Option<Queue>> = Mutex::new(None);
+/// Both streams share it, because they may be one pipe.
+static QUEUE: Mutex<Queue> = Mutex::new(Queue {
+    policy: None,
+    has_thread: false,
+    texts: VecDeque::new(),
+    pending_count: 0,
+});
+static TEXT_QUEUED: Condvar = Condvar::new();
 
-type Queue = VecDeque<(StandardStream, Vec<u8>)>;
+/// The text that a thread of its own writes.
+struct Queue {
+    policy: Option<QueuePolicy>,
+    has_thread: bool,
+    texts: VecDeque<(StandardStream, Vec<u8>)>,
+    /// The number of `texts`, plus one during a write.
+    pending_count: usize,
+}
+
+/// Which text is queued.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QueuePolicy {
+    /// Text that a pipe may have no space for. Most processes then never need the thread.
+    IfPipeIsFull,
+    /// All text, since a write to a file blocks if its disk does.
+    Always,
+}
+
+impl Queue {
+    /// Starts the thread unless it runs. Returns false at the thread limit.
+    fn start_thread(&mut self) -> bool {
+        let thread = std::thread::Builder::new().name("cep-output".to_owned());
+        self.has_thread = self.has_thread || thread.spawn(write_queue).is_ok();
+        self.has_thread
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StandardStream {
@@ -61,15 +93,16 @@ impl StandardStream {
     /// log do not interleave.
     pub fn write_text(self, text: Vec<u8>) {
         let mut queue = lock_queue();
-        if queue.is_none()
-            && IS_QUEUE_ENABLED.load(Ordering::Relaxed)
-            && (text.len() > libc::PIPE_BUF || !is_writable(self))
-        {
-            let thread = std::thread::Builder::new().name("cep-output".to_owned());
-            *queue = thread.spawn(write_queue).ok().map(|_| Queue::new());
-        }
-        if let Some(queue) = &mut *queue {
-            return queue.push_back((self, text));
+        let may_block = queue.policy.is_some_and(|policy| {
+            policy == QueuePolicy::Always
+                || queue.pending_count > 0
+                || text.len() > libc::PIPE_BUF
+                || !is_writable(self)
+        });
+        if may_block && queue.start_thread() {
+            queue.texts.push_back((self, text));
+            queue.pending_count += 1;
+            return TEXT_QUEUED.notify_one();
         }
         drop(queue);
         self.write_or_discard(&text);
@@ -77,7 +110,7 @@ impl StandardStream {
 
     /// Returns whether a short line would be written at once.
     pub fn is_idle(self) -> bool {
-        lock_queue().is_none() && is_writable(self)
+        lock_queue().pending_count == 0 && is_writable(self)
     }
 
     fn write_or_discard(self, text: &[u8]) {
@@ -90,9 +123,12 @@ impl StandardStream {
     }
 }
 
+/// Writes log lines.
 impl io::Write for StandardStream {
     fn write(&mut self, text: &[u8]) -> io::Result<usize> {
-        self.write_text(text.to_vec());
+        if lock_queue().pending_count < MAX_PENDING_COUNT {
+            self.write_text(text.to_vec());
+        }
         Ok(text.len())
     }
 
@@ -101,23 +137,27 @@ impl io::Write for StandardStream {
     }
 }
 
-/// Leaves text that may block to another thread from now on, so that the caller can still handle
-/// signals. The caller must flush the queue before it exits.
-pub fn enable_queue() {
-    IS_QUEUE_ENABLED.store(true, Ordering::Relaxed);
+/// Leaves text that may block to another thread from now on. The process must flush the queue before
+/// it exits.
+pub fn enable_queue(policy: QueuePolicy) {
+    let mut queue = lock_queue();
+    queue.policy = Some(policy);
+    if policy == QueuePolicy::Always {
+        queue.start_thread();
+    }
 }
 
 /// Waits until all queued text is written.
 pub async fn flush_queue() {
-    while lock_queue().is_some() {
+    while lock_queue().pending_count > 0 {
         tokio::time::sleep(FLUSH_POLL_INTERVAL).await;
     }
 }
 
-/// Like [`flush_queue`], but needs no runtime, and waits for at most `timeout`.
-pub fn flush_queue_blocking(timeout: Duration) {
-    let deadline = std::time::Instant::now() + timeout;
-    while lock_queue().is_some() && std::time::Instant::now() < deadline {
+/// Like [`flush_queue`], but needs no runtime, and waits for at most [`FLUSH_GRACE_PERIOD`].
+pub fn flush_queue_blocking() {
+    let deadline = std::time::Instant::now() + FLUSH_GRACE_PERIOD;
+    while lock_queue().pending_count > 0 && std::time::Instant::now() < deadline {
         std::thread::sleep(FLUSH_POLL_INTERVAL);
     }
 }
@@ -130,18 +170,22 @@ pub fn check_stdout() -> anyhow::Result<()> {
     }
 }
 
-fn lock_queue() -> MutexGuard<'static, Option<Queue>> {
+fn lock_queue() -> MutexGuard<'static, Queue> {
     QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn write_queue() {
+    let mut queue = lock_queue();
     loop {
-        let mut queue = lock_queue();
-        let Some((stream, text)) = queue.as_mut().and_then(Queue::pop_front) else {
-            *queue = None;
-            return;
+        let Some((stream, text)) = queue.texts.pop_front() else {
+            queue = TEXT_QUEUED
+                .wait(queue)
+                .unwrap_or_else(PoisonError::into_inner);
+            continue;
         };
         drop(queue);
         stream.write_or_discard(&text);
+        queue = lock_queue();
+        queue.pending_count -= 1;
     }
 }

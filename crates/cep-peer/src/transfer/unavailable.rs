@@ -143,11 +143,12 @@ impl UnavailableRanges {
         }
     }
 
-    /// Returns the ranges as a JSON object of strided patterns.
+    /// Returns the ranges as a JSON object of strided patterns, on one line.
     pub fn encode_patterns(&self) -> String {
         let mut bytes = Vec::new();
         let result = self.write_patterns(&mut bytes, MAX_JSON_PATTERN_COUNT);
         result.expect("a vector accepts every write");
+        bytes.retain(|&byte| byte != b'\n');
         String::from_utf8(bytes).expect("JSON is UTF-8")
     }
 

@@ -31,6 +31,7 @@ use tracing::level_filters::LevelFilter;
 use crate::arguments::ConfigArguments;
 use crate::launcher::Launcher;
 use crate::process::{self, run_client, run_node, run_scheduler};
+use crate::standard_streams::{QueuePolicy, check_stdout, enable_queue};
 
 const EPILOGUE: &str = "\
 Sizes accept suffixes (64MiB; MB is 10^6), and so do durations (30s). A rate is a size per second.
@@ -77,11 +78,14 @@ enum Command {
 }
 
 impl Cli {
+    pub fn is_server(&self) -> bool {
+        matches!(self.command, Command::Scheduler(_) | Command::Node(_))
+    }
+
     /// Runs the subcommand and returns its exit status.
     pub fn run(self, launcher: &Launcher) -> Result<u8> {
         let config = &self.config;
-        let is_server = matches!(self.command, Command::Scheduler(_) | Command::Node(_));
-        process::initialize_logging(if is_server {
+        process::initialize_logging(if self.is_server() {
             LevelFilter::INFO
         } else {
             LevelFilter::WARN
@@ -89,6 +93,9 @@ impl Cli {
         process::apply_parent_binding()?;
         if matches!(self.command, Command::Get(_) | Command::Node(_)) {
             process::retain_frame_buffers();
+        }
+        if self.is_server() {
+            enable_queue(QueuePolicy::Always);
         }
         match self.command {
             Command::Get(arguments) => return run_client(get::run(arguments, config)),
@@ -116,7 +123,7 @@ impl Cli {
             Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),
             Command::Completions(arguments) => completions::run(&arguments),
         }?;
-        crate::standard_streams::check_stdout()?;
+        check_stdout()?;
         Ok(crate::exit::SUCCESS)
     }
 }

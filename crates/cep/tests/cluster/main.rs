@@ -27,5 +27,7 @@ mod scheduler_restore;
 mod selections;
 mod sessions;
 mod source_changes;
+mod standard_streams;
 mod status_page;
 mod streams;
+mod thread_limit;

@@ -27,7 +27,11 @@ impl PipedProcess {
             .current_dir(cluster.get_path("."))
             .env("CEP_CONFIG", cluster.get_path("cluster/cluster.toml"))
             .stdout(writer.try_clone().unwrap())
-            .stderr(if arguments.contains("--json") { writer.into() } else { Stdio::null() })
+            .stderr(if arguments.contains("--json") {
+                writer.into()
+            } else {
+                Stdio::null()
+            })
             .spawn()
             .unwrap();
         let reader = Some(reader);
@@ -47,7 +51,11 @@ impl Drop for PipedProcess {
 }
 
 fn get_request(cluster: &Cluster) -> Value {
-    cluster.cep("requests --json").expect_success().parse_last_line()[0].clone()
+    cluster
+        .cep("requests --json")
+        .expect_success()
+        .parse_last_line()[0]
+        .clone()
 }
 
 #[test]
@@ -55,7 +63,9 @@ fn full_pipe_blocks_neither_the_timeout_nor_a_signal() {
     let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, 1_000_000));
     let get = "get ocean@v1 --json --download-limit 1kB --output";
     let mut terminated = PipedProcess::start(&cluster, &format!("{get} first"), false);
-    wait_until("the acknowledgement", || cluster.get_path("first.cep/holders").exists());
+    wait_until("the acknowledgement", || {
+        cluster.get_path("first.cep/holders").exists()
+    });
     let mut timed = PipedProcess::start(&cluster, &format!("{get} second --timeout 1s"), false);
 
     kill_process(Pid::from_child(&terminated.child), Signal::TERM).unwrap();
@@ -69,11 +79,18 @@ fn full_nonblocking_pipe_gets_every_line_before_those_of_the_command() {
     let cluster = Cluster::start_with_replicas(1, b"content");
     let get = "get ocean@v1 --json --output output -- touch marker";
     let mut process = PipedProcess::start(&cluster, get, true);
-    wait_until("the outcome", || get_request(&cluster)["state"] == "complete");
+    wait_until("the outcome", || {
+        get_request(&cluster)["state"] == "complete"
+    });
     assert!(!cluster.get_path("marker").exists());
 
     let mut text = String::new();
-    process.reader.take().unwrap().read_to_string(&mut text).unwrap();
+    process
+        .reader
+        .take()
+        .unwrap()
+        .read_to_string(&mut text)
+        .unwrap();
 
     let lines = text.lines().filter(|line| line.starts_with('{'));
     let lines: Vec<Value> = lines.map(|line| line.parse().unwrap()).collect();
@@ -100,7 +117,11 @@ fn stream_whose_pipe_is_closed_is_listed_as_failed() {
 fn cancelled_stream_exits_while_its_consumer_blocks() {
     let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, 8_000_000));
     let mut process = PipedProcess::start(&cluster, "get ocean@v1 -o - --window 256KiB", false);
-    let id = wait_for("the request", || get_request(&cluster)["request_id"].as_str().map(str::to_owned));
+    let id = wait_for("the request", || {
+        get_request(&cluster)["request_id"]
+            .as_str()
+            .map(str::to_owned)
+    });
 
     cluster.cep(&format!("cancel {id}")).expect_success();
 
@@ -118,6 +139,9 @@ fn dry_run_has_the_patterns_of_a_list_that_is_cut() {
     });
 
     let patterns = &summary["unavailable_patterns"];
-    assert_eq!(patterns["groups"][0]["patterns"], json!([[0, 1, 2, 150_000]]));
+    assert_eq!(
+        patterns["groups"][0]["patterns"],
+        json!([[0, 1, 2, 150_000]])
+    );
     assert_eq!(patterns["complete"], true);
 }

@@ -15,14 +15,18 @@ fn start_cluster() -> Cluster {
 }
 
 fn build_limited(cluster: &Cluster, arguments: &str) -> Invocation {
-    cluster.cep(arguments).with_variable("LD_PRELOAD", cluster.get_path("limit.so"))
+    cluster
+        .cep(arguments)
+        .with_variable("LD_PRELOAD", cluster.get_path("limit.so"))
 }
 
 #[test]
 fn commands_need_three_threads_and_name_the_cause_with_fewer() {
     let cluster = start_cluster();
     let run = |arguments, limit: u32| {
-        let outcome = build_limited(&cluster, arguments).with_variable("THREAD_LIMIT", limit.to_string()).run();
+        let outcome = build_limited(&cluster, arguments)
+            .with_variable("THREAD_LIMIT", limit.to_string())
+            .run();
         assert!(!outcome.stderr.contains("panicked"), "{outcome}");
         let has_failed = limit < 3 && outcome.stderr.contains("thread");
         outcome.expect_status(has_failed.into());
@@ -38,7 +42,9 @@ fn commands_need_three_threads_and_name_the_cause_with_fewer() {
     }
     run("node --data other --config cluster/node.toml", 2);
 
-    cluster.build_script("diff --recursive source output").expect_success();
+    cluster
+        .build_script("diff --recursive source output")
+        .expect_success();
 }
 
 #[test]
@@ -47,7 +53,9 @@ fn running_node_needs_no_further_thread() {
     let _node = build_limited(&cluster, "node --data limited --config cluster/node.toml")
         .with_variable("THREAD_LIMIT_MARKER", "marker")
         .spawn();
-    cluster.cep("publish ocean@v1 source --node limited").expect_success();
+    cluster
+        .cep("publish ocean@v1 source --node limited")
+        .expect_success();
 
     cluster.write_file("marker", "");
 
@@ -61,5 +69,7 @@ fn running_node_needs_no_further_thread() {
     ] {
         cluster.cep(arguments).expect_success();
     }
-    cluster.build_script("diff --recursive source output").expect_success();
+    cluster
+        .build_script("diff --recursive source output")
+        .expect_success();
 }

@@ -22,7 +22,7 @@ use self::reporter::Reporter;
 use crate::arguments::ConfigArguments;
 use crate::exit;
 use crate::process::{Termination, get_signal_name};
-use crate::standard_streams::{enable_queue, flush_queue};
+use crate::standard_streams::{FLUSH_GRACE_PERIOD, QueuePolicy, enable_queue, flush_queue};
 
 /// The mean interval at which `--wait-for-version` asks for the version.
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,13 +30,11 @@ const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How long an interrupted process waits for its disk to make the received data durable.
 const SYNC_GRACE_PERIOD: Duration = Duration::from_secs(10);
-/// How long an interrupted process waits for the reader of its stdout or stderr.
-pub const FLUSH_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let mut termination = Termination::listen()?;
     let started_at = Instant::now();
-    enable_queue();
+    enable_queue(QueuePolicy::IfPipeIsFull);
     let reporter = Reporter::new(&arguments);
     let mut transfer = None;
     let result = tokio::select! {
