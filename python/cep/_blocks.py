@@ -1,14 +1,15 @@
 """Loads a selection of a dataset in consecutive blocks along one dimension."""
 
-from collections.abc import Callable, Generator, Hashable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+import itertools
+from collections.abc import Generator, Hashable, Iterable, Iterator
+from contextlib import suppress
 
 import xarray as xr
 
 from cep._combination import CombinedDataset
 from cep._coordinates import DimensionIndexes
 from cep._storage import Storage
-from cep._tiles import prefetch_arrays
+from cep._tiles import Prefetch
 from cep.errors import InvalidRequestError
 
 
@@ -27,41 +28,47 @@ def split_indexes(
     return ({**indexes, dimension: selected[start : start + size]} for start in starts)
 
 
+class _BlockPrefetch(Prefetch):
+    """The reads of the variables `names` of `combined` at `indexes`."""
+
+    def __init__(
+        self,
+        storage: Storage,
+        combined: CombinedDataset,
+        names: list[str] | None,
+        indexes: DimensionIndexes,
+    ) -> None:
+        self._subset, self._requests = combined.select_subset(names, indexes)
+        super().__init__(storage, list(self._requests.values()))
+
+    def wait_for_block(self) -> xr.Dataset:
+        for name, values in zip(self._requests, self.wait_for_arrays(), strict=True):
+            self._subset.variables[name].data = values
+        return self._subset
+
+
 def load_blocks(
     storage: Storage,
     combined: CombinedDataset,
     names: list[str] | None,
     blocks: Iterable[DimensionIndexes],
 ) -> Generator[xr.Dataset, None, None]:
-    """Yields each of `blocks`, while the next one arrives."""
+    """Yields each of `blocks`, while the next one arrives.
 
-    @contextmanager
-    def prefetch_block(indexes: DimensionIndexes) -> Iterator[Callable[[], xr.Dataset]]:
-        subset, requests = combined.select_subset(names, indexes)
-        with prefetch_arrays(storage, list(requests.values())) as wait_for_arrays:
-
-            def wait_for_block() -> xr.Dataset:
-                for name, values in zip(requests, wait_for_arrays(), strict=True):
-                    subset.variables[name].data = values
-                return subset
-
-            yield wait_for_block
-
-    with ExitStack() as current:
-        wait_for_current = None
-        for indexes in blocks:
-            with ExitStack() as following:
-                try:
-                    wait_for_following = following.enter_context(prefetch_block(indexes))
-                except Exception:
-                    # The blocks before a failure are delivered.
-                    if wait_for_current is not None:
-                        yield wait_for_current()
-                    raise
-                if wait_for_current is not None:
-                    yield wait_for_current()
-                current.close()
-                current.push(following.pop_all())
-                wait_for_current = wait_for_following
-        if wait_for_current is not None:
-            yield wait_for_current()
+    A prefetch that has failed before the caller asks for its block is repeated.
+    """
+    following: _BlockPrefetch | None = None
+    try:
+        for indexes, following_indexes in itertools.pairwise(itertools.chain(blocks, [None])):
+            assert indexes is not None
+            if following is None or following.has_failed():
+                following = _BlockPrefetch(storage, combined, names, indexes)
+            with following as current:
+                following = None
+                if following_indexes is not None:
+                    with suppress(Exception):
+                        following = _BlockPrefetch(storage, combined, names, following_indexes)
+                yield current.wait_for_block()
+    finally:
+        if following is not None:
+            following.close()

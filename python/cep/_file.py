@@ -1,12 +1,13 @@
 """The file object of the filesystem, and its default cache."""
 
+import itertools
 import sys
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from fsspec.caching import BaseCache, register_cache
+from fsspec.caching import BaseCache, MMapCache, register_cache
 from fsspec.spec import AbstractBufferedFile, make_instance
 
 from cep.errors import CepError, PathIsDirectoryError, PathNotFoundError, UnavailableError
@@ -104,6 +105,22 @@ class SmallReadCache(BaseCache):
 register_cache(SmallReadCache, clobber=True)
 
 
+def _read_mapped_range(cache: MMapCache, start: int, end: int) -> bytes:
+    """Replaces `MMapCache._fetch`, which also serves `blockcache::`.
+
+    Before fsspec 2027.1 that marks blocks before it has them, so that a concurrent or repeated read
+    returns zeros. In each release it turns an error behind `blockcache::` into a `TypeError`.
+    """
+    indexes = range(start // cache.blocksize, (end - 1) // cache.blocksize + 1)
+    for is_cached, group in itertools.groupby(indexes, cache.blocks.__contains__):
+        if not is_cached:
+            run = list(group)
+            bounds = run[0] * cache.blocksize, min((run[-1] + 1) * cache.blocksize, cache.size)
+            cache.cache[slice(*bounds)] = cache.fetcher(*bounds)
+            cache.blocks.update(run)
+    return bytes(cache.cache[start:end])
+
+
 class CepFile(AbstractBufferedFile):
     """A seekable, read-only file of a sealed version."""
 
@@ -116,9 +133,14 @@ class CepFile(AbstractBufferedFile):
         if self.cache is None:
             raise ValueError("I/O operation on closed file.")
         start = self.loc
-        end = self.size if length is None or length < 0 else start + int(length)
+        end = self.size if length is None or length < 0 else min(start + int(length), self.size)
+        if start >= end:
+            return b""
         with prevent_zarr_2_fill_values():
-            content: bytes = self.cache._fetch(start, end) if start < end else b""
+            if isinstance(self.cache, MMapCache):
+                content = _read_mapped_range(self.cache, start, end)
+            else:
+                content = self.cache._fetch(start, end)
         self.loc = start + len(content)
         return content
 

@@ -8,8 +8,8 @@ import bisect
 import itertools
 import math
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeAlias
 
@@ -238,20 +238,24 @@ def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDAr
     return [result.get_values() for result in results]
 
 
-@contextmanager
-def prefetch_arrays(
-    storage: Storage, requests: Sequence[ArrayRequest]
-) -> Iterator[Callable[[], list[NDArray[Any]]]]:
-    """Starts the reads of `load_arrays` as one request. The yielded function waits and decodes."""
-    _check_result_size(requests)
-    results, blocks = _plan_results(requests)
-    with start_reads(storage, [read for block in blocks for read in _get_reads(block)]) as future:
+class Prefetch(ExitStack):
+    """Starts the reads of `load_arrays` as one request. `close` cancels them."""
 
-        def wait_for_arrays() -> list[NDArray[Any]]:
-            _decode_blocks(blocks, _drain_results(future.result()))
-            return [result.get_values() for result in results]
+    def __init__(self, storage: Storage, requests: Sequence[ArrayRequest]) -> None:
+        super().__init__()
+        _check_result_size(requests)
+        self._results, self._blocks = _plan_results(requests)
+        reads = [read for block in self._blocks for read in _get_reads(block)]
+        self._future = self.enter_context(start_reads(storage, reads))
 
-        yield wait_for_arrays
+    def has_failed(self) -> bool:
+        """Returns whether a read has already failed."""
+        return self._future.done() and self._future.exception() is not None
+
+    def wait_for_arrays(self) -> list[NDArray[Any]]:
+        """Returns the result of `load_arrays`."""
+        _decode_blocks(self._blocks, _drain_results(self._future.result()))
+        return [result.get_values() for result in self._results]
 
 
 def _drain_results(contents: list[bytes | None]) -> IndexedResults:
