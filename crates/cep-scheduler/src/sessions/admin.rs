@@ -26,6 +26,8 @@ impl Sessions {
     /// Returns this replica's status, with the requests that match `search`. It needs no quorum.
     pub async fn get_status(&self, search: &str) -> SchedulerStatus {
         let _guard = self.0.status_lock.lock().await;
+        // First, so that a replica that is elected meanwhile does not pass a follower's view as a leader's.
+        let replica = self.0.raft.get_status();
         let create_draft = |state: &_| OverviewDraft::new(state, &self.0.origins.lock(), search);
         let mut draft = self.0.raft.read(create_draft);
         let leader_age = self.0.raft.get_role_duration();
@@ -37,7 +39,7 @@ impl Sessions {
             .flatten();
         let overview =
             tokio::task::spawn_blocking(move || draft.complete(observation, leader_age)).await;
-        let (replica, mut overview) = (self.0.raft.get_status(), overview.unwrap_or_default());
+        let mut overview = overview.unwrap_or_default();
         // Without a leader, this replica may be the one that is cut off.
         if overview.total_progress.is_none() && replica.leader.is_some() {
             self.add_heartbeat_liveness(&mut overview.nodes);
