@@ -28,8 +28,8 @@ pub(super) struct LeaderView {
     pub links: Vec<Arc<Link>>,
     /// Set while the replicas refuse this client for a reason that a retry cannot fix.
     rejection: Option<Error>,
-    /// Whether a replica has found the credential to be expired or revoked.
-    pub is_credential_invalid: bool,
+    /// Whether the credential is expired or revoked, or the search has ended.
+    pub is_rejection_final: bool,
     /// The state of each replica that was tried, for error messages.
     pub description: String,
 }
@@ -41,6 +41,22 @@ impl LeaderView {
             .clone()
             .map(Ok)
             .or_else(|| self.rejection.clone().map(Err))
+    }
+}
+
+/// Ends all calls and sessions if the task is dropped with its runtime, while another runtime still
+/// uses the client.
+struct ViewSender(watch::Sender<LeaderView>);
+
+impl Drop for ViewSender {
+    fn drop(&mut self) {
+        self.0.send_replace(LeaderView {
+            rejection: Some(Error::other(
+                "the tokio runtime in which this client was created has shut down; create another client",
+            )),
+            is_rejection_final: true,
+            ..LeaderView::default()
+        });
     }
 }
 
@@ -70,12 +86,13 @@ pub(super) fn start_discovery(addresses: Arc<ReplicaAddresses>) -> watch::Receiv
         origin: Instant::now(),
         tasks: JoinSet::new(),
     };
-    tokio::spawn(discovery.run(sender));
+    tokio::spawn(discovery.run(ViewSender(sender)));
     receiver
 }
 
 impl Discovery {
-    async fn run(mut self, view: watch::Sender<LeaderView>) {
+    async fn run(mut self, view_sender: ViewSender) {
+        let view = &view_sender.0;
         let (sender, mut observations) = mpsc::unbounded_channel();
         loop {
             if let Some((link, _)) = self.get_leader() {
@@ -181,7 +198,7 @@ impl Discovery {
             .filter_map(get_link)
             .collect();
         view.rejection = self.find_rejection();
-        view.is_credential_invalid = self.observations.iter().flatten().any(|observation| {
+        view.is_rejection_final = self.observations.iter().flatten().any(|observation| {
             matches!(observation, Observation::Failed(error) if error.is_credential_invalid())
         });
         view.description = self.describe_replicas();

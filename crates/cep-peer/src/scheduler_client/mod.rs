@@ -203,7 +203,7 @@ impl SchedulerClient {
                 return value;
             }
             if view.changed().await.is_err() {
-                // The discovery task ends only with the runtime that would poll this future.
+                // The last view has a rejection, which `select` has ignored.
                 return std::future::pending().await;
             }
         }

@@ -223,7 +223,7 @@ impl SessionTask {
             let leader = client
                 .wait_for_view(|view| {
                     view.get_result().filter(|result| {
-                        result.is_ok() || !is_acknowledged || view.is_credential_invalid
+                        result.is_ok() || !is_acknowledged || view.is_rejection_final
                     })
                 })
                 .await

@@ -138,3 +138,20 @@ async fn direct_read_waits_for_the_download_limit() {
     let result = tokio::time::timeout(std::time::Duration::from_millis(200), read).await;
     assert!(result.is_err(), "10,000 bytes take 10,000 s");
 }
+
+#[test]
+fn client_whose_runtime_has_shut_down_fails_at_once() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let [first, second] = [(); 2].map(|()| tokio::runtime::Runtime::new().unwrap());
+    let client = first.block_on(async { Client::new(config) }).unwrap();
+    drop(first);
+
+    let version = "ocean@v1".parse().unwrap();
+    let read = client.read(&version, Read::whole_file("a"));
+    let result =
+        second.block_on(async { tokio::time::timeout(crate::harness::TIMEOUT, read).await });
+
+    let message = result.unwrap().unwrap_err().to_string();
+    assert!(message.contains("has shut down"), "{message}");
+}
