@@ -14,6 +14,11 @@ errors. The parser returns its titles, and `get` and `publish` refuse one that i
 header with a column of notes. Deleting comment lines before the CSV reader was rejected, because a quoted note can
 contain one.
 
+The model tester `check-outputs` then found two faults of the first fix (O3, O4). Comments in the standard order became
+binding headers, which refused longer rows, and prose that starts with two column names exchanged them. It also showed
+that `length offset` above rows with commas, and file names in a column `name`, were still ignored. Titles now count as
+comments, and the notes of the first range are checked like titles.
+
 **Cost.** A selection file with a title takes one more call to the leader. A rerun waits 3 s for that call and then goes
 on, since it must work without a leader; so does a run with `--overwrite` beside older state.
 

@@ -23,6 +23,7 @@ fn parse_column(name: &str) -> Option<(Column, String)> {
         "file" | "filename" | "path" => Column::File,
         "offset" | "start" => Column::Offset,
         "length" | "len" | "size" => Column::Length,
+        "n" if letters == "nbytes" => Column::Length,
         "stride" => Column::Stride,
         "count" => Column::Count,
         _ => return None,
@@ -97,6 +98,14 @@ impl Header {
         })
     }
 
+    /// Returns the notes of `row` if no column names its file.
+    pub fn list_possible_paths<'a>(&self, row: &[&'a str]) -> Vec<&'a str> {
+        let indexes = self.unknown.iter().filter(|_| self.file.is_none());
+        indexes
+            .filter_map(|&index| row.get(index).copied())
+            .collect()
+    }
+
     pub fn parse_row(&self, row: &[&str]) -> Result<NamedPattern, ParseError> {
         let get_field = |index: usize| row.get(index).copied().unwrap_or_default();
         let unnamed = self.names.len()..row.len();
@@ -120,16 +129,20 @@ impl Header {
 }
 
 /// Returns the header that `comment` is for the range `row` below it, as `numpy.savetxt` writes
-/// one. `comment` lacks its `# `.
+/// one. `comment` lacks its `# `. Unless `is_binding`, a comment in the standard order is a header
+/// only if it has the `delimiter`.
 pub(super) fn parse_commented_header(
     comment: &str,
     delimiter: u8,
     row: &[&str],
+    is_binding: bool,
 ) -> Result<Option<Header>, ParseError> {
-    // A name with digits, such as `size=4096`, is a value.
     let find_column = |names: &[&str], column| {
-        let expected = Some((column, String::new()));
-        names.iter().position(|name| parse_column(name) == expected)
+        names.iter().position(|name| {
+            let has_value =
+                name.contains([' ', '=', ':']) && name.contains(|c: char| c.is_ascii_digit());
+            !has_value && parse_column(name).is_some_and(|(actual, _)| actual == column)
+        })
     };
     let find_pair =
         |names: &[&str]| find_column(names, Column::Offset).zip(find_column(names, Column::Length));
@@ -145,19 +158,28 @@ pub(super) fn parse_commented_header(
     let words: Vec<_> = comment
         .split(|c: char| c.is_whitespace() || DELIMITERS.map(char::from).contains(&c))
         .filter(|word| !word.is_empty() && !word.starts_with(['(', '[']) && !word.ends_with(':'))
+        .filter(|word| word.contains('[') == word.contains(']'))
         .collect();
     let Some((offset, length)) = find_pair(&words) else {
         return Ok(None);
     };
     let has_number = |index: usize| row.get(index).is_some_and(|field| is_number(field));
-    let is_prose = words.len() > row.len()
-        && words[..row.len()]
-            .iter()
-            .any(|word| parse_column(word).is_none());
-    if has_number(offset) && has_number(length) && !is_prose {
+    let columns: Vec<_> = words
+        .iter()
+        .filter_map(|word| Some(parse_column(word)?.0))
+        .collect();
+    let has_only_columns = columns.len() == words.len();
+    let is_standard = columns.is_sorted_by(|&left, &right| {
+        right as u8 == left as u8 + 1 || (left, right) == (Column::Count, Column::Stride)
+    });
+    if has_number(offset)
+        && has_number(length)
+        && (has_only_columns || words.len() <= row.len())
+        && (is_binding || !is_standard)
+    {
         return Header::parse(&words).map(Some);
     }
-    let names_columns = words.iter().all(|word| parse_column(word).is_some())
+    let names_columns = has_only_columns
         || (words[offset].eq_ignore_ascii_case("offset")
             && !comment.contains(|c: char| c.is_ascii_digit()));
     if length < offset && names_columns {

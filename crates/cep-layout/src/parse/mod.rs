@@ -64,7 +64,7 @@ pub enum ParseError {
     #[error("the header follows a row that is a range; move that row down, or remove it")]
     RangeBeforeHeader,
     #[error(
-        "row {0:?} of the selection file names a file or directory, but has no offset and length"
+        "cell {0:?} of the selection file is a path, but has no offset and length, another delimiter, or a column that is not named file"
     )]
     PathWithoutRange(String),
     #[error("a stride and a count of 0 select nothing; for a single run, leave both empty")]
@@ -91,8 +91,8 @@ pub enum ParseError {
 #[derive(Debug, Default)]
 pub struct SelectionFile {
     pub patterns: Vec<NamedPattern>,
-    /// The first cell of each row that was skipped as a title. The caller must refuse one that is
-    /// the name of a file.
+    /// Skipped text that may name a file: the titles, and the notes of a first range without a
+    /// file. The caller must refuse one that is a path.
     pub titles: Vec<String>,
 }
 

@@ -21,7 +21,7 @@ pub(super) fn parse_table(text: &str) -> Result<SelectionFile, ParseError> {
     // A space also occurs in titles, names and numbers, so it competes only with the comma, which
     // occurs in numbers too.
     if has_header || !text.contains(' ') || (range_count > 0 && delimiter != b',') {
-        return parse_rows(text, delimiter);
+        return parse_rows(text, delimiter, false);
     }
     let tabulated = replace_spaces(text);
     let has_spaced_numbers = sample_records(&tabulated, b'\t').any(|record| {
@@ -29,12 +29,12 @@ pub(super) fn parse_table(text: &str) -> Result<SelectionFile, ParseError> {
         count_numbers(&words) >= 2 && !words.iter().any(|word| word.ends_with(','))
     });
     if range_count == 0 && has_spaced_numbers {
-        return parse_rows(&tabulated, b'\t');
+        return parse_rows(&tabulated, b'\t', true);
     }
     let spaced_ranges: Vec<_> = sample_records(&tabulated, b'\t')
-        .filter(|record| is_spaced_range(&get_fields(record)))
+        .filter(|record| record.as_slice().contains(',') && is_spaced_range(&get_fields(record)))
         .collect();
-    match parse_rows(text, delimiter) {
+    match parse_rows(text, delimiter, false) {
         result if spaced_ranges.len() < range_count.max(1) => result,
         Ok(_) if !score_delimiter(&tabulated, b'\t').0 => {
             let row = get_fields(&spaced_ranges[0]).join(" ");
@@ -44,13 +44,14 @@ pub(super) fn parse_table(text: &str) -> Result<SelectionFile, ParseError> {
                 ParseError::AmbiguousDelimiter(row),
             ))
         }
-        _ => parse_rows(&tabulated, b'\t'),
+        _ => parse_rows(&tabulated, b'\t', true),
     }
 }
 
-fn parse_rows(text: &str, delimiter: u8) -> Result<SelectionFile, ParseError> {
+fn parse_rows(text: &str, delimiter: u8, is_spaced: bool) -> Result<SelectionFile, ParseError> {
     let mut table = Table {
         delimiter,
+        is_spaced,
         has_header_row: score_delimiter(text, delimiter).0,
         ..Table::default()
     };
@@ -68,6 +69,8 @@ fn parse_rows(text: &str, delimiter: u8) -> Result<SelectionFile, ParseError> {
 #[derive(Default)]
 struct Table {
     delimiter: u8,
+    /// Whether `delimiter` has replaced spaces, except in comments.
+    is_spaced: bool,
     /// Whether the file has a header that is not a comment. No comment is a header then.
     has_header_row: bool,
     header: Option<Header>,
@@ -93,12 +96,29 @@ impl Table {
             }
             (self.header, self.has_header_row) = (Some(Header::parse(row)?), true);
         } else if is_ignored(row, may_be_title, self.has_header_row) {
-            let first = row.iter().find(|field| !field.is_empty());
-            self.file
-                .titles
-                .extend(first.map(|&title| title.to_owned()));
+            let title = *row.iter().find(|field| !field.is_empty()).unwrap_or(&"");
+            let words = split_at_spaces(title);
+            let path = if is_spaced_range(&words) {
+                words[0]
+            } else {
+                title
+            };
+            self.file.titles.push(path.to_owned());
+            self.comments.push(title.to_owned());
         } else {
             self.apply_comments(row)?;
+            if let Some(header) = self
+                .header
+                .as_ref()
+                .filter(|_| self.file.patterns.is_empty())
+            {
+                self.file.titles.extend(
+                    header
+                        .list_possible_paths(row)
+                        .into_iter()
+                        .map(str::to_owned),
+                );
+            }
             let pattern = self
                 .header
                 .as_ref()
@@ -114,7 +134,9 @@ impl Table {
         let has_standard_order = self.header.is_none() && !self.file.patterns.is_empty();
         let mut expected = None;
         for comment in self.comments.drain(..).filter(|_| !self.has_header_row) {
-            let Some(header) = parse_commented_header(&comment, self.delimiter, row)? else {
+            let is_binding = self.is_spaced || self.header.is_some();
+            let Some(header) = parse_commented_header(&comment, self.delimiter, row, is_binding)?
+            else {
                 continue;
             };
             let pattern = header.parse_row(row)?;
@@ -155,7 +177,11 @@ fn is_spaced_range(words: &[&str]) -> bool {
     let (numbers, names): (Vec<&str>, Vec<&str>) = words.iter().partition(|word| is_number(word));
     !numbers.is_empty()
         && names.len() == words.len() % 2
-        && names.iter().all(|name| !name.split(',').any(is_number))
+        && names.iter().all(|name| {
+            !name
+                .split(',')
+                .any(|part| part.is_empty() || is_number(part))
+        })
         && numbers.iter().all(|number| !number.ends_with(','))
 }
 
@@ -222,7 +248,6 @@ fn is_ignored(row: &[&str], may_be_title: bool, has_header: bool) -> bool {
     // single field may be a range with another delimiter.
     let is_single_text = fields.next().is_none()
         && !first.starts_with(|c: char| c.is_ascii_digit())
-        && !is_spaced_range(&split_at_spaces(first))
         && DELIMITERS
             .iter()
             .all(|&other| score_delimiter(first, other).1[0] == 0);

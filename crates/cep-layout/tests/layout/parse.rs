@@ -64,10 +64,43 @@ fn comments_change_nothing_unless_they_are_the_header() {
         "offset,length\n# length,offset\n100,4096",
         "# length,offset\n4096,100",
         "# length offset\n4096,100",
+        "#length offset\n4096,100",
+        "length offset\n4096,100",
+        "# length0,offset0\n4096,100",
+        "# nbytes offset\n4096 100",
+        "# offset,length\n# size, start of the second basin\n100,4096",
+        "Basin 3 2020\n100,4096",
+        "100 , 4096",
         "# columns: length (bytes), offset (bytes)\n4096 100",
         "\"# length\",\"offset\"\n4096,100",
     ] {
         assert_eq!(format_patterns(file.as_bytes()), "=100:4096", "{file:?}");
+    }
+}
+
+#[test]
+fn comment_in_the_standard_order_needs_not_name_each_column() {
+    for comment in [
+        "offset length",
+        "offset length step rows",
+        "offset length [stride count]",
+    ] {
+        let file = format!("# {comment}\n5,10,100,2\na.nc,0,1");
+        assert_eq!(format_patterns(file.as_bytes()), "=5:10:100:2 a.nc=0:1");
+    }
+}
+
+#[test]
+fn skipped_text_that_may_be_a_path_is_returned() {
+    for file in [
+        "a.nc\n0,1",
+        "a.nc 0 10\nb.nc,0,10\nc.nc,0,10",
+        "name,offset,length\na.nc,0,1",
+    ] {
+        assert_eq!(
+            parse_selection_file(file.as_bytes()).unwrap().titles,
+            ["a.nc"]
+        );
     }
 }
 
@@ -79,7 +112,7 @@ fn mantissa_needs_no_point() {
 
 #[test]
 fn ambiguous_or_invalid_files_name_line_and_value() {
-    let cases: [(&[u8], &str); 23] = [
+    let cases: [(&[u8], &str); 22] = [
         (b"PK\x03\x04\x14\0", "not a text file"),
         (b"0 5\n\n7 many", "line 3: invalid number \"many\""),
         (
@@ -116,7 +149,6 @@ fn ambiguous_or_invalid_files_name_line_and_value() {
         (b"1,073,741,824 512", "line 1: ambiguous row"),
         (b"0,1\n# length,offset\n5,1", "line 3: the comment"),
         (b"# length and offset of a run\n5 1", "line 2: the comment"),
-        (b"a.nc 0 10\nb.nc,0,10\nc.nc,0,10", "line 1: row"),
         (b"120,26\noffset,length\n0,1", "line 2: the header follows"),
         (b"0,1,4,2\n9,1,0,0", "line 2: a stride and a count of 0"),
         (b"\xe9.nc,0,1", "line 1: file name"),

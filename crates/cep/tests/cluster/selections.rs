@@ -97,7 +97,7 @@ fn first_row_that_names_a_file_is_not_a_title() {
     ] {
         cluster
             .cep(&format!("{command} --selection file.csv"))
-            .expect_failure(2, &["row \"a\"", "no offset and length"]);
+            .expect_failure(2, &["cell \"a\"", "no offset and length"]);
         cluster
             .cep(&format!("{command} --selection title.csv"))
             .expect_success();
