@@ -41,12 +41,13 @@ pub fn build_parallel_runtime(builder: &mut Builder, worker_count: usize) -> io:
     Ok(runtime)
 }
 
-/// Builds a runtime without worker threads, and with one permanent thread for blocking tasks.
+/// Builds a runtime without worker threads, and with one permanent thread for blocking tasks. A
+/// second one starts when it is needed and the limit allows, so that writes continue during an fsync.
 pub fn build_serial_runtime() -> io::Result<Runtime> {
     check_thread_limit(1)?;
     let mut builder = Builder::new_current_thread();
     builder
-        .max_blocking_threads(1)
+        .max_blocking_threads(2)
         .thread_keep_alive(Duration::MAX);
     let runtime = builder.enable_all().build()?;
     runtime.spawn_blocking(|| {});

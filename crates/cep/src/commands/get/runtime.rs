@@ -1,7 +1,6 @@
 //! Gives the transfer a thread of its own.
 //!
-//! A transfer writes small blocks on its runtime's thread, which saves two thread switches for
-//! each. If the disk blocks, the main thread must still print progress and handle signals.
+//! Whatever blocks the transfer, the main thread must still print progress and handle signals.
 
 use anyhow::{Context as _, Result};
 use tokio::runtime::Handle;
@@ -30,16 +29,14 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn concurrent_disk_tasks_share_one_thread() {
+    async fn blocked_disk_task_does_not_delay_another() {
         let runtime = start_transfer_runtime().unwrap();
-        let (sender, receiver) = std::sync::mpsc::channel::<()>();
-        let first = runtime.spawn_blocking(move || {
-            let _ = receiver.recv();
-            std::thread::current().id()
-        });
-        let second = runtime.spawn_blocking(|| std::thread::current().id());
-        drop(sender);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let timeout = std::time::Duration::from_secs(60);
+        let first = runtime.spawn_blocking(move || receiver.recv_timeout(timeout));
 
-        assert_eq!(first.await.unwrap(), second.await.unwrap());
+        runtime.spawn_blocking(move || sender.send(()));
+
+        assert_eq!(first.await.unwrap(), Ok(()));
     }
 }

@@ -1,15 +1,16 @@
 //! Writes an ordered stream to stdout.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Deref;
 use std::time::Duration;
 
 use cep_peer::{Error, StreamReader};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+
+use crate::standard_streams::StandardStream;
 use tokio::time::timeout;
 
 /// The default of 64 KiB costs two context switches per 64 KiB. This is the default limit for a user.
@@ -24,7 +25,9 @@ pub async fn write_stream(mut reader: StreamReader) -> Result<(), Error> {
     let is_pipe = rustix::pipe::fcntl_getpipe_size(io::stdout()).is_ok();
     let copy = async move {
         while let Some(block) = read_block(&mut reader, is_pipe).await? {
-            write_block(&block).map_err(|error| Error::failed("write to stdout", error))?;
+            StandardStream::Stdout
+                .write_blocking(&block)
+                .map_err(|error| Error::failed("write to stdout", error))?;
         }
         Ok(())
     };
@@ -59,22 +62,6 @@ fn has_unread_bytes() -> bool {
     );
     event_count != Ok(1)
         && rustix::io::ioctl_fionread(&stdout).is_ok_and(|byte_count| byte_count > 0)
-}
-
-/// Bypasses the line buffer of [`io::Stdout`], and accepts a descriptor in non-blocking mode.
-fn write_block(mut block: &[u8]) -> io::Result<()> {
-    let stdout = io::stdout();
-    while !block.is_empty() {
-        match rustix::io::write(&stdout, block) {
-            Ok(0) => return Err(ErrorKind::WriteZero.into()),
-            Ok(byte_count) => block = &block[byte_count..],
-            Err(Errno::INTR) => {}
-            // The next write reports any failure of the descriptor.
-            Err(Errno::AGAIN) => drop(poll(&mut [PollFd::new(&stdout, PollFlags::OUT)], None)),
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(())
 }
 
 /// Lets the consumer see the end of the stream while this process goes on relaying.
