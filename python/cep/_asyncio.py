@@ -1,14 +1,18 @@
 """Makes the operations of the extension module awaitable on any asyncio event loop."""
 
 import asyncio
+import inspect
 import itertools
 import weakref
+from collections.abc import Generator
 from typing import Any, TypeVar
+
+from fsspec.asyn import get_loop
 
 from cep import _native
 
 _Value = TypeVar("_Value")
-WARNING_INTERVAL_S = 1
+_WARNING_INTERVAL_S = 1
 
 
 class _Dispatcher:
@@ -24,7 +28,7 @@ class _Dispatcher:
         _native.log_warnings()
         self.has_timer = bool(self.futures)
         if self.has_timer:
-            asyncio.get_running_loop().call_later(WARNING_INTERVAL_S, self.log_warnings)
+            asyncio.get_running_loop().call_later(_WARNING_INTERVAL_S, self.log_warnings)
 
     def resolve_futures(self) -> None:
         for token, result in self.queue.take_finished():
@@ -61,3 +65,15 @@ async def run_operation(operation: "_native.Operation[_Value]") -> _Value:
     finally:
         dispatcher.queue.cancel(token)
         del dispatcher.futures[token]
+
+
+def log_warnings_during(generator: Generator[Any, None, None]) -> None:
+    """Logs the client's warnings in the background, until `generator` has ended or is deleted."""
+    loop, reference = get_loop(), weakref.ref(generator)
+
+    def log_warnings() -> None:
+        _native.log_warnings()
+        if (alive := reference()) and inspect.getgeneratorstate(alive) != inspect.GEN_CLOSED:
+            loop.call_later(_WARNING_INTERVAL_S, log_warnings)
+
+    loop.call_soon_threadsafe(log_warnings)

@@ -5,11 +5,13 @@ import sys
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 from fsspec.caching import BaseCache, MMapCache, register_cache
 from fsspec.spec import AbstractBufferedFile, make_instance
 
+from cep.client import try_read
 from cep.errors import CepError, PathIsDirectoryError, PathNotFoundError, UnavailableError
 
 _MAX_READ_AHEAD_BLOCK_COUNT = 16
@@ -37,6 +39,8 @@ class SmallReadCache(BaseCache):
     Readers of NetCDF and HDF5 alternate between scattered metadata and whole chunks. A read-ahead
     cache transfers megabytes for each, and a plain block cache cuts a chunk into many requests.
     Only runs of consecutive blocks, as from the rows of a slice, make this one read ahead.
+
+    `try_fetch` is like `fetcher`, but may return None instead of waiting for failed holders.
     """
 
     name = "cep"
@@ -48,7 +52,9 @@ class SmallReadCache(BaseCache):
             raise ValueError(f"block_size is {blocksize}; expected a positive number of bytes")
         super().__init__(blocksize, fetcher, size)
         self._max_block_count = max(maxblocks, 1)
-        self._blocks: OrderedDict[int, bytes] = OrderedDict()
+        self.try_fetch: Callable[[int, int], bytes | None] = fetcher
+        # The value is None for a block of which some holder has failed.
+        self._blocks: OrderedDict[int, bytes | None] = OrderedDict()
         # The consecutive blocks that the latest reads have used.
         self._run, self._previous_run_length = range(0), 0
 
@@ -62,18 +68,29 @@ class SmallReadCache(BaseCache):
             content: bytes = self.fetcher(start, stop)
             return content
         index, offset = divmod(start, self.blocksize)
+        if offset + length > self.blocksize:
+            boundary = (index + 1) * self.blocksize
+            return self._fetch(start, boundary) + self._fetch(boundary, stop)
+        if (block := self._get_block(index)) is None:
+            return self._fetch_near_failure(index, start, stop)
+        return block[offset : offset + length]
+
+    def _fetch_near_failure(self, index: int, start: int, stop: int) -> bytes:
+        """Returns a range of the block `index`, whose other bytes may be unavailable."""
+        if (content := self.try_fetch(start, stop)) is not None:
+            return content
+        # A result or a report for the whole block also serves the next reads of it.
+        block_start = index * self.blocksize
         try:
-            content = self._get_block(index)[offset : offset + length]
-            if len(content) < length:
-                content += self._get_block(index + 1)[: length - len(content)]
+            block: bytes = self.fetcher(block_start, block_start + self.blocksize)
         except UnavailableError as error:
-            # The unavailable bytes may be neighbors that the caller has not asked for.
             if any(r.offset < stop and start < r.offset + r.length for r in error.ranges):
                 raise
-            content = self.fetcher(start, stop)
-        return content
+            return bytes(self.fetcher(start, stop))
+        self._blocks[index] = block
+        return block[start - block_start : stop - block_start]
 
-    def _get_block(self, index: int) -> bytes:
+    def _get_block(self, index: int) -> bytes | None:
         if index == self._run.stop:
             self._run = range(self._run.start, index + 1)
         elif index not in self._run:
@@ -93,10 +110,13 @@ class SmallReadCache(BaseCache):
 
     def _fetch_blocks(self, first_index: int, count: int) -> None:
         start = first_index * self.blocksize
-        content = self.fetcher(start, start + count * self.blocksize)
+        content = self.try_fetch(start, start + count * self.blocksize)
         for index in range(first_index, first_index + count):
             offset = index * self.blocksize - start
-            self._blocks[index] = content[offset : offset + self.blocksize]
+            if content is None:
+                self._blocks.setdefault(index, None)
+            else:
+                self._blocks[index] = content[offset : offset + self.blocksize]
             self._blocks.move_to_end(index)
         while len(self._blocks) > self._max_block_count:
             self._blocks.popitem(last=False)
@@ -126,6 +146,11 @@ class CepFile(AbstractBufferedFile):
 
     DEFAULT_BLOCK_SIZE = 64 * 1024
     loc: int
+
+    def __init__(self, *arguments: object, **options: object) -> None:
+        super().__init__(*arguments, **options)
+        if isinstance(self.cache, SmallReadCache):
+            self.cache.try_fetch = partial(try_read, self.fs.client, self.path)
 
     def read(self, length: int | None = -1) -> bytes:
         """Returns up to `length` bytes, or all bytes up to the end of the file."""

@@ -32,7 +32,7 @@ class Listing:
 
 
 class RecordingStorage(ClusterStorage):
-    """Reads from a cluster, and appends each read to `reads`."""
+    """Reads from a cluster, and appends each read to `reads`, except for failed read-ahead."""
 
     def __init__(self, client: Client) -> None:
         super().__init__(client)
@@ -48,8 +48,14 @@ class RecordingStorage(ClusterStorage):
         return names
 
     def read_range(self, url: str, start: int, end: int) -> bytes:
+        content = super().read_range(url, start, end)
         self.reads.append(Read(url, None, start, end))
-        return super().read_range(url, start, end)
+        return content
+
+    def try_read_range(self, url: str, start: int, end: int) -> bytes | None:
+        if (content := super().try_read_range(url, start, end)) is not None:
+            self.reads.append(Read(url, None, start, end))
+        return content
 
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
         self.reads += reads

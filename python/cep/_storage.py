@@ -6,20 +6,19 @@ from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, contextmanager
+from functools import partial
 from typing import NamedTuple, Protocol, TypeAlias
 
 from fsspec.asyn import get_loop
 
-from cep import _native
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
-from cep._asyncio import WARNING_INTERVAL_S, run_operation
+from cep._asyncio import run_operation
 from cep._file import SmallReadCache
 from cep._strided import MAX_REQUEST_PATTERN_COUNT
-from cep.client import Client, iter_stream
+from cep.client import Client, get_cached_size, iter_stream, try_read
 
 # Metadata lies in many small pieces, and larger blocks would mostly transfer unselected data.
 _METADATA_BLOCK_BYTES = 8 * 1024
-_MIN_WINDOW = "256KiB"
 
 IndexedResults: TypeAlias = Generator[tuple[int, bytes | None], None, None]
 
@@ -40,6 +39,25 @@ class StorageFile(io.RawIOBase):
         self._fetch_range, self.size = fetch_range, size
         self._position = 0
         self._provided_range: tuple[int, bytes] | None = None
+        # Within `raise_read_errors`, the exception of the first failed read.
+        self._errors: list[BaseException] | None = None
+
+    @contextmanager
+    def raise_read_errors(self) -> Iterator[None]:
+        """Raises the exception of a failed read again for each later read, and on exit.
+
+        HDF5 and its wrappers ignore some exceptions, including `KeyboardInterrupt`, and continue.
+        """
+        if self._errors is not None:
+            yield
+            return
+        errors = self._errors = []
+        try:
+            yield
+        finally:
+            self._errors = None
+            if errors:
+                raise errors.pop()
 
     @contextmanager
     def provide_range(self, start: int, content: bytes) -> Iterator[None]:
@@ -69,9 +87,19 @@ class StorageFile(io.RawIOBase):
         if provided is not None and provided[0] == start and len(provided[1]) == size:
             content = provided[1]
         else:
-            content = self._fetch_range(start, end) if start < end else b""
+            content = self._read_range(start, end) if start < end else b""
         self._position += len(content)
         return content
+
+    def _read_range(self, start: int, end: int) -> bytes:
+        if self._errors:
+            raise self._errors[0]
+        try:
+            return self._fetch_range(start, end)
+        except BaseException as error:
+            if self._errors is not None:
+                self._errors.append(error)
+            raise
 
     def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
         content = self.read(len(buffer))
@@ -105,7 +133,7 @@ class ClusterStorage:
         self.client = client
 
     def get_size(self, url: str) -> int | None:
-        return self.client.stat(url).size
+        return get_cached_size(self.client, url)
 
     def list_directory(self, url: str) -> list[str]:
         return [entry.url.rpartition("/")[2] for entry in self.client.list_directory(url)]
@@ -113,11 +141,13 @@ class ClusterStorage:
     def read_range(self, url: str, start: int, end: int) -> bytes:
         return self.client.read(url, start, end)
 
+    def try_read_range(self, url: str, start: int, end: int) -> bytes | None:
+        return try_read(self.client, url, start, end)
+
     def open_file(self, url: str) -> StorageFile:
         size = self.get_size(url) or 0
-        cache = SmallReadCache(
-            _METADATA_BLOCK_BYTES, lambda start, end: self.read_range(url, start, end), size
-        )
+        cache = SmallReadCache(_METADATA_BLOCK_BYTES, partial(self.read_range, url), size)
+        cache.try_fetch = partial(self.try_read_range, url)
         return StorageFile(cache._fetch, size)
 
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
@@ -185,30 +215,18 @@ def start_reads(storage: Storage, reads: Sequence[Read]) -> Iterator[Future[list
 
 @contextmanager
 def monitor_availability(client: Client, urls: Iterable[str]) -> Iterator[None]:
-    """Logs a warning whenever more bytes of the files or directories `urls` become unavailable.
-
-    The failure detector of a stream covers all of its bytes, and one that is never read transfers
-    only the first half of its window.
-    """
+    """Logs a warning whenever more bytes of the files or directories `urls` become unavailable."""
     paths = defaultdict(list)
     for version, path in map(split_url, sorted(urls)):
         paths[version].append(path)
 
-    async def log_warnings() -> None:
-        while True:
-            _native.log_warnings()
-            await asyncio.sleep(WARNING_INTERVAL_S)
-
-    streams = [
-        client.binding.stream(version, version_paths, [], _MIN_WINDOW, "0")
-        for version, version_paths in paths.items()
-    ]
-    future = asyncio.run_coroutine_threadsafe(log_warnings(), get_loop())
+    operations = [client.binding.monitor_availability(*query) for query in paths.items()]
+    futures = [asyncio.run_coroutine_threadsafe(run_operation(o), get_loop()) for o in operations]
     try:
         yield
     finally:
-        future.cancel()
-        streams.clear()
+        for future in futures:
+            future.cancel()
 
 
 def execute_reads(storage: Storage, reads: Sequence[Read]) -> list[bytes | None]:

@@ -11,6 +11,7 @@ from numpy.typing import DTypeLike, NDArray
 from cep._arguments import PathArgument, build_pattern_read, split_url
 from cep._indexes import Indexes
 from cep._strided import StoredArray
+from cep.client import get_cached_size
 from cep.errors import InvalidRequestError
 from cep.filesystem import CepFileSystem
 
@@ -49,7 +50,7 @@ def read_array(
     client = CepFileSystem(config).client
     # A wrong shape or dtype would otherwise go unnoticed whenever the slice fits the file.
     end = offset + math.prod(lengths) * dtype.itemsize
-    if (size := client.stat(url).size) is not None and end > size:
+    if (size := get_cached_size(client, url)) is not None and end > size:
         raise InvalidRequestError(f"the array ends at byte {end}, but {url} has {size} bytes")
     array = StoredArray.from_shape(offset, dtype, lengths, order)
     axes, local_index = _split_index(index, lengths)

@@ -22,6 +22,7 @@ from cep._arguments import (
     join_url,
     split_url,
 )
+from cep._asyncio import log_warnings_during
 from cep._iterator import BlockIterator
 from cep.errors import InvalidRequestError
 
@@ -223,7 +224,7 @@ class Client:
     def stat(self, url: str) -> Entry:
         """Returns the entry of a file or directory."""
         version, path = split_url(url)
-        name, size = self.binding.stat(version, path).wait()
+        name, size = self.binding.stat(version, path, False).wait()
         return Entry(join_url(version, name), size)
 
     def read(self, url: str, start: int | None = None, end: int | None = None) -> bytes:
@@ -282,7 +283,9 @@ class Client:
         """
         window = None if window is None else str(window)
         stream = self.binding.stream(*_build_query(url, patterns), window, str(skip_bytes))
-        return BlockIterator(iter_stream(stream))
+        blocks = iter_stream(stream)
+        log_warnings_during(blocks)
+        return BlockIterator(blocks)
 
     def get_statistics(self) -> Statistics:
         """Returns the traffic that reads into memory have caused so far."""
@@ -297,6 +300,17 @@ def _build_query(
     if patterns is not None and not selection:
         raise InvalidRequestError("patterns is empty; pass None to select whole files")
     return version, [path] if path else [], selection
+
+
+def get_cached_size(client: Client, url: str) -> int | None:
+    """Returns the size in `Client.stat`, from the location that a read of `url` would use."""
+    return client.binding.stat(*split_url(url), True).wait()[1]
+
+
+def try_read(client: Client, url: str, start: int, end: int) -> bytes | None:
+    """Like `Client.read`, but returns None as soon as the holders have failed."""
+    version, path = split_url(url)
+    return client.binding.try_read(version, build_slice_read(path, start, end)).wait()
 
 
 def iter_stream(stream: _native.Stream[_Block]) -> Generator[_Block, None, None]:

@@ -112,28 +112,28 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
 
     async def _info(self, path: str, **options: Any) -> dict[str, Any]:
         with _report_version_as_path(self.client, path):
-            return await self._stat_path_async(path)
+            return await self._stat_path_async(path, may_use_cache=False)
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         """Returns the name, type and size of `path`."""
         with _report_version_as_path(self.client, path):
-            return self._stat_path(path)
+            return self._stat_path(path, may_use_cache=False)
 
     # Reads use the next two methods, for which only a path of a sealed version can be absent.
 
-    async def _stat_path_async(self, path: str) -> dict[str, Any]:
+    async def _stat_path_async(self, path: str, may_use_cache: bool = True) -> dict[str, Any]:
         version, name = split_url(path)
         if not version:
             return _describe_entry("", "", None)
-        return _describe_entry(
-            version, *await run_operation(self.client.binding.stat(version, name))
-        )
+        operation = self.client.binding.stat(version, name, may_use_cache)
+        return _describe_entry(version, *await run_operation(operation))
 
-    def _stat_path(self, path: str) -> dict[str, Any]:
+    def _stat_path(self, path: str, may_use_cache: bool = True) -> dict[str, Any]:
         version, name = split_url(path)
         if not version:
             return _describe_entry("", "", None)
-        return _describe_entry(version, *self.client.binding.stat(version, name).wait())
+        operation = self.client.binding.stat(version, name, may_use_cache)
+        return _describe_entry(version, *operation.wait())
 
     def ukey(self, path: str) -> str:
         """Returns the key under which fsspec's file cache stores `path` when it is read."""

@@ -203,7 +203,7 @@ def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
     assert [type(result) for result in results.values()] == [KeyError, RuntimeError]
 
     file = cluster.create_filesystem().open(f"{version}/chunk")
-    monkeypatch.setattr(file.fs.client, "read", Mock(side_effect=cep.RetryError("no leader")))
+    monkeypatch.setattr(file.cache, "try_fetch", Mock(side_effect=cep.RetryError("no leader")))
     with pytest.raises(RuntimeError, match="no leader"):
         file.read()
     run_command("rm", version)

@@ -155,10 +155,51 @@ impl Client {
         }))
     }
 
-    fn stat(&self, py: Python<'_>, version: &str, path: String) -> PyResult<Operation> {
+    fn stat(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        path: String,
+        may_use_cache: bool,
+    ) -> PyResult<Operation> {
         let (client, version) = (self.get_client(py)?, parse_version(version)?);
         Ok(Operation::new(async move {
-            client.stat(&version, &path).await.map(convert_entry)
+            let entry = match may_use_cache {
+                true => client.stat_cached(&version, &path).await,
+                false => client.stat(&version, &path).await,
+            };
+            entry.map(convert_entry)
+        }))
+    }
+
+    /// The result is `None` if the holders fail.
+    fn try_read(&self, py: Python<'_>, version: &str, read: ReadFields) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        let read = build_read(read)?;
+        Ok(Operation::with_conversion(
+            async move { client.try_read(&version, read).await },
+            |py, bytes| {
+                bytes.map_or_else(|| Ok(py.None()), |bytes| copy_to_python(py, &bytes, false))
+            },
+        ))
+    }
+
+    /// The operation runs until it is cancelled.
+    fn monitor_availability(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        paths: Vec<String>,
+    ) -> PyResult<Operation> {
+        let query = Query {
+            version: parse_version(version)?,
+            paths,
+            patterns: Vec::new(),
+        };
+        let client = self.get_client(py)?;
+        Ok(Operation::new(async move {
+            client.monitor_availability(query).await;
+            Ok(())
         }))
     }
 

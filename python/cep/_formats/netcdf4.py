@@ -10,7 +10,7 @@ import math
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import cached_property, partial
 from typing import Any, NamedTuple, TypeAlias
 
@@ -101,7 +101,8 @@ class _Handle:
     def use(self) -> Iterator[None]:
         """Encloses the calls of `get_dataset` and the use of their results."""
         try:
-            yield
+            with self.file.raise_read_errors():
+                yield
         finally:
             if self._is_released:
                 self.release()
@@ -336,41 +337,48 @@ def open_netcdf4(
     """Opens one group of `file`, which is at `url`."""
     handle = _Handle(file)
     try:
+        with handle.use():
+            dataset = _read_group(storage, url, handle, group_path)
+        yield dataset
+    finally:
+        handle.release()
+
+
+def _read_group(storage: Storage, url: str, handle: _Handle, group_path: str) -> EncodedDataset:
+    try:
         root = handle.get_root()
     except OSError as error:
         if type(error) is not OSError:
             raise
         raise InvalidRequestError(f"{url} is not a NetCDF file: {error}") from None
-    with ExitStack() as stack:
-        stack.callback(handle.release)
-        group = _open_group(root, url, group_path)
-        # Closing a handle of its own would take time in proportion to all open files.
-        with h5netcdf.File(root, "r", decode_vlen_strings=True, phony_dims="access") as netcdf_file:
-            store = xr.backends.H5NetCDFStore(netcdf_file, group=group_path or None, mode="r")
-            variables, attributes = store.load()  # type: ignore[no-untyped-call]
-            encoding = store.get_encoding()  # type: ignore[no-untyped-call]
-        datasets, sizes = {}, defaultdict[Hashable, int](int)
-        for name, variable in variables.items():
-            prefixed_name = _NON_COORDINATE_PREFIX + name
-            dataset = datasets[name] = group[prefixed_name if prefixed_name in group else name]
-            # h5netcdf takes the length of an unlimited dimension from a coordinate with several
-            # axes, which may lack the last records.
-            for dimension, *lengths in zip(
-                variable.dims, variable.shape, dataset.shape, strict=True
-            ):
-                sizes[dimension] = max(sizes[dimension], *lengths)
-        arrays: dict[Hashable, EncodedArray] = {}
-        for name, variable in variables.items():
-            shape = tuple(sizes[dimension] for dimension in variable.dims)
-            arrays[name] = _NetCdf4Array(storage, url, handle, datasets[name], variable, shape)
-            variable.encoding["source"] = f"cep://{url}"
-            if variable.encoding.get("compression") is not None:
-                # xarray has `zlib` for the only filter that each of its engines can write.
-                for key in _FILTER_ENCODING_KEYS:
-                    variable.encoding.pop(key, None)
-            variable.attrs = _decode_attributes(variable.attrs)
-        attributes = _decode_attributes(attributes)
-        yield EncodedDataset(variables, arrays, attributes, encoding, handle.release)
+    group = _open_group(root, url, group_path)
+    # Closing a handle of its own would take time in proportion to all open files.
+    with h5netcdf.File(root, "r", decode_vlen_strings=True, phony_dims="access") as netcdf_file:
+        store = xr.backends.H5NetCDFStore(netcdf_file, group=group_path or None, mode="r")
+        variables, attributes = store.load()  # type: ignore[no-untyped-call]
+        encoding = store.get_encoding()  # type: ignore[no-untyped-call]
+    datasets, sizes = {}, defaultdict[Hashable, int](int)
+    for name, variable in variables.items():
+        prefixed_name = _NON_COORDINATE_PREFIX + name
+        dataset = datasets[name] = group[prefixed_name if prefixed_name in group else name]
+        # h5netcdf takes the length of an unlimited dimension from a coordinate with several
+        # axes, which may lack the last records.
+        for dimension, *lengths in zip(
+            variable.dims, variable.shape, dataset.shape, strict=True
+        ):
+            sizes[dimension] = max(sizes[dimension], *lengths)
+    arrays: dict[Hashable, EncodedArray] = {}
+    for name, variable in variables.items():
+        shape = tuple(sizes[dimension] for dimension in variable.dims)
+        arrays[name] = _NetCdf4Array(storage, url, handle, datasets[name], variable, shape)
+        variable.encoding["source"] = f"cep://{url}"
+        if variable.encoding.get("compression") is not None:
+            # xarray has `zlib` for the only filter that each of its engines can write.
+            for key in _FILTER_ENCODING_KEYS:
+                variable.encoding.pop(key, None)
+        variable.attrs = _decode_attributes(variable.attrs)
+    attributes = _decode_attributes(attributes)
+    return EncodedDataset(variables, arrays, attributes, encoding, handle.release)
 
 
 def _decode_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:

@@ -10,6 +10,7 @@ use cep_messages::pull::BlockRequest;
 use cep_proof::{Anchors, Block, ProofError, Tree, get_leaf_bytes};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,7 +18,7 @@ use super::buffers::BufferCache;
 use super::connection::{PullKind, Refusal, STALL_TIMEOUT};
 use super::holders::{Answer, HolderPool, MAX_CONNECTION_COUNT};
 use super::locations::LocatedSegment;
-use super::packed::FileSelection;
+use super::packed::{FileSelection, LocatedRead};
 use crate::transfer::resume_panic;
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
@@ -35,7 +36,7 @@ const WINDOW_LEAF_COUNT: u64 = 1 << 14;
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// How long the other blocks may take once one of them has failed at all of its holders.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
-/// The longest time from a block's first stall to the end of [`fetch_files`]. Any earlier time was
+/// The longest time from a block's first stall to the end of its attempt. Any earlier time was
 /// spent on receiving. One of the stalls can be that of a cache.
 pub(super) const MAX_FAILURE_DURATION: Duration = STALL_TIMEOUT
     .saturating_mul(MAX_ATTEMPT_COUNT as u32 + 1)
@@ -46,13 +47,26 @@ pub(super) struct ReceivedFile {
     /// The selected bytes in ascending order. Those in `missing_offsets` are not valid.
     pub packed: Bytes,
     pub missing_offsets: RangeSet,
-    /// Whether a block is missing for another reason than busy holders.
-    pub may_be_stale: bool,
+    /// The segment's index and the offsets of each block that has failed at holders that were not busy.
+    failed_blocks: Vec<(usize, Range<u64>)>,
+}
+
+impl ReceivedFile {
+    /// Returns the indexes of the segments that have bytes of `read` in a failed block.
+    pub fn list_failed_segments(&self, read: &LocatedRead) -> Vec<usize> {
+        let blocks = self.failed_blocks.iter().filter(|(index, offsets)| {
+            let segment = &read.location.segments[*index].record.extent;
+            read.extent.overlaps(offsets)
+                && segment.count_overlap(&read.extent, offsets.clone()) > 0
+        });
+        blocks.map(|(index, _)| *index).dedup().collect()
+    }
 }
 
 /// Some selected leaves of one segment.
 struct PlannedBlock<'a> {
     file_index: usize,
+    segment_index: usize,
     segment: &'a LocatedSegment,
     request: BlockRequest,
 }
@@ -63,56 +77,80 @@ struct BlockData {
     bytes: Bytes,
 }
 
-/// Returns what the holders deliver of each of `files`, or `None` if they are too large to try.
-pub(super) async fn fetch_files(
-    holders: &HolderPool,
-    buffer_cache: &BufferCache,
-    files: &[FileSelection],
-) -> Option<Vec<ReceivedFile>> {
-    let blocks = plan_blocks(files)?;
-    let mut buffers: Vec<Vec<u8>> = files
-        .iter()
-        .map(|file| buffer_cache.take_buffer(file.extent.byte_count() as usize))
-        .collect();
-    // A block that does not finish in time counts as refused by a busy holder.
-    let mut outcomes = vec![Err(Refusal::Busy); blocks.len()];
-    let mut fetches: FuturesUnordered<_> = blocks
-        .iter()
-        .enumerate()
-        .map(|(index, block)| async move {
-            let file = &files[block.file_index];
-            (index, fetch_block(holders, file, block).await)
-        })
-        .collect();
-    let mut deadline = None;
-    while let Some((index, result)) = match deadline {
-        Some(deadline) => timeout_at(deadline, fetches.next()).await.ok().flatten(),
-        None => fetches.next().await,
-    } {
-        let file_index = blocks[index].file_index;
-        outcomes[index] =
-            result.map(|data| copy_selected(&data, &files[file_index], &mut buffers[file_index]));
-        if outcomes[index].is_err() {
-            deadline.get_or_insert_with(|| Instant::now() + DRAIN_TIMEOUT);
-        }
-    }
-    drop(fetches);
+/// The direct pulls of one batch, and what they have delivered so far.
+pub(super) struct DirectFetch<'a> {
+    pub files: &'a [FileSelection],
+    buffer_cache: &'a BufferCache,
+    buffers: Vec<Vec<u8>>,
+    blocks: Vec<PlannedBlock<'a>>,
+    /// The last outcome of each block, or `None` if no attempt of it has finished.
+    outcomes: Vec<Option<Result<(), Refusal>>>,
+}
 
-    let create_file = |buffer: Vec<u8>| ReceivedFile {
-        packed: buffer_cache.share_buffer(buffer),
-        missing_offsets: RangeSet::new(),
-        may_be_stale: false,
-    };
-    let mut received: Vec<_> = buffers.into_iter().map(create_file).collect();
-    for (block, outcome) in blocks.iter().zip(outcomes) {
-        if let Err(refusal) = outcome {
-            let file = &mut received[block.file_index];
-            let leaves = block.request.leaves.bounds().unwrap_or_default();
-            file.missing_offsets.insert(get_leaf_bytes(leaves));
-            file.may_be_stale |= refusal != Refusal::Busy;
-        }
+impl<'a> DirectFetch<'a> {
+    /// Returns `None` if `files` are too large to try.
+    pub fn plan(buffer_cache: &'a BufferCache, files: &'a [FileSelection]) -> Option<Self> {
+        let blocks = plan_blocks(files)?;
+        let lengths = files.iter().map(|file| file.extent.byte_count() as usize);
+        Some(Self {
+            files,
+            buffer_cache,
+            buffers: Vec::from_iter(lengths.map(|length| buffer_cache.take_buffer(length))),
+            outcomes: vec![None; blocks.len()],
+            blocks,
+        })
     }
-    Some(received)
+
+    /// Makes one attempt for each missing block, and returns whether none remains. Cancel-safe.
+    pub async fn fetch_missing(&mut self, holders: &HolderPool) -> bool {
+        let (files, mut fetches) = (self.files, FuturesUnordered::new());
+        for (index, block) in self.blocks.iter().enumerate() {
+            if self.outcomes[index] != Some(Ok(())) {
+                let file = &files[block.file_index];
+                fetches.push(async move { (index, fetch_block(holders, file, block).await) });
+            }
+        }
+        let mut deadline = None;
+        while let Some((index, result)) = match deadline {
+            Some(deadline) => timeout_at(deadline, fetches.next()).await.ok().flatten(),
+            None => fetches.next().await,
+        } {
+            if result.is_err() {
+                deadline.get_or_insert_with(|| Instant::now() + DRAIN_TIMEOUT);
+            }
+            let file_index = self.blocks[index].file_index;
+            let (file, buffer) = (&files[file_index], &mut self.buffers[file_index]);
+            self.outcomes[index] = Some(result.map(|data| copy_selected(&data, file, buffer)));
+        }
+        self.outcomes.iter().all(|outcome| *outcome == Some(Ok(())))
+    }
+
+    /// Returns whether holders have answered, and none of the blocks has failed.
+    pub fn is_only_delayed(&self) -> bool {
+        self.outcomes.iter().any(Option::is_some)
+            && !self.outcomes.contains(&Some(Err(Refusal::Failed)))
+    }
+
+    /// Returns what has arrived of each of the files.
+    pub fn finish(self) -> Vec<ReceivedFile> {
+        let create_file = |buffer: Vec<u8>| ReceivedFile {
+            packed: self.buffer_cache.share_buffer(buffer),
+            missing_offsets: RangeSet::new(),
+            failed_blocks: Vec::new(),
+        };
+        let mut received: Vec<_> = self.buffers.into_iter().map(create_file).collect();
+        for (block, outcome) in self.blocks.iter().zip(self.outcomes) {
+            if outcome != Some(Ok(())) {
+                let file = &mut received[block.file_index];
+                let offsets = get_leaf_bytes(block.request.leaves.bounds().unwrap_or_default());
+                file.missing_offsets.insert(offsets.clone());
+                if outcome == Some(Err(Refusal::Failed)) {
+                    file.failed_blocks.push((block.segment_index, offsets));
+                }
+            }
+        }
+        received
+    }
 }
 
 /// Cuts `files` into blocks. Returns `None` if they need too many leaves or connections, or if
@@ -123,7 +161,7 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
     let mut remaining_leaf_count = MAX_DIRECT_BYTES / LEAF_BYTES;
     for (file_index, file) in files.iter().enumerate() {
         let mut covered_bytes = 0;
-        for segment in &file.location.segments {
+        for (segment_index, segment) in file.location.segments.iter().enumerate() {
             if !file.extent.overlaps(&segment.record.extent.bounds()) {
                 continue;
             }
@@ -142,6 +180,7 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
                     .into_iter()
                     .map(|leaves| PlannedBlock {
                         file_index,
+                        segment_index,
                         segment,
                         request: BlockRequest {
                             segment: segment.record.id,

@@ -15,13 +15,14 @@ use tokio::time::timeout;
 
 use super::connection::{BlockReply, HolderConnection, PullKind, Refusal};
 use super::direct::MAX_FAILURE_DURATION;
+use super::losses::LOSS_LIFETIME;
 use super::statistics::SharedStatistics;
 use crate::source::{connect_source, request_check};
 
 /// The limit of the pooled connections.
 pub(super) const MAX_CONNECTION_COUNT: usize = 128;
 /// How long a holder is not asked again after it has refused a pull.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long other replicas are preferred to a holder that has refused a pull.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 /// The limit of the time spent on reporting one corrupt block.
@@ -38,6 +39,10 @@ pub(super) enum Answer {
 struct Holder {
     connection: Option<HolderConnection>,
     last_refusal: Option<(Instant, Refusal)>,
+    /// Whether its last block has got no reply.
+    is_silent: bool,
+    /// When a request has last confirmed its loss during that silence.
+    lost_at: Option<Instant>,
 }
 
 impl Holder {
@@ -115,6 +120,24 @@ impl HolderPool {
             == Some(Refusal::Failed)
     }
 
+    /// Returns whether the last block for the holder at `address` has got no reply.
+    pub(super) fn is_silent(&self, address: SocketAddr) -> bool {
+        (self.holders.lock().peek(&address)).is_some_and(|holder| holder.is_silent)
+    }
+
+    /// Records the confirmed loss of the holder at `address`, if it is silent.
+    pub(super) fn mark_lost(&self, address: SocketAddr) {
+        if let Some(holder) = self.holders.lock().peek_mut(&address) {
+            holder.lost_at = holder.is_silent.then(Instant::now);
+        }
+    }
+
+    /// Returns the time of a recent [`Self::mark_lost`], unless the holder has replied since then.
+    pub(super) fn get_loss_time(&self, address: SocketAddr) -> Option<Instant> {
+        let lost_at = self.holders.lock().peek(&address)?.lost_at;
+        lost_at.filter(|time| time.elapsed() < LOSS_LIFETIME)
+    }
+
     /// Like [`Self::pull_block`], but also returns a referral.
     pub(super) async fn request_block(
         &self,
@@ -135,7 +158,12 @@ impl HolderPool {
             });
             connection.submit(version, block, kind)
         };
-        let refusal = match reply.await {
+        let reply = reply.await;
+        if let Some(holder) = self.holders.lock().peek_mut(&address) {
+            holder.is_silent = reply.is_err();
+            holder.lost_at.take_if(|_| reply.is_ok());
+        }
+        let refusal = match reply {
             Ok(BlockReply::Served(payload)) => return Ok(Answer::Payload(payload)),
             Ok(BlockReply::Referred(cache)) => return Ok(Answer::Referral(cache)),
             // The holder may well have the other blocks.

@@ -1,7 +1,8 @@
 //! Caches the length, segments, roots and holders of each path that a client has used.
 //!
-//! A sealed version is immutable, so only holders and their addresses can go out of date. A read
-//! that fails at its holders evicts its files.
+//! A sealed version is immutable, so until its removal only holders and their addresses can go out
+//! of date. A read that fails at its holders marks its files as stale. Their locations stay in use
+//! until a leader has replaced them.
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -11,16 +12,21 @@ use std::time::Duration;
 use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
 use cep_messages::cache::get_line_shift;
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
+use futures_util::FutureExt;
+use itertools::Itertools;
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::ClientError;
 use crate::scheduler_client::describe_wrong_reply;
-use crate::{Error, SchedulerClient, catalog};
+use crate::transfer::Holders;
+use crate::{Error, ErrorKind, SchedulerClient, catalog};
 
 /// The limit of the cached paths, including those that do not exist.
 const MAX_CACHED_PATH_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
+/// How long a call waits for a leader to replace locations that are cached.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A file or directory, and where its bytes are.
 pub(super) struct Location {
@@ -30,6 +36,19 @@ pub(super) struct Location {
     pub entry: PathEntry,
     /// Empty for a directory.
     pub segments: Vec<LocatedSegment>,
+    /// The contacts of at least the holders of `segments`.
+    pub holders: Arc<Holders>,
+}
+
+impl Location {
+    /// Returns whether `other` is the same file at the same addresses.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(|location| location.segments.iter());
+        (self.version, &self.entry.path) == (other.version, &other.entry.path)
+            && left
+                .zip(right)
+                .all(|(left, right)| left.addresses == right.addresses)
+    }
 }
 
 /// A segment and the addresses of its holders.
@@ -41,9 +60,14 @@ pub(super) struct LocatedSegment {
 /// The location of a path, or `None` if the version has no such path.
 type Lookup = Option<Arc<Location>>;
 
+struct CacheEntry {
+    lookup: Lookup,
+    is_stale: bool,
+}
+
 pub(super) struct Locations {
     scheduler: SchedulerClient,
-    cache: Mutex<LruCache<String, Lookup>>,
+    cache: Mutex<LruCache<String, CacheEntry>>,
 }
 
 impl Locations {
@@ -69,23 +93,24 @@ impl Locations {
         paths: &[&str],
     ) -> Result<Vec<Result<Arc<Location>, ClientError>>, Error> {
         let mut lookups: FxHashMap<&str, Lookup> = FxHashMap::default();
-        let mut missing_paths = Vec::new();
+        let (mut fetched_paths, mut has_missing_path) = (Vec::new(), false);
         for &path in paths {
             lookups.entry(path).or_insert_with(|| {
-                let cached = self.cache.lock().get(&build_key(version, path)).cloned();
-                cached.unwrap_or_else(|| {
-                    missing_paths.push(path);
-                    None
-                })
+                let mut cache = self.cache.lock();
+                let entry = cache.get(&build_key(version, path));
+                has_missing_path |= entry.is_none();
+                if entry.is_none_or(|entry| entry.is_stale) {
+                    fetched_paths.push(path);
+                }
+                entry?.lookup.clone()
             });
         }
-        if !missing_paths.is_empty() {
-            let fetched = self.fetch(version, &missing_paths).await?;
-            let mut cache = self.cache.lock();
-            for (path, lookup) in missing_paths.into_iter().zip(fetched) {
-                cache.put(build_key(version, path), lookup.clone());
-                lookups.insert(path, lookup);
-            }
+        if !fetched_paths.is_empty() {
+            let fetched = match has_missing_path {
+                true => Some(self.update(version, &fetched_paths).await?),
+                false => self.refresh(version, &fetched_paths).await?,
+            };
+            lookups.extend(fetched_paths.into_iter().zip(fetched.unwrap_or_default()));
         }
         let get_result = |&path: &&str| {
             lookups[path]
@@ -98,8 +123,59 @@ impl Locations {
         Ok(paths.iter().map(get_result).collect())
     }
 
-    pub fn evict(&self, version: &VersionName, path: &str) {
-        self.cache.lock().pop(&build_key(version, path));
+    /// Makes the next lookup of `path` ask the leader, if there is one.
+    pub fn mark_stale(&self, version: &VersionName, path: &str) {
+        if let Some(entry) = self.cache.lock().peek_mut(&build_key(version, path)) {
+            entry.is_stale = true;
+        }
+    }
+
+    /// Returns whether a leader confirms all of `locations`.
+    pub async fn are_current(&self, version: &VersionName, locations: &[&Location]) -> bool {
+        let locations = Vec::from_iter(locations.iter().unique_by(|location| &location.entry.path));
+        let paths = Vec::from_iter(locations.iter().map(|location| &*location.entry.path));
+        let Ok(Some(fetched)) = self.refresh(version, &paths).await else {
+            return false;
+        };
+        let mut pairs = fetched.into_iter().zip(locations);
+        pairs.all(|(new, old)| new.is_some_and(|new| new.is_equivalent(old)))
+    }
+
+    /// Like [`Self::update`], but returns `None` unless a leader answers soon.
+    async fn refresh(
+        &self,
+        version: &VersionName,
+        paths: &[&str],
+    ) -> Result<Option<Vec<Lookup>>, Error> {
+        if !has_leader(&self.scheduler) {
+            return Ok(None);
+        }
+        match tokio::time::timeout(REFRESH_TIMEOUT, self.update(version, paths)).await {
+            Ok(Err(error)) if error.kind() == ErrorKind::Retry => Ok(None),
+            result => result.ok().transpose(),
+        }
+    }
+
+    /// Fetches the locations of `paths`, and caches them.
+    async fn update(&self, version: &VersionName, paths: &[&str]) -> Result<Vec<Lookup>, Error> {
+        let result = self.fetch(version, paths).await;
+        let (mut cache, keys) = (
+            self.cache.lock(),
+            paths.iter().map(|path| build_key(version, path)),
+        );
+        match &result {
+            Ok(lookups) => {
+                for (key, lookup) in keys.zip(lookups.iter().cloned()) {
+                    let is_stale = false;
+                    cache.put(key, CacheEntry { lookup, is_stale });
+                }
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                keys.for_each(|key| drop(cache.pop(&key)));
+            }
+            Err(_) => {}
+        }
+        result
     }
 
     async fn fetch(&self, version: &VersionName, paths: &[&str]) -> Result<Vec<Lookup>, Error> {
@@ -113,10 +189,16 @@ impl Locations {
             Some(records) => records,
             None => fetch_file_records(&scheduler, &resolution).await?,
         };
-        let locate = |entry| Arc::new(build_location(entry, &records));
+        let holders = Arc::new(Holders(records.holders.clone()));
+        let locate = |entry| Arc::new(build_location(entry, &records, holders.clone()));
         let entries = resolution.entries.into_iter();
         Ok(entries.map(|entry| entry.map(locate)).collect())
     }
+}
+
+/// Returns whether a call of `scheduler` would start without waiting for a leader.
+pub(super) fn has_leader(scheduler: &SchedulerClient) -> bool {
+    scheduler.get_local_ip().now_or_never().is_some()
 }
 
 async fn fetch_file_records(
@@ -139,7 +221,7 @@ fn build_key(version: &VersionName, path: &str) -> String {
     [version.as_str(), trim_path(path)].join("/")
 }
 
-fn build_location(entry: PathEntry, records: &RecordPage) -> Location {
+fn build_location(entry: PathEntry, records: &RecordPage, holders: Arc<Holders>) -> Location {
     let file = entry.files.start;
     let first_index = records
         .segments
@@ -160,5 +242,6 @@ fn build_location(entry: PathEntry, records: &RecordPage) -> Location {
         line_shift: get_line_shift(records.version.cell_shift),
         segments: segments.collect(),
         entry,
+        holders,
     }
 }

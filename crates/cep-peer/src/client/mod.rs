@@ -7,8 +7,10 @@ mod buffers;
 mod connection;
 mod direct;
 mod error;
+mod fallback;
 mod holders;
 mod locations;
+mod losses;
 mod packed;
 mod partial;
 mod read;
@@ -37,6 +39,7 @@ pub(crate) use connection::PullKind;
 pub use error::ClientError;
 pub(crate) use holders::HolderPool;
 use locations::Locations;
+use losses::Losses;
 use read::FailurePolicy;
 pub use read::{ByteSelection, IndexedResult, Read};
 use scheduled::ScheduledReader;
@@ -72,6 +75,7 @@ struct ClientState {
     peer: PeerOptions,
     scheduler: SchedulerClient,
     locations: Locations,
+    losses: Losses,
     holders: HolderPool,
     buffers: BufferCache,
     /// Limits the direct reads. Each scheduled request has a limiter of its own.
@@ -98,6 +102,7 @@ impl Client {
         let statistics = SharedStatistics::default();
         Ok(Self(Arc::new(ClientState {
             locations: Locations::new(scheduler.clone()),
+            losses: Losses::default(),
             buffers: BufferCache::default(),
             holders: HolderPool::new(endpoint, statistics.clone()),
             download_limiter: RateLimiter::new(peer.download_limit),
@@ -149,15 +154,26 @@ impl Client {
         match list().await {
             // A version that was removed and sealed again has another ID than the cached one.
             Err(ClientError::Failed(error)) if error.kind() == crate::ErrorKind::NotFound => {
-                self.0.locations.evict(version, path);
+                self.0.locations.mark_stale(version, path);
                 list().await
             }
             result => result,
         }
     }
 
-    /// Returns the name and length of the file or directory `path`.
+    /// Returns the name and length of the file or directory `path`. If there is a leader, it tells
+    /// whether the version still exists.
     pub async fn stat(&self, version: &VersionName, path: &str) -> Result<PathEntry, ClientError> {
+        self.0.locations.mark_stale(version, path);
+        self.stat_cached(version, path).await
+    }
+
+    /// Like [`Self::stat`], but relies on a cached location, as a read does.
+    pub async fn stat_cached(
+        &self,
+        version: &VersionName,
+        path: &str,
+    ) -> Result<PathEntry, ClientError> {
         let location = self.0.locations.find_one(version, path).await?;
         Ok(location.entry.clone())
     }
@@ -165,6 +181,17 @@ impl Client {
     /// Reads some bytes of one file into memory.
     pub async fn read(&self, version: &VersionName, read: Read) -> Result<Bytes, ClientError> {
         self.read_many(version, vec![read]).await?.swap_remove(0)
+    }
+
+    /// Like [`Self::read`], for bytes that the caller may not need. If their holders fail, it returns
+    /// `None` and waits for no other source or report.
+    pub async fn try_read(
+        &self,
+        version: &VersionName,
+        read: Read,
+    ) -> Result<Option<Bytes>, ClientError> {
+        let results = (self.0).read_many(version, vec![read], FailurePolicy::AbortWithoutFallback);
+        results.await?.pop().transpose()
     }
 
     /// Executes `reads` as one request, and returns their results in the same order. They may

@@ -1,4 +1,4 @@
-//! Decides each read of a scheduled request that has unavailable ranges.
+//! Decides the reads of a scheduled request that is not complete.
 
 use std::sync::Arc;
 
@@ -9,17 +9,25 @@ use super::ClientError;
 use super::packed::LocatedRead;
 use crate::{Error, UnavailableRanges};
 
-/// The state of a request that has reported unavailable ranges.
+/// The state of an incomplete request.
 #[derive(Clone)]
 pub(super) struct PartialDelivery {
     pub store: Arc<WorkerStore>,
+    /// The reported ranges, once they fail their reads.
     pub unavailable: UnavailableRanges,
     pub is_confirmed: bool,
+    /// Whether complete reads are copied from `store`, instead of waiting for the whole request.
+    pub delivers_early: bool,
+    /// Whether the leader has had time to assign relays and caches, and none has sent a byte.
+    pub is_unrelayed: bool,
 }
 
 impl PartialDelivery {
     /// Returns the result of `read`, or `None` while it waits for bytes that have a source.
     pub fn find_result(&self, read: &LocatedRead) -> Option<Result<Bytes, ClientError>> {
+        if !self.delivers_early {
+            return None;
+        }
         if let Some(bytes) = self.extract_bytes(read) {
             return Some(Ok(bytes.into()));
         }

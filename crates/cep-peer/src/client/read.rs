@@ -8,7 +8,9 @@ use bytes::Bytes;
 use cep_layout::{Extent, LayoutError, Pattern, VersionName};
 use tokio::sync::mpsc;
 
+use super::direct::DirectFetch;
 use super::locations::Location;
+use super::losses::PendingRead;
 use super::packed::{LocatedRead, extract_bytes, find_file_index, unite_reads};
 use super::{ClientError, ClientState, direct};
 use crate::Error;
@@ -100,10 +102,13 @@ fn clip_offset(offset: i64, length: u64) -> u64 {
 }
 
 /// What a batch does when one of its reads has failed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FailurePolicy {
     Continue,
+    /// The undecided reads fail with the same error.
     Abort,
+    /// Like `Abort`, but a batch whose direct pulls have failed ends without any result.
+    AbortWithoutFallback,
 }
 
 impl FailurePolicy {
@@ -111,7 +116,7 @@ impl FailurePolicy {
     pub fn check_results(self, results: &[Result<Bytes, ClientError>]) -> Result<(), ClientError> {
         match self {
             Self::Continue => Ok(()),
-            Self::Abort => results
+            Self::Abort | Self::AbortWithoutFallback => results
                 .iter()
                 .find_map(|result| result.as_ref().err())
                 .map_or(Ok(()), |error| Err(error.clone())),
@@ -168,57 +173,77 @@ impl ClientState {
     ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
         let started_at = Instant::now();
         let mut results = vec![Ok(Bytes::new()); reads.len()];
-        let (mut pending, decided) = self.locate_reads(version, reads).await?;
+        let (located, decided) = self.locate_reads(version, reads).await?;
         let located_at = Instant::now();
         for (index, result) in decided {
             results[index] = result;
         }
         policy.check_results(&results)?;
-        check_batch_size(pending.iter().map(|(_, read)| read))?;
+        check_batch_size(located.iter().map(|(_, read)| read))?;
 
-        let files = unite_reads(pending.iter().map(|(_, read)| read))?;
-        if let Some(received) = direct::fetch_files(&self.holders, &self.buffers, &files).await {
-            pending.retain(|(index, read)| {
-                let file_index = find_file_index(&files, read);
-                let (extent, file) = (&files[file_index].extent, &received[file_index]);
-                let is_missing = file.missing_offsets.overlaps(&read.extent.bounds());
-                if !is_missing {
-                    results[*index] = Ok(extract_bytes(extent, &file.packed, &read.extent));
-                } else if file.may_be_stale {
-                    self.locations.evict(version, read.get_path());
-                }
-                is_missing
-            });
+        let files = unite_reads(located.iter().map(|(_, read)| read))?;
+        let mut pending = Vec::from_iter(located.into_iter().map(|(index, read)| PendingRead {
+            index,
+            read,
+            failed_segments: Vec::new(),
+        }));
+        let mut direct_bytes = 0;
+        if let Some(mut fetch) = DirectFetch::plan(&self.buffers, &files) {
+            fetch.fetch_missing(&self.holders).await;
+            direct_bytes = take_received(fetch, &mut pending, &mut results);
         }
 
         // The pause follows the read, so that it counts toward no deadline of this batch.
-        let direct_bytes = results
-            .iter()
-            .flatten()
-            .map(|bytes| bytes.len() as u64)
-            .sum();
-        let pause = self
-            .download_limiter
-            .reserve(tokio::time::Instant::now(), direct_bytes);
+        let pause = self.reserve_download(direct_bytes);
         if pending.is_empty() {
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
             }
             return Ok(results);
         }
+        for failed in pending
+            .iter()
+            .filter(|read| !read.failed_segments.is_empty())
+        {
+            self.locations.mark_stale(version, failed.read.get_path());
+            if policy == FailurePolicy::AbortWithoutFallback {
+                return Ok(Vec::new());
+            }
+        }
         let waited = (located_at - started_at).min(MAX_LOOKUP_WAIT)
             + located_at.elapsed().min(direct::MAX_FAILURE_DURATION);
-        let prior_wait = PriorWait {
-            started_at: Instant::now() - waited,
-            failed_holders: self.holders.list_failed(),
-        };
-        let (indexes, reads): (Vec<_>, Vec<_>) = pending.into_iter().unzip();
-        let scheduled = self.scheduled.read(version, reads, prior_wait, policy);
-        for (index, result) in indexes.into_iter().zip(scheduled.await?) {
-            results[index] = result;
-        }
+        // The box keeps the future of a direct read small.
+        Box::pin(self.complete_reads(version, pending, waited, policy, &mut results)).await?;
+        policy.check_results(&results)?;
         Ok(results)
     }
+
+    /// Returns the pause that keeps direct reads of `byte_count` more bytes within their limit.
+    pub(super) fn reserve_download(&self, byte_count: u64) -> Duration {
+        (self.download_limiter).reserve(tokio::time::Instant::now(), byte_count)
+    }
+}
+
+/// Moves the reads that `fetch` has completed from `pending` to `results`, and returns their bytes.
+pub(super) fn take_received(
+    fetch: DirectFetch<'_>,
+    pending: &mut Vec<PendingRead>,
+    results: &mut [Result<Bytes, ClientError>],
+) -> u64 {
+    let (files, received, mut byte_count) = (fetch.files, fetch.finish(), 0);
+    pending.retain_mut(|pending| {
+        let (file_index, extent) = (find_file_index(files, &pending.read), &pending.read.extent);
+        let (selected, file) = (&files[file_index].extent, &received[file_index]);
+        let is_missing = file.missing_offsets.overlaps(&extent.bounds());
+        if is_missing {
+            pending.failed_segments = file.list_failed_segments(&pending.read);
+        } else {
+            results[pending.index] = Ok(extract_bytes(selected, &file.packed, extent));
+            byte_count += extent.byte_count();
+        }
+        is_missing
+    });
+    byte_count
 }
 
 fn check_batch_size<'a>(reads: impl Iterator<Item = &'a LocatedRead>) -> Result<(), Error> {

@@ -6,11 +6,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cep_layout::{NamedPattern, VersionName};
+use cep_layout::{NamedPattern, RequestLayout, VersionName};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::ClientError;
@@ -20,10 +20,11 @@ use super::partial::PartialDelivery;
 use super::read::{FailurePolicy, IndexedResult};
 use super::split::StreamSplitter;
 use super::statistics::SharedStatistics;
+use super::stream::TransferGuard;
 use crate::transfer::PriorWait;
 use crate::{
     Destination, Error, GetRequest, PeerOptions, Query, ReportState, SchedulerClient,
-    StreamOptions, Summary, Transfer, TransferEvent,
+    StreamOptions, Summary, Transfer, TransferEvent, UnavailableRanges,
 };
 
 /// How long a small request waits for other reads to join it.
@@ -33,6 +34,10 @@ const MAX_START_DIFFERENCE: Duration = Duration::from_secs(3);
 /// How long a request goes on after its first unavailable range, to learn of the others, before
 /// its reads fail. It ends with the first progress event after that.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long relays and caches get for their first byte after the acknowledgement.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(400);
+/// The limit of the patterns of a shared request. So many always fit into one selection.
+const MAX_SHARED_PATTERN_COUNT: usize = 1 << 14;
 
 /// How long a complete request keeps relaying.
 const RELAY_DURATION: Duration = Duration::from_secs(2);
@@ -55,6 +60,8 @@ type PartialUpdates = watch::Receiver<Option<PartialDelivery>>;
 struct Batch {
     reads: Vec<LocatedRead>,
     prior_wait: PriorWait,
+    /// Whether `reads` belong to several calls, none of which is to wait for the others.
+    is_shared: bool,
 }
 
 /// A request that other reads may join until it is submitted.
@@ -62,6 +69,7 @@ struct OpenRequest {
     /// `None` once the request has been submitted.
     batch: Arc<Mutex<Option<Batch>>>,
     byte_count: u64,
+    pattern_count: usize,
     /// The request is cancelled when none of its reads awaits it any more.
     request: WeakShared<Request>,
     partial: Weak<watch::Sender<Option<PartialDelivery>>>,
@@ -100,16 +108,25 @@ impl ScheduledReader {
 
     /// Returns the results of `reads` in the same order. Only a read that selects an unavailable
     /// byte fails for that reason. All results come from one request, so its deadlines are theirs.
+    ///
+    /// Sends the request's layout to `unrelayed` if no relay or cache has served it in time.
     pub async fn read(
         &self,
         version: &VersionName,
         reads: Vec<LocatedRead>,
         prior_wait: PriorWait,
         policy: FailurePolicy,
-    ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
+        unrelayed: oneshot::Sender<Arc<RequestLayout>>,
+    ) -> Vec<Result<Bytes, ClientError>> {
+        let mut unrelayed = Some(unrelayed);
         let mut results = vec![Ok(Bytes::new()); reads.len()];
         let mut pending: Vec<_> = reads.iter().cloned().enumerate().collect();
-        let (mut request, mut updates) = self.join_request(version, Batch { reads, prior_wait });
+        let batch = Batch {
+            reads,
+            prior_wait,
+            is_shared: false,
+        };
+        let (mut request, mut updates) = self.join_request(version, batch);
         while !pending.is_empty() {
             let outcome = tokio::select! {
                 biased;
@@ -121,9 +138,16 @@ impl ScheduledReader {
                 let result = find_result(read, outcome.as_ref(), partial.as_ref());
                 result.map(|result| results[*index] = result).is_none()
             });
-            policy.check_results(&results)?;
+            if let Err(error) = policy.check_results(&results) {
+                (pending.drain(..)).for_each(|(index, _)| results[index] = Err(error.clone()));
+            }
+            if let Some(partial) = partial.filter(|partial| partial.is_unrelayed)
+                && let Some(sender) = unrelayed.take()
+            {
+                let _ = sender.send(partial.store.layout().clone());
+            }
         }
-        Ok(results)
+        results
     }
 
     /// Executes `reads` as one ordered request, and sends each result once it is complete.
@@ -156,12 +180,15 @@ impl ScheduledReader {
             }
             Ok(())
         };
+        let has_loss = |state: &Option<PartialDelivery>| {
+            (state.as_ref()).is_some_and(|state| !state.unavailable.is_empty())
+        };
         let follow = async {
             tokio::select! {
-                summary = submitter.follow_transfer(&mut transfer, &partial) => {
+                summary = submitter.follow_transfer(&mut transfer, false, &partial) => {
                     ClientError::check_summary(&summary)
                 }
-                Ok(state) = updates.wait_for(Option::is_some) => {
+                Ok(state) = updates.wait_for(has_loss) => {
                     let state = state.as_ref().expect("the predicate has held");
                     Err(state.describe_loss(state.unavailable.clone()))
                 }
@@ -169,8 +196,8 @@ impl ScheduledReader {
         };
         let outcome = tokio::try_join!(consume, follow);
         match outcome {
-            Ok(_) => submitter.relay_in_background(transfer, window_bytes),
-            Err(_) => drop(tokio::spawn(transfer.shutdown())),
+            Ok(_) => submitter.relay_in_background(transfer.into_inner(), window_bytes),
+            Err(_) => drop(tokio::spawn(transfer.into_inner().shutdown())),
         }
         outcome.map(drop)
     }
@@ -183,9 +210,11 @@ impl ScheduledReader {
     ) -> (Shared<Request>, PartialUpdates) {
         let reads = &batch.reads;
         let byte_count: u64 = reads.iter().map(|read| read.extent.byte_count()).sum();
+        let pattern_count: usize = reads.iter().map(|read| read.patterns.len()).sum();
         let mut open_requests = self.open_requests.lock();
         if let Some(open) = open_requests.get_mut(version)
             && open.byte_count + byte_count <= MAX_DIRECT_BYTES
+            && open.pattern_count + pattern_count <= MAX_SHARED_PATTERN_COUNT
             && let Some(request) = open.request.upgrade()
             && let Some(partial) = open.partial.upgrade()
             && let Some(open_batch) = open.batch.lock().as_mut()
@@ -193,7 +222,9 @@ impl ScheduledReader {
         {
             open_batch.reads.extend(batch.reads);
             open_batch.prior_wait.merge(batch.prior_wait);
+            open_batch.is_shared = true;
             open.byte_count += byte_count;
+            open.pattern_count += pattern_count;
             return (request, partial.subscribe());
         }
         let batch = Arc::new(Mutex::new(Some(batch)));
@@ -216,6 +247,7 @@ impl ScheduledReader {
         let open = OpenRequest {
             batch,
             byte_count,
+            pattern_count,
             partial,
             request: request
                 .downgrade()
@@ -253,61 +285,76 @@ impl Submitter {
         query: Query,
         destination: Destination,
         prior_wait: PriorWait,
-    ) -> Transfer {
+    ) -> TransferGuard {
         let request = GetRequest {
             query,
             destination,
             peer: self.peer.clone(),
         };
         self.statistics.lock().scheduled_request_count += 1;
-        Transfer::start_with(&self.scheduler, request, prior_wait)
+        TransferGuard::new(Transfer::start_with(&self.scheduler, request, prior_wait))
     }
 
     async fn submit(
         &self,
         version: VersionName,
-        Batch { reads, prior_wait }: Batch,
+        Batch {
+            reads,
+            prior_wait,
+            is_shared,
+        }: Batch,
         partial: &watch::Sender<Option<PartialDelivery>>,
     ) -> Result<Delivery, ClientError> {
         let files = unite_reads(&reads)?;
         let query = build_query(version, &reads);
         let mut transfer = self.start_transfer(query, Destination::Memory, prior_wait);
-        let summary = self.follow_transfer(&mut transfer, partial).await;
+        let summary = self
+            .follow_transfer(&mut transfer, is_shared, partial)
+            .await;
         if let Err(error) = ClientError::check_summary(&summary) {
             // The scheduler learns of the outcome while the caller goes on.
-            tokio::spawn(transfer.shutdown());
+            tokio::spawn(transfer.into_inner().shutdown());
             return Err(error);
         }
         let output = transfer.share_bytes()?;
-        self.relay_in_background(transfer, output.len() as u64);
+        self.relay_in_background(transfer.into_inner(), output.len() as u64);
         Ok(Delivery::new(files, output)?)
     }
 
-    /// Returns the last summary of `transfer`. From shortly after its first unavailable range on,
-    /// sends its state to `partial` with every event: the rest of it could take much longer.
+    /// Returns the last summary of `transfer`, and sends its state to `partial` with every event. That
+    /// has its unavailable ranges from shortly after the first: the rest could take much longer.
     async fn follow_transfer(
         &self,
         transfer: &mut Transfer,
+        is_shared: bool,
         partial: &watch::Sender<Option<PartialDelivery>>,
     ) -> Summary {
         let (mut previous, mut unavailable_at) = (Summary::default(), None);
+        let mut acknowledged_at = None;
         loop {
             let event = transfer.next_event().await;
+            if matches!(event, TransferEvent::Acknowledged(_)) {
+                acknowledged_at = Some(Instant::now());
+            }
             let is_finished = matches!(event, TransferEvent::Finished(_));
             let summary = event.log_warning(&previous);
             self.record_traffic(&previous, &summary);
             unavailable_at = (!summary.unavailable.is_empty())
                 .then(|| unavailable_at.unwrap_or_else(Instant::now));
             let is_due = |time: Instant| is_finished || time.elapsed() >= UNAVAILABLE_TIMEOUT;
-            let store = transfer
-                .get_store()
-                .filter(|_| unavailable_at.is_some_and(is_due))
-                .filter(|_| summary.report_state != ReportState::Pending);
+            let has_loss =
+                unavailable_at.is_some_and(is_due) && summary.report_state != ReportState::Pending;
             partial.send_if_modified(|state| {
-                *state = store.map(|store| PartialDelivery {
+                *state = transfer.get_store().map(|store| PartialDelivery {
                     store: store.clone(),
-                    unavailable: summary.unavailable.clone(),
+                    unavailable: match has_loss {
+                        true => summary.unavailable.clone(),
+                        false => UnavailableRanges::default(),
+                    },
                     is_confirmed: summary.report_state == ReportState::Confirmed,
+                    delivers_early: is_shared || has_loss || summary.error.is_some(),
+                    is_unrelayed: summary.relayed_bytes == 0
+                        && acknowledged_at.is_some_and(|time| time.elapsed() >= RELAY_TIMEOUT),
                 });
                 state.is_some()
             });

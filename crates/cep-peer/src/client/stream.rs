@@ -1,19 +1,26 @@
 //! Ordered streams of verified bytes.
 
+use std::ops::{Deref, DerefMut};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
+use cep_core::worker::MIN_WINDOW_BYTES;
 use futures_util::stream::{self, BoxStream, Fuse};
 use futures_util::{Stream, StreamExt};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::{Client, ClientError};
 use crate::transfer::PriorWait;
 use crate::{
-    Destination, Error, GetRequest, Query, StreamOptions, StreamReader, Summary, Transfer,
-    TransferEvent,
+    Destination, Error, ErrorKind, GetRequest, Query, StreamOptions, StreamReader, Summary,
+    Transfer, TransferEvent,
 };
+
+/// The pause before [`Client::monitor_availability`] replaces a request that has failed.
+const MONITOR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The packed bytes of a query, in order and in blocks of any size.
 ///
@@ -54,12 +61,7 @@ impl Client {
     /// # }
     /// ```
     pub fn stream(&self, query: Query, options: StreamOptions) -> ByteStream {
-        let request = GetRequest {
-            query,
-            destination: Destination::Stream(options),
-            peer: self.0.peer.clone(),
-        };
-        let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
+        let mut transfer = self.start_stream(query, options);
         let reader = transfer.take_reader().expect("a stream has a reader");
         let (summary_sender, summary) = oneshot::channel();
         let (guard, closure) = oneshot::channel();
@@ -85,6 +87,76 @@ impl Client {
                 .boxed()
                 .fuse(),
         )
+    }
+
+    /// Logs a warning whenever more bytes of `query` become unavailable, until it is dropped.
+    ///
+    /// The failure detector of a stream covers all of its bytes, and one that is never read
+    /// transfers only the first half of its window. It returns if that is the whole query.
+    pub async fn monitor_availability(&self, query: Query) {
+        let options = StreamOptions {
+            window_bytes: MIN_WINDOW_BYTES,
+            skip_bytes: 0,
+        };
+        loop {
+            let mut transfer = TransferGuard::new(self.start_stream(query.clone(), options));
+            let Some(error) = follow_transfer(&mut transfer).await.error else {
+                return;
+            };
+            tracing::warn!("cannot monitor {} for losses: {error}", query.version);
+            if error.kind() != ErrorKind::Retry {
+                return;
+            }
+            tokio::time::sleep(MONITOR_RETRY_DELAY).await;
+        }
+    }
+
+    fn start_stream(&self, query: Query, options: StreamOptions) -> Transfer {
+        let request = GetRequest {
+            query,
+            destination: Destination::Stream(options),
+            peer: self.0.peer.clone(),
+        };
+        Transfer::start_with(&self.0.scheduler, request, PriorWait::default())
+    }
+}
+
+/// Cancels its transfer when it is dropped. The request of an aborted one would stay active.
+pub(super) struct TransferGuard {
+    transfer: Option<Transfer>,
+    runtime: Handle,
+}
+
+impl TransferGuard {
+    pub fn new(transfer: Transfer) -> Self {
+        let (transfer, runtime) = (Some(transfer), Handle::current());
+        Self { transfer, runtime }
+    }
+
+    pub fn into_inner(mut self) -> Transfer {
+        self.transfer.take().expect("a guard has its transfer")
+    }
+}
+
+impl Deref for TransferGuard {
+    type Target = Transfer;
+
+    fn deref(&self) -> &Transfer {
+        self.transfer.as_ref().expect("a guard has its transfer")
+    }
+}
+
+impl DerefMut for TransferGuard {
+    fn deref_mut(&mut self) -> &mut Transfer {
+        self.transfer.as_mut().expect("a guard has its transfer")
+    }
+}
+
+impl Drop for TransferGuard {
+    fn drop(&mut self) {
+        if let Some(transfer) = self.transfer.take() {
+            self.runtime.spawn(transfer.cancel());
+        }
     }
 }
 

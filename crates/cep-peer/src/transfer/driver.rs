@@ -179,13 +179,13 @@ impl Driver {
         }
         self.stream_sender = None;
         self.emit(TransferEvent::Finished);
+        let is_resumable = matches!(self.destination, Destination::Path { .. });
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
             None if self.is_stream() => self.wait_for_consumer(&mut stop).await,
             None => Outcome::Complete,
             Some(ErrorKind::Unavailable) => Outcome::Unavailable,
             Some(ErrorKind::Other) => Outcome::Failed,
-            // No later run can resume the request of a stream.
-            Some(ErrorKind::Retry) if self.is_stream() && self.is_registered => match stop_reason {
+            Some(ErrorKind::Retry) if !is_resumable && self.is_registered => match stop_reason {
                 Some(StopReason::Cancellation) => Outcome::Cancelled,
                 _ => Outcome::Failed,
             },

@@ -1,0 +1,118 @@
+"""Series of calls during and after an outage of a holder or of the scheduler."""
+
+import asyncio
+import signal
+import threading
+import time
+
+import pytest
+from local_cluster import LocalCluster, run_command
+from test_streams import wait_for_text
+
+import cep
+from cep._arguments import build_pattern_read
+from cep._asyncio import run_operation
+
+# A report of its own takes a read at least 20 s.
+REPORT_DELAY_S = 20
+
+
+def test_confirmed_loss_lasts_until_the_holder_returns(
+    own_cluster: LocalCluster, content: bytes
+) -> None:
+    client, url = own_cluster.client, f"{own_cluster.publish_thirds('a', content)}/a"
+    own_cluster.send_signal("node-1", signal.SIGKILL)
+    with pytest.raises(cep.UnavailableError):
+        client.read(url, 999_000, 1_001_000)
+
+    request_count = client.get_statistics().scheduled_request_count
+    with pytest.raises(cep.UnavailableError) as raised:
+        client.read(url, 999_990, 1_000_010)
+    assert raised.value.ranges == [("a", 1_000_000, 10, "unreachable")]
+    assert client.get_statistics().scheduled_request_count == request_count
+
+    started_at = time.monotonic()
+    with pytest.raises(cep.UnavailableError, match="node-1") as raised:
+        client.read(url)
+    assert raised.value.ranges == [("a", 1_000_000, 1_000_000, "unreachable")]
+    assert time.monotonic() - started_at < REPORT_DELAY_S - 2
+
+    run_command("cluster", "up", own_cluster.directory)
+    assert client.read(url, 999_990, 1_000_010) == content[999_990:1_000_010]
+
+
+def test_confirmed_loss_ends_with_a_new_replica(own_cluster: LocalCluster) -> None:
+    files = {"a": b"first", "b": b"second"}
+    client, version = own_cluster.client, own_cluster.publish_files(files)
+    assert client.read(f"{version}/b") == files["b"]
+    own_cluster.send_signal("node-0", signal.SIGKILL)
+    with pytest.raises(cep.UnavailableError):
+        client.read(f"{version}/a")
+    client.publish(version, own_cluster.write_files(files), own_cluster.get_node_directory(1))
+    assert {name: client.read(f"{version}/{name}") for name in files} == files
+
+
+def test_read_does_not_wait_for_the_loss_of_a_concurrent_one(own_cluster: LocalCluster) -> None:
+    version = own_cluster.create_version_name()
+    for node, name in enumerate(["intact", "lost"]):
+        source = own_cluster.write_files({name: bytes(34_000_000)})
+        own_cluster.client.publish(version, source, own_cluster.get_node_directory(node))
+    own_cluster.client.seal(version)
+    own_cluster.send_signal("node-1", signal.SIGKILL)
+    client = cep.Client(own_cluster.config, wait_for_holders="1h")
+
+    async def read_both() -> list[bytes]:
+        tasks = []
+        for name in ("intact", "lost"):
+            client.stat(f"{version}/{name}")
+            # These leaves exceed the limit of a direct read.
+            reads = [build_pattern_read(name, [(0, 1, 250, 136_000)])]
+            operation = client.binding.read_all(version, reads, False)
+            tasks.append(asyncio.create_task(run_operation(operation)))
+        return await asyncio.wait_for(tasks[0], 90)
+
+    assert asyncio.run(read_both()) == [bytes(136_000)]
+    wait_for_text("cancelled", lambda: run_command("requests", "--config", client.config).stdout)
+
+
+def test_read_outlasts_a_paused_holder_without_a_leader(own_cluster: LocalCluster) -> None:
+    client, url = own_cluster.client, f"{own_cluster.publish_files({'a': b'content'})}/a"
+    assert client.read(url) == b"content"
+    own_cluster.send_signal("scheduler-0", signal.SIGKILL)
+    own_cluster.send_signal("node-0", signal.SIGSTOP)
+    threading.Timer(3, own_cluster.send_signal, ["node-0", signal.SIGCONT]).start()
+    time.sleep(0.2)
+    assert [client.read(url), client.read(url)] == [b"content"] * 2
+    assert client.stat(url).size == 7
+
+
+def test_small_reads_do_not_wait_for_lost_neighbors(
+    own_cluster: LocalCluster, content: bytes
+) -> None:
+    url, filesystem = (
+        own_cluster.publish_thirds("a", content) + "/a",
+        own_cluster.create_filesystem(),
+    )
+    own_cluster.send_signal("node-1", signal.SIGKILL)
+    with filesystem.open(url) as file:
+        for offset in range(0, 1_000_000, 10_000):
+            assert file.read(10_000) == content[offset : offset + 10_000]
+            assert filesystem.client.get_statistics().scheduled_request_count == 0
+
+
+def test_stream_logs_a_loss_between_calls(
+    own_cluster: LocalCluster, content: bytes, caplog: pytest.LogCaptureFixture
+) -> None:
+    url = f"{own_cluster.publish_thirds('a', content)}/a"
+    own_cluster.send_signal("node-2", signal.SIGKILL)
+    with own_cluster.client.stream(url, window="256KiB"):
+        wait_for_text("1000001 bytes are unavailable", lambda: caplog.text)
+
+
+def test_removal_ends_cached_metadata(cluster: LocalCluster, filesystem: cep.CepFileSystem) -> None:
+    version = cluster.publish_files({"a": b"content"})
+    assert filesystem.exists(version) and filesystem.exists(f"{version}/a")
+    run_command("rm", version)
+    assert not filesystem.exists(version)
+    with pytest.raises(cep.VersionRemovedError):
+        filesystem.exists(f"{version}/a")
