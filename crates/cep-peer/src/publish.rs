@@ -11,9 +11,10 @@ use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
 use cep_messages::publication::{PublicationId, UnservedBytes};
 use cep_store::holder::{
-    HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource, Scan,
+    HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource,
     StagedPublication,
 };
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use crate::stall::wait_unless_stalled;
@@ -57,24 +58,18 @@ pub(crate) async fn publish(
     } = options;
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
-    let (path, part) = (source.path.clone(), source.part);
     let (publication, shared_directory) = (PublicationId(rand::random()), directory.clone());
-    let start = move || {
-        let scan = source.scan(&shared_directory)?;
-        Ok((
-            scan,
-            PublicationMarker::create(&shared_directory, publication)?,
-        ))
-    };
-    let (scan, marker) = run_disk_operation(&path, start).await?;
-    let request = PublishRequest {
-        name,
+    let create_marker = move || PublicationMarker::create(&shared_directory, publication);
+    let marker = run_disk_operation(directory.root(), create_marker).await?;
+    let part = source.part;
+    let create_request = |source| PublishRequest {
+        name: name.clone(),
         node,
         publication,
-        source: scan.description.clone(),
+        source,
         part,
     };
-    let result = record_publication(client, request, directory, scan, &path).await;
+    let result = record_publication(client, create_request, directory, source).await;
     // There is no await from here on, so a cancelled publication is never confirmed.
     match result {
         Ok(_) => marker.confirm()?,
@@ -83,19 +78,38 @@ pub(crate) async fn publish(
     result
 }
 
-/// Hashes `scan`, the files of `path`, and returns when the log has recorded them.
+/// Hashes the files of `source`, and returns when the log has recorded them. `create_request` takes
+/// the description of `source`.
 async fn record_publication(
     client: &SchedulerClient,
-    request: PublishRequest,
+    create_request: impl Fn(String) -> PublishRequest,
     directory: NodeDirectory,
-    scan: Scan,
-    path: &Path,
+    source: PublicationSource,
 ) -> Result<PublishSummary, Error> {
-    client
-        .call_catalog(CatalogCall::StartPublication(request.clone()))
-        .await?;
+    let record_start = async |request| {
+        client
+            .call_catalog(CatalogCall::StartPublication(request))
+            .await
+            .map(drop)
+    };
+    let (path, shared_directory) = (source.path.clone(), directory.clone());
+    let (sender, receiver) = oneshot::channel();
+    let scan = move || {
+        source.scan_and_report(&shared_directory, |description| {
+            drop(sender.send(description))
+        })
+    };
+    let record_early_start = async {
+        match receiver.await {
+            Ok(description) => record_start(create_request(description)).await,
+            Err(_) => Ok(()),
+        }
+    };
+    let (scan, ()) = tokio::try_join!(run_disk_operation(&path, scan), record_early_start)?;
+    let request = create_request(scan.description.clone());
+    record_start(request.clone()).await?;
     let stage = move || StagedPublication::create(&directory, request.publication, scan);
-    let staged = run_disk_operation(path, stage).await?;
+    let staged = run_disk_operation(&path, stage).await?;
     let unserved = match client.call_catalog(CatalogCall::Publish(request)).await? {
         CatalogReply::Replicated(unserved) => Some(unserved),
         _ => None,

@@ -8,6 +8,7 @@
 //! | `identity` | node | the node ID and the last port |
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
 //! | `incoming/ID.marker` | publisher | the state of a publication that is not confirmed |
+//! | `incoming/ID.unsynced-BOOT_ID` | publisher | the inodes of a sync that has not succeeded |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
 //! | `versions/VERSION/N.{data,mirror}` | node | the bytes of pinned copies, and their index again |
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use super::binding::{DATA_EXTENSION, TREES_EXTENSION};
 use super::error::HolderError;
+use super::file_sync::is_current_sync_record;
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use super::marker::read_unconfirmed;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
@@ -93,6 +95,15 @@ impl NodeDirectory {
                 self.root
             ))),
         }
+    }
+
+    /// Returns whether `path` is the root, or a directory that the node has created in it.
+    pub(super) fn is_own_directory(&self, path: &Path) -> bool {
+        let names = ["cache", "incoming", "orphaned", "versions"];
+        path == self.root
+            || names
+                .iter()
+                .any(|name| path.starts_with(self.root.join(name)))
     }
 
     /// Returns whether a node process has locked the directory.
@@ -165,8 +176,8 @@ impl NodeDirectory {
         Ok(file)
     }
 
-    /// Removes the files that killed publishers have left, except their markers, unless a publisher
-    /// is running.
+    /// Removes the files that killed publishers have left, except their markers and sync records,
+    /// unless a publisher is running.
     pub(super) fn clean_incoming(&self) -> std::io::Result<()> {
         let lock = File::create(self.get_incoming_lock_path())?;
         if try_lock_file(&lock, LockMode::Exclusive)? {
@@ -176,7 +187,10 @@ impl NodeDirectory {
                 if !is_publication_file(&path) {
                     return Ok(());
                 }
-                read_unconfirmed(&path)?.map_or_else(|| fs::remove_file(path), |_| Ok(()))
+                if read_unconfirmed(&path)?.is_none() && !is_current_sync_record(&path) {
+                    fs::remove_file(path)?;
+                }
+                Ok::<_, std::io::Error>(())
             })?;
         }
         Ok(())
@@ -221,14 +235,15 @@ fn is_publication_file(path: &Path) -> bool {
     let (id, extension) = split_file_name(path);
     id.len() == 16
         && u64::from_str_radix(id, 16).is_ok()
-        && matches!(extension, "parts" | "hashes" | "marker")
+        && (matches!(extension, "parts" | "hashes" | "marker")
+            || extension.starts_with("unsynced-"))
 }
 
 /// Returns whether a node creates files with the name of `path` in the directory of a version.
 pub(super) fn is_version_file(path: &Path) -> bool {
     match split_file_name(path) {
-        ("health" | "missing", "") => true,
-        (number, "parts" | "hashes" | "segments" | "trees" | "data" | "mirror") => {
+        ("health" | "missing" | "reservation", "") => true,
+        (number, "parts" | "hashes" | "segments" | "trees" | "backup" | "data" | "mirror") => {
             number.parse::<u64>().is_ok()
         }
         _ => false,

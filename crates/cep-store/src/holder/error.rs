@@ -28,6 +28,11 @@ pub enum HolderError {
     DirectoryReplaced(PathBuf),
     #[error("{path:?} has changed since its publication, in {ranges}; publish it again")]
     Changed { path: PathBuf, ranges: String },
+    #[error(
+        "{0:?} has other bytes on the disk than in the page cache, after a failed sync; write the \
+         file again"
+    )]
+    NotWrittenBack(PathBuf),
     #[error("the stored hashes of {0:?} are damaged; publish it again")]
     DamagedHashes(PathBuf),
     #[error(

@@ -18,6 +18,7 @@ mod directory;
 mod download;
 mod error;
 mod file_cache;
+mod file_sync;
 mod fragment;
 mod groups;
 mod index_file;

@@ -57,11 +57,10 @@ impl<'a> PartTree<'a> {
         })
     }
 
-    /// Hashes the part's bytes again, and fails if they differ from the publication.
-    pub(super) fn verify_bytes(&self) -> Result<(), HolderError> {
+    /// Hashes the part's bytes in `file` again, and fails if they differ from the publication.
+    pub(super) fn verify_bytes(&self, file: &File) -> Result<(), HolderError> {
         let (source, extent) = (&self.part.source, &self.part.summary.extent);
-        let file = File::open(&source.path).context("open", &source.path)?;
-        let actual = hash_groups(&file, source, extent)
+        let actual = hash_groups(file, source, extent)
             .unwrap_or_else(|_| hash_readable_groups(source, extent, list_groups(extent)));
         self.check_unchanged(&find_differences(&self.groups, &actual))
     }

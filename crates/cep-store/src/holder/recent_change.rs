@@ -4,6 +4,7 @@
 //! calls such a file *racily clean*. A fingerprint therefore vouches only for bytes that were read
 //! after its interval. See `journal/recent-fingerprints.md` for the choice to wait for that.
 
+use std::fs::File;
 use std::time::{Duration, SystemTime};
 
 use super::source_file::Fingerprint;
@@ -14,6 +15,17 @@ const CLOCK_TICK: Duration = Duration::from_millis(20);
 const COARSE_RESOLUTION: Duration = Duration::from_secs(2);
 /// The longest time by which a file server's clock may be behind this host's.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
+/// Returns whether each write to `file` after a sync shows in its timestamps at once. Network and
+/// FUSE file systems may cache attributes, and tmpfs does not notice writes to mapped pages.
+pub(super) fn has_reliable_timestamps(file: &File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|status| {
+        matches!(
+            status.f_type,
+            libc::EXT4_SUPER_MAGIC | libc::XFS_SUPER_MAGIC | libc::BTRFS_SUPER_MAGIC
+        )
+    })
+}
 
 /// Returns once any write changes each of `fingerprints`, which the caller has read before.
 pub(super) fn wait_for_timestamp_intervals(fingerprints: impl Iterator<Item = Fingerprint>) {

@@ -17,6 +17,9 @@ use super::progress::record_progress;
 use super::source_file::{Fingerprint, SourceFile};
 use crate::io_error::{IoContext, IoError};
 
+/// A smaller directory is listed completely before its version is created.
+const LARGE_DIRECTORY_FILE_COUNT: usize = 32;
+
 /// What to publish.
 #[derive(Clone, Debug, Default)]
 pub struct PublicationSource {
@@ -57,6 +60,16 @@ pub struct Scan {
 impl PublicationSource {
     /// Lists the files. Those in the node's data `directory` are never published.
     pub fn scan(&self, directory: &NodeDirectory) -> Result<Scan, HolderError> {
+        self.scan_and_report(directory, |_| {})
+    }
+
+    /// Like [`Self::scan`]. Listing a large directory can take minutes, so its description is passed
+    /// to `report_description` early, unless it depends on the files.
+    pub fn scan_and_report(
+        &self,
+        directory: &NodeDirectory,
+        report_description: impl FnOnce(String),
+    ) -> Result<Scan, HolderError> {
         let path = std::path::absolute(&self.path).context("resolve", &self.path)?;
         let describe_failure =
             |cause| HolderError::Invalid(format!("cannot publish {:?}: {cause}", self.path));
@@ -67,7 +80,7 @@ impl PublicationSource {
             .canonicalize()
             .context("resolve", directory.root())?;
         let mut files = if metadata.is_dir() {
-            self.scan_directory(&canonical_path, &excluded)?
+            self.scan_directory(&canonical_path, &excluded, report_description)?
         } else {
             vec![self.scan_file(&path, canonical_path.clone(), &metadata)?]
         };
@@ -127,6 +140,7 @@ impl PublicationSource {
         &self,
         root: &Path,
         excluded: &Path,
+        report_description: impl FnOnce(String),
     ) -> Result<Vec<ScannedFile>, HolderError> {
         if self.offset.is_some() || self.file_size.is_some() {
             return Err(create_input_error(format!(
@@ -137,6 +151,7 @@ impl PublicationSource {
         let prefix = trim_path(self.file_name.as_deref().unwrap_or_default());
         let mut entries = WalkDir::new(root).follow_links(true).into_iter();
         let mut files = Vec::new();
+        let mut report_description = selected.is_none().then_some(report_description);
         // The canonical path of each ancestor of the current entry, by depth.
         let mut ancestors = Vec::new();
         while let Some(entry) = entries.next() {
@@ -144,7 +159,7 @@ impl PublicationSource {
             ancestors.truncate(entry.depth());
             let path = resolve_links(&entry, ancestors.last())?;
             if entry.file_type().is_dir() {
-                if path == excluded {
+                if NodeDirectory::new(excluded).is_own_directory(&path) {
                     entries.skip_current_dir();
                 }
                 ancestors.push(path);
@@ -176,6 +191,11 @@ impl PublicationSource {
                 file.select(patterns)?;
             }
             files.push(file);
+            if let Some(report) =
+                report_description.take_if(|_| files.len() == LARGE_DIRECTORY_FILE_COUNT)
+            {
+                report(self.describe(root, true, &files));
+            }
             if files.len() > MAX_FILE_COUNT {
                 let (quantity, limit) = ("file count", MAX_FILE_COUNT as u64);
                 return Err(LayoutError::LimitExceeded { quantity, limit }.into());

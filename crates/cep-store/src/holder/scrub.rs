@@ -15,10 +15,10 @@ use cep_messages::replication::{CopyReport, FileIdentity, SegmentKeys, get_group
 use self::page_cache::{evict_pages, is_evicted};
 use super::check::CheckScope;
 use super::error::HolderError;
+use super::file_sync::ignore_unsupported;
 use super::groups::list_groups;
 use super::progress::record_progress;
 use super::segment::HeldSegment;
-use super::stage::ignore_unsupported;
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use crate::files::{get_parent_directory, sync_directory};

@@ -3,10 +3,8 @@
 //! The publisher syncs the published files, which may still be only in the page cache. The node
 //! makes its own durable copy of the hashes when it adopts them.
 
-use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use cep_layout::{Extent, Hash, split_at_segment_limit};
@@ -15,19 +13,15 @@ use rayon::prelude::*;
 
 use super::directory::NodeDirectory;
 use super::error::HolderError;
+use super::file_sync::{check_written_back, sync_with_record};
 use super::groups::{fold_groups, hash_groups, list_groups};
 use super::index_file::write_index;
 use super::parts::{HASHES_EXTENSION, Part, Publication};
 use super::recent_change::wait_for_timestamp_intervals;
 use super::run_on_all_cores;
 use super::scan::{Scan, ScannedFile};
-use crate::files::{
-    get_parent_directory, run_in_parallel, sync_directory, sync_file, sync_filesystem,
-};
+use crate::files::sync_file;
 use crate::io_error::IoContext;
-
-/// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
-const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;
 
 /// A hashed publication in a node's `incoming` directory. Dropping it removes its files.
 pub struct StagedPublication {
@@ -61,10 +55,11 @@ impl StagedPublication {
         };
         let mut parts = split_into_parts(&files);
         let hashes_path = staged.path.with_extension(HASHES_EXTENSION);
-        std::thread::scope(|scope| {
-            let sync = scope.spawn(|| sync_files(&files));
-            run_on_all_cores(|| hash_parts(&mut parts, &hashes_path))?;
-            sync.join().expect("syncing files does not panic")
+        // After a sync, even a write to a mapped page changes the timestamps of its file.
+        sync_with_record(&files, &staged.path)?;
+        run_on_all_cores(|| {
+            hash_parts(&mut parts, &hashes_path)?;
+            check_written_back(&parts, directory)
         })?;
         description.extend(link_description.map(|line| format!("\n{line}")));
         write_index(
@@ -146,54 +141,4 @@ fn hash_parts(parts: &mut [Part], hashes_path: &Path) -> Result<(), HolderError>
         },
     )?;
     Ok(sync_file(&output).context("write", hashes_path)?)
-}
-
-/// Makes the content and the names of `files` durable.
-fn sync_files(files: &[ScannedFile]) -> Result<(), HolderError> {
-    let paths = files.iter().map(|file| file.source.path.as_path());
-    let parents: BTreeSet<_> = paths.clone().map(get_parent_directory).collect();
-
-    if files.len() > MAX_SEPARATELY_SYNCED_FILE_COUNT && sync_filesystems(&parents)? {
-        return Ok(());
-    }
-    run_in_parallel(&Vec::from_iter(paths), |path| {
-        ignore_unsupported(File::open(path).and_then(|file| sync_file(&file)), path)
-    })?;
-    // A name is durable only if the entries of all directories above it are.
-    let directories: BTreeSet<_> = parents.iter().flat_map(|path| path.ancestors()).collect();
-    run_in_parallel(&Vec::from_iter(directories), |path| {
-        ignore_unsupported(sync_directory(path), path)
-    })
-}
-
-/// Syncs the file systems of `directories`. Returns whether that makes all their files durable.
-fn sync_filesystems(directories: &BTreeSet<&Path>) -> Result<bool, HolderError> {
-    let mut synced_devices = BTreeSet::new();
-    for path in directories {
-        if synced_devices.insert(path.metadata().context("access", path)?.dev()) {
-            let Ok(directory) = File::open(path) else {
-                return Ok(false);
-            };
-            if !sync_filesystem(&directory).context("sync", path)? {
-                return Ok(false);
-            }
-        }
-    }
-    Ok(true)
-}
-
-/// A read-only file system has nothing to sync, and an unlistable directory cannot be synced.
-pub(super) fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderError> {
-    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
-    match result {
-        Err(error)
-            if matches!(
-                error.kind(),
-                InvalidInput | ReadOnlyFilesystem | PermissionDenied
-            ) =>
-        {
-            Ok(())
-        }
-        result => Ok(result.context("sync", path)?),
-    }
 }

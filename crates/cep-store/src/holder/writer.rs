@@ -4,7 +4,7 @@ mod index_check;
 mod removal;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,6 +24,7 @@ use super::parts::{
 };
 use super::pinned::StagedCopies;
 use super::progress::record_progress;
+use super::recent_change::has_reliable_timestamps;
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use super::{marker, replica, run_on_all_cores};
@@ -149,7 +150,11 @@ impl HolderWriter {
             has_capacity
         });
         let entries = &remaining[..entries.count()];
-        run_on_all_cores(|| entries.par_iter().try_for_each(check_part))?;
+        run_on_all_cores(|| {
+            entries
+                .par_iter()
+                .try_for_each(|entry| check_part(entry, has_reliable_timestamps))
+        })?;
         if start == 0 {
             check_binding_space(table, &directory)?;
         }
@@ -242,7 +247,12 @@ impl HolderWriter {
     ) -> Result<Replica, HolderError> {
         let table = self.load_staged(publication)?;
         replica::check_files(&table, records)?;
-        run_on_all_cores(|| table.entries.par_iter().try_for_each(check_part))?;
+        run_on_all_cores(|| {
+            table
+                .entries
+                .par_iter()
+                .try_for_each(|entry| check_part(entry, |_| true))
+        })?;
         // One publication has each byte in one file.
         let assignments = run_on_all_cores(|| Ok(records.assign_segments(&table).remove(0)))?;
         self.add_binding(&assignments, records, |binding, trees_path| {
@@ -336,15 +346,15 @@ impl HolderWriter {
     }
 }
 
-/// Fails if the bytes of a part differ from its publication. Only a changed file is read.
-fn check_part(entry: &PartEntry) -> Result<(), HolderError> {
+/// Fails if the bytes of a part differ from its publication. They are read unless the file has its
+/// earlier fingerprint, and `trusts_fingerprint` accepts that as proof.
+fn check_part(entry: &PartEntry, trusts_fingerprint: fn(&File) -> bool) -> Result<(), HolderError> {
     record_progress();
     let source = &entry.part.source;
-    // Opening also checks the permissions, and makes NFS revalidate its cached attributes.
-    let metadata = std::fs::File::open(&source.path).and_then(|file| file.metadata());
-    let metadata = metadata.context("open", &source.path)?;
-    if source.fingerprint == (&metadata).into() {
+    let file = File::open(&source.path).context("open", &source.path)?;
+    let metadata = file.metadata().context("access", &source.path)?;
+    if source.fingerprint == (&metadata).into() && trusts_fingerprint(&file) {
         return Ok(());
     }
-    PartTree::load(entry)?.verify_bytes()
+    PartTree::load(entry)?.verify_bytes(&file)
 }

@@ -101,7 +101,7 @@ impl Cli {
             Command::Get(arguments) => return run_client(get::run(arguments, config)),
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
             Command::Verify(arguments) => verify::run(&arguments),
-            Command::Publish(arguments) => run_client(publish::run(arguments, config)),
+            Command::Publish(arguments) => return run_client(publish::run(arguments, config)),
             Command::Seal(arguments) => run_client(seal::run(arguments, config)),
             Command::Rm(arguments) => run_client(rm::run(arguments, config)),
             Command::Replicate(arguments) => run_client(replicate::run(arguments, config)),

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use cep_layout::{VersionName, parse_size};
 use cep_messages::publication::PartNumber;
-use cep_peer::{Client, PublicationSource, PublishOptions};
+use cep_peer::{Client, Error, PublicationSource, PublishOptions};
 
 use crate::arguments::{ConfigArguments, read_selection_file};
+use crate::process::{Termination, get_signal_name};
+use crate::standard_streams::check_stdout;
 use crate::terminal::{format_count, print_diagnostic, print_line};
 
 const EXAMPLES: &str = "\
@@ -50,7 +52,7 @@ pub struct Arguments {
     follow_external_links: bool,
 }
 
-pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
+pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let client = Client::new(config.load()?)?;
     let selection = arguments
         .selection
@@ -79,7 +81,14 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
             follow_external_links: arguments.follow_external_links,
         },
     };
-    let summary = client.publish(options).await?;
+    let mut termination = Termination::listen()?;
+    let summary = tokio::select! {
+        result = client.publish(options) => result?,
+        signal = termination.wait() => {
+            let name = get_signal_name(signal);
+            return Err(Error::retry(format_args!("interrupted by {name}")).into());
+        }
+    };
     print_line(format_args!(
         "{} {}: {}, {} bytes",
         if summary.is_replica {
@@ -98,5 +107,9 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
             summary.unserved.byte_count, summary.unserved.first_ranges
         ));
     }
-    Ok(())
+    // The publication is confirmed, so the command must not fail any more.
+    if let Err(error) = check_stdout() {
+        print_diagnostic(format_args!("warning: {error}"));
+    }
+    Ok(crate::exit::SUCCESS)
 }

@@ -7,6 +7,7 @@ use cep_messages::publication::PublicationId;
 use cep_peer::SchedulerClient;
 use cep_store::holder::{NodeDirectory, PublicationMarker, PublicationSource, StagedPublication};
 use cep_transport::Config;
+use rustix::process::Signal;
 
 use crate::harness::{Cluster, wait_until};
 
@@ -160,4 +161,39 @@ fn seal_fails_until_its_holder_can_store_the_hashes() {
     run_script("rmdir cluster/node-0/versions/*/1.trees");
     cluster.cep("seal ocean@v1").expect_success();
     cluster.assert_download(b"content");
+}
+
+#[test]
+fn exit_status_tells_whether_a_publication_is_sealed() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("first/a", "first");
+    cluster.write_file("second/a", "second");
+    let publish = "cep publish ocean@v1 first --node cluster/node-0 > /dev/full";
+    cluster.build_script(publish).expect_success();
+
+    cluster.send_signal("node-0", Signal::STOP);
+    // The paused node may hold the lock on its file, which a publisher would wait for.
+    fs::remove_file(cluster.get_path("cluster/node-0/incoming.lock")).unwrap();
+    cluster.write_file("cluster/node-0/incoming.lock", "");
+    let publisher = cluster
+        .cep("publish ocean@v1 second --node cluster/node-0")
+        .spawn();
+    wait_until("the staged publication", || {
+        let mut entries = cluster
+            .get_path("cluster/node-0/incoming")
+            .read_dir()
+            .unwrap();
+        entries.any(|entry| entry.unwrap().path().extension().unwrap() == "parts")
+    });
+    publisher.send_signal(Signal::TERM);
+    publisher.wait().expect_status(4);
+    cluster.send_signal("node-0", Signal::CONT);
+
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["second", "has not finished"]);
+    cluster
+        .cep("seal ocean@v1 --expect-files 1")
+        .expect_success();
+    cluster.assert_download(b"first");
 }

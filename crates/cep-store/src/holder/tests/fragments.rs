@@ -255,4 +255,6 @@ fn truncated_hashes_of_a_fragment_are_restored() {
         fs::remove_file(pair.replica.get_version_path("1.backup")).unwrap();
         pair.replica = pair.replica.restart();
     }
+    pair.replica.writer.remove_version(VERSION).unwrap();
+    assert_eq!(pair.replica.writer.list_versions().unwrap(), []);
 }

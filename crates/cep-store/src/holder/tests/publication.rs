@@ -446,3 +446,70 @@ fn only_links_to_published_files_outside_the_directory_are_refused() {
     source.selection = select("relative/mask");
     assert_eq!(fixture.stage(&source).unwrap().file_count, 1);
 }
+
+#[test]
+fn subdirectories_of_the_node_are_not_published() {
+    let (fixture, _) = Fixture::create_sealed();
+    let source = PublicationSource {
+        path: fixture.get_version_path(""),
+        ..Default::default()
+    };
+    assert_error(fixture.stage(&source), "no file");
+}
+
+#[test]
+fn node_refuses_a_publication_with_any_file_that_it_cannot_open() {
+    let mut fixture = Fixture::new();
+    let path = create_directory(&fixture, "run", &["a", "b"]);
+    let source = PublicationSource {
+        path: path.clone(),
+        ..Default::default()
+    };
+    let staged = fixture.stage(&source).unwrap();
+    fs::remove_file(path.join("b")).unwrap();
+    assert_error(
+        fixture.writer.adopt_publication(VERSION, staged.id),
+        "run/b",
+    );
+
+    let staged = fixture.stage(&source).unwrap();
+    fs::remove_file(path.join("a")).unwrap();
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    let replica = fixture
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None);
+    assert_error(replica, "run/a");
+}
+
+#[test]
+fn replica_of_a_publisher_that_has_ended_is_not_bound() {
+    let mut fixture = Fixture::new();
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    let staged = fixture.stage(&fixture.describe_source(&[])).unwrap();
+    drop(PublicationMarker::create(&fixture.store.directory, staged.id).unwrap());
+
+    let replica = fixture
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None);
+
+    assert_error(replica, "has ended");
+    assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..41));
+}
+
+#[test]
+fn large_directory_is_described_before_its_scan_ends() {
+    let fixture = Fixture::new();
+    let path = create_directory(&fixture, "run", &[]);
+    (0..40).for_each(|index| fs::write(path.join(index.to_string()), "").unwrap());
+    let (source, mut reported) = (
+        PublicationSource {
+            path,
+            ..Default::default()
+        },
+        None,
+    );
+
+    let scan = source.scan_and_report(&fixture.store.directory, |text| reported = Some(text));
+
+    assert_eq!(reported, Some(scan.unwrap().description));
+}

@@ -1,0 +1,175 @@
+//! Makes published files durable.
+//!
+//! After a failed writeback, Linux keeps the pages as clean, and reports the error only until one
+//! sync has returned it. A publisher therefore lists its files in a record, which it removes after a
+//! successful sync. The files in any remaining record are compared with the disk, until a reboot.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+
+use super::directory::NodeDirectory;
+use super::error::HolderError;
+use super::groups::{fold_groups, hash_opened_groups, list_groups};
+use super::parts::Part;
+use super::scan::ScannedFile;
+use super::scrub::direct_file::DirectFile;
+use crate::file_lock::{LockMode, lock_file, try_lock_file};
+use crate::files::{
+    get_parent_directory, run_in_parallel, sync_directory, sync_file, sync_filesystem,
+};
+use crate::io_error::IoContext;
+
+/// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
+const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;
+
+static RECORD_EXTENSION: LazyLock<String> = LazyLock::new(|| {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    format!("unsynced-{}", boot_id.unwrap_or_default().trim())
+});
+
+/// Makes `files` durable, or leaves a record of their inodes beside `staged_path`.
+pub(super) fn sync_with_record(
+    files: &[ScannedFile],
+    staged_path: &Path,
+) -> Result<(), HolderError> {
+    let path = staged_path.with_extension(&*RECORD_EXTENSION);
+    let inodes: Vec<_> = files
+        .iter()
+        .map(|file| file.source.fingerprint.inode)
+        .collect();
+    let mut file = File::create(&path).context("create", &path)?;
+    lock_file(&file, LockMode::Exclusive)
+        .and_then(|()| file.write_all(&cep_messages::encode(&inodes)))
+        .context("write", &path)?;
+    sync_files(files)?;
+    // Another publisher may have opened the record already.
+    let result = file.set_len(0).and_then(|()| fs::remove_file(&path));
+    Ok(result.context("remove", &path)?)
+}
+
+/// Returns whether `path` names a record that was created since the last boot.
+pub(super) fn is_current_sync_record(path: &Path) -> bool {
+    path.extension()
+        .is_some_and(|extension| *extension == **RECORD_EXTENSION)
+}
+
+/// Returns the inodes in the record at `path`, unless its sync is running or has succeeded.
+fn read_failed_sync(path: &Path) -> Option<Vec<u64>> {
+    let mut file = is_current_sync_record(path)
+        .then(|| File::open(path))?
+        .ok()?;
+    try_lock_file(&file, LockMode::Shared)
+        .ok()
+        .filter(|&has_ended| has_ended)?;
+    let mut content = Vec::new();
+    file.read_to_end(&mut content).ok()?;
+    cep_messages::decode(&content).ok()
+}
+
+/// Fails if an earlier sync of one of the hashed `parts` has failed, and the disk has other bytes.
+pub(super) fn check_written_back(
+    parts: &[Part],
+    directory: &NodeDirectory,
+) -> Result<(), HolderError> {
+    let directory = directory.get_incoming_directory();
+    let mut inodes = BTreeSet::new();
+    for entry in fs::read_dir(&directory).context("list", &directory)? {
+        let path = entry.context("list", &directory)?.path();
+        inodes.extend(read_failed_sync(&path).into_iter().flatten());
+    }
+    let suspected = parts
+        .par_iter()
+        .filter(|part| inodes.contains(&part.source.fingerprint.inode));
+    suspected.try_for_each(
+        |Part {
+             summary, source, ..
+         }| {
+            let path = &source.path;
+            let extent = &summary.extent;
+            let file = DirectFile::open(path, source.get_positions(extent.bounds()).end);
+            let groups = hash_opened_groups(
+                Ok(file.context("open", path)?),
+                source,
+                extent,
+                list_groups(extent),
+            );
+            if fold_groups(&summary.extent, groups) == summary.root {
+                Ok(())
+            } else {
+                Err(HolderError::NotWrittenBack(path.clone()))
+            }
+        },
+    )
+}
+
+/// Returns the error that an fsync of the clean `file` would, without flushing the disk's cache.
+#[expect(unsafe_code, reason = "no safe binding has sync_file_range")]
+fn take_writeback_error(file: File) -> io::Result<()> {
+    // SAFETY: the call takes no pointer.
+    match unsafe {
+        libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
+    } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Makes the content and the names of `files` durable.
+fn sync_files(files: &[ScannedFile]) -> Result<(), HolderError> {
+    let paths = files.iter().map(|file| file.source.path.as_path());
+    let parents: BTreeSet<_> = paths.clone().map(get_parent_directory).collect();
+
+    if files.len() > MAX_SEPARATELY_SYNCED_FILE_COUNT && sync_filesystems(&parents)? {
+        // An earlier `syncfs` of any process may have taken the error of the file system.
+        return run_in_parallel(&Vec::from_iter(paths), |path| {
+            ignore_unsupported(File::open(path).and_then(take_writeback_error), path)
+        });
+    }
+    run_in_parallel(&Vec::from_iter(paths), |path| {
+        ignore_unsupported(File::open(path).and_then(|file| sync_file(&file)), path)
+    })?;
+    // A name is durable only if the entries of all directories above it are.
+    let directories: BTreeSet<_> = parents.iter().flat_map(|path| path.ancestors()).collect();
+    run_in_parallel(&Vec::from_iter(directories), |path| {
+        ignore_unsupported(sync_directory(path), path)
+    })
+}
+
+/// Syncs the file systems of `directories`. Returns whether that makes all their files durable.
+fn sync_filesystems(directories: &BTreeSet<&Path>) -> Result<bool, HolderError> {
+    let mut synced_devices = BTreeSet::new();
+    for path in directories {
+        if synced_devices.insert(path.metadata().context("access", path)?.dev()) {
+            let Ok(directory) = File::open(path) else {
+                return Ok(false);
+            };
+            if !sync_filesystem(&directory).context("sync", path)? {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// A read-only file system has nothing to sync, and an unlistable directory cannot be synced.
+pub(super) fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderError> {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    match result {
+        Err(error)
+            if matches!(
+                error.kind(),
+                InvalidInput | ReadOnlyFilesystem | PermissionDenied
+            ) =>
+        {
+            Ok(())
+        }
+        result => Ok(result.context("sync", path)?),
+    }
+}
