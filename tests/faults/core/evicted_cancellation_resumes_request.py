@@ -1,0 +1,39 @@
+"""A confirmed `cep cancel` is undone if its record leaves the request table before the worker learns of it.
+
+Trigger: a worker is paused (a suspended job), its request is cancelled, 100,000 other requests are registered
+and end, and the worker continues.
+Expected: the worker exits with 1 and state `cancelled`.
+Failure: it registers again, completes, runs COMMAND and exits with 0.
+CONTROL=1 leaves the other requests out.
+"""
+
+import signal
+import sys
+import time
+
+from core_harness import add_holders, fill_request_table
+from record_harness import IS_CONTROL, list_events, wait_for_acknowledgements
+from recorder import MIB, Cluster, enter_namespaces, generate_bytes, pin_to_cores
+
+enter_namespaces()
+cluster, data = Cluster(3, pin_to_cores(-1, -2, -3, -4)), generate_bytes(8 * MIB)
+add_holders(cluster, ["holder", "dead"])
+cluster.publish_parts("data@v1", data, [("holder", 0, len(data))])
+cluster.publish_parts("other@v1", data[:1000], [("dead", 0, 1000)])
+cluster.kill_server("dead")
+marker_path = cluster.directory / "command-has-run"
+run = cluster.start_get("data@v1", "output", data, "--download-limit=1MB", "--", "touch", marker_path)
+wait_for_acknowledgements([run])
+run.process.send_signal(signal.SIGSTOP)
+time.sleep(8)
+cluster.run_command("cancel", list_events(run, "acknowledged")[0]["request_id"])
+if IS_CONTROL:
+    time.sleep(65)
+else:
+    fill_request_table(cluster, "other@v1")
+    cluster.run_command("rm", "other@v1")
+run.process.send_signal(signal.SIGCONT)
+status = run.process.wait(90)
+time.sleep(0.3)
+print(f"status {status}, state {run.get_summary().get('state')}, COMMAND has run: {marker_path.exists()}")
+sys.exit(int(marker_path.exists()))
