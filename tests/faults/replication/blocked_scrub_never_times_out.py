@@ -1,7 +1,7 @@
 """L3, R8: a scrub of a blocked file does not time out while its node hashes another file.
 
-Trigger: reads of the only copy block, while a log file in another version of that node keeps growing. In the
-control, the log file stays unchanged.
+Trigger: reads of the only copy block, while another version of that node is scrubbed repeatedly. In the
+control, it is not.
 Expected: `scrub` and `drain` fail after five passes of `--disk-timeout`, and the drain copies the other version.
 Actual: the scrub never ends.
 """
@@ -18,7 +18,7 @@ cluster.add_holder("source", "--disk-timeout", "3s")
 disk = fuse_disk.FuseDisk(cluster.directory / "fuse", {"a": generate_bytes(MIB, 1)}, uses_page_cache=False)
 cluster.publish_path("blocked@v1", cluster.directory / "fuse" / "a", "source")
 cluster.run_command("seal", "blocked@v1")
-[log_path] = cluster.publish_file("log@v1", generate_bytes(MIB), "source")
+cluster.publish_file("other@v1", generate_bytes(MIB), "source")
 is_released = threading.Event()
 disk.read_hook = lambda *_: is_released.wait() and 0
 try:
@@ -26,11 +26,10 @@ try:
     started_at = time.monotonic()
     while None in (statuses := [x.poll() for x in commands]) and time.monotonic() < started_at + TIMEOUT_S:
         if not IS_CONTROL:
-            with open(log_path, "ab") as file:
-                file.write(b"line\n")
+            cluster.run_command("scrub", "other@v1", check=False)
         time.sleep(0.2)
 finally:
     is_released.set()
 copied = [holding["name"] for holding in cluster.list_holdings("target")]
 print(f"statuses {statuses} after {time.monotonic() - started_at:.0f} s")
-exit_with_verdict(statuses != [3, 3] or copied != ["log@v1"], f"statuses {statuses}, copied versions {copied}")
+exit_with_verdict(statuses != [3, 3] or copied != ["other@v1"], f"statuses {statuses}, copied versions {copied}")

@@ -23,6 +23,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
+use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
 use super::{Outcome, Progress, list_batches, list_nodes};
 use crate::scheduler_client::describe_wrong_reply;
@@ -33,8 +34,6 @@ const CONCURRENT_BATCH_COUNT: usize = 48;
 /// The tasks of one job on one node. They continue there if the job is interrupted.
 const TASKS_PER_NODE: usize = 2;
 const NODE_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// The delays after consecutive passes without progress. They outlast the restart of a node.
-const RETRY_DELAYS_S: [u64; 4] = [1, 2, 4, 8];
 
 #[derive(Clone, Copy)]
 pub(super) enum Goal {
@@ -205,7 +204,7 @@ impl<'a> Job<'a> {
 
     /// Returns the nodes as they were after the last pass.
     async fn run_passes(&self, batches: &mut [Batch<'_>]) -> Result<Arc<NodeEntries>, Error> {
-        let (mut min_pending_bytes, mut delays) = (u64::MAX, RETRY_DELAYS_S.iter());
+        let (mut schedule, mut has_completed_pass) = (RetrySchedule::default(), false);
         loop {
             let nodes = self.refresh_nodes().await?;
             let pending = batches
@@ -220,12 +219,10 @@ impl<'a> Job<'a> {
             self.progress.lock().completed_bytes = total_bytes - pending_bytes;
             if pending.is_empty() {
                 return Ok(nodes);
-            } else if pending_bytes < min_pending_bytes {
-                (min_pending_bytes, delays) = (pending_bytes, RETRY_DELAYS_S.iter());
-            } else if let Some(&delay) = delays.next() {
-                sleep(Duration::from_secs(delay)).await;
-            } else {
-                return Ok(nodes);
+            }
+            match schedule.take_delay(pending_bytes, has_completed_pass) {
+                Some(delay) => sleep(delay).await,
+                None => return Ok(nodes),
             }
             self.usage
                 .lock()
@@ -235,6 +232,7 @@ impl<'a> Job<'a> {
                 .map(Ok)
                 .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| self.process_batch(batch))
                 .await?;
+            has_completed_pass = self.progress.lock().completed_bytes == total_bytes;
         }
     }
 

@@ -6,6 +6,7 @@
 mod holdings;
 mod job;
 mod outcome;
+mod retries;
 mod unrecorded;
 
 use cep_core::replication::NodeEntries;
