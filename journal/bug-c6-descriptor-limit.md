@@ -1,0 +1,17 @@
+# C6: concurrent Python reads exhausted the descriptors
+
+**Found by.** The model tester `core`.
+
+**How it showed.** 32 threads that read from 140 holders got EMFILE at the default limit of 1,024.
+
+**Cause.** Each scheduled request has up to 64 connections of its own.
+
+**Fix.** The binding raises the soft limit to the hard one, as servers do. With a hard limit of 1,024 the cause remains;
+that needs connections that requests share.
+
+**Failed attempts and alternatives.** A limit on concurrent requests was rejected on paper: reads would queue behind
+those that wait for a dead holder, and miss their 30 s.
+
+**Cost.** Child processes inherit the higher limit.
+
+**Test.** `core/concurrent_reads_exhaust_descriptors.py`.
