@@ -11,6 +11,7 @@ import pytest
 
 DIRECTORY = Path(__file__).resolve().parent
 BINARY = Path(os.environ.get("CEP_BINARY", DIRECTORY / "../../target/release/cep")).resolve()
+PYTHON_PATH = os.pathsep.join(sorted({str(path.parent) for path in DIRECTORY.rglob("*.py")}))
 TIMEOUT_S = 600
 
 
@@ -42,7 +43,7 @@ def test_script(script: Path) -> None:
     command += ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-B", str(script)]
     with tempfile.TemporaryDirectory(prefix="cep-fault-") as directory:
         os.chmod(directory, 0o755)
-        variables = {"CEP_BINARY": str(BINARY), "CEP_PYTHON": sys.executable, "PYTHONPATH": str(DIRECTORY), "TMPDIR": directory}
+        variables = {"CEP_BINARY": str(BINARY), "CEP_PYTHON": sys.executable, "PYTHONPATH": PYTHON_PATH, "TMPDIR": directory}
         status = subprocess.run(
             command, env=os.environ | variables, stdin=subprocess.DEVNULL, timeout=TIMEOUT_S, start_new_session=True
         ).returncode
