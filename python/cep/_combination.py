@@ -29,6 +29,7 @@ _VALUE_ATTRIBUTES = (
 )
 # NEMO and XIOS describe the subdomain of a rank in global attributes, with the x axis first.
 _SUBDOMAIN_PREFIX = "DOMAIN_"
+_SCALAR_DIMENSION = "/scalar"
 
 
 class CombinedDataset(NamedTuple):
@@ -82,7 +83,7 @@ class CombinedDataset(NamedTuple):
             variables[name] = _index_variable(variable, key)
             if name not in dataset.xindexes:
                 requests[name] = self._select_copies(name, ranks), key
-        subset = xr.Dataset(variables, attrs=dataset.attrs).set_coords(list(dataset.coords))
+        subset = _build_dataset(variables, dataset.attrs).set_coords(list(dataset.coords))
         # An integer index can leave `siglay(siglay, node)` with only its own dimension.
         subset = subset.drop_indexes(list(subset.xindexes.keys() - dataset.xindexes.keys()))
         subset.encoding = dict(dataset.encoding)
@@ -115,6 +116,21 @@ class CombinedDataset(NamedTuple):
             selected = [tile for tile in copies if ranks.get(tile.url, 0) == rank]
             tiles += selected if self.compares_copies else copies[:1]
         return replace(array, tiles=tiles)
+
+
+def _build_dataset(
+    variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
+) -> xr.Dataset:
+    """Also accepts a scalar with the name of a dimension, which only xarray's `isel` can yield."""
+    dimensions = {dimension for variable in variables.values() for dimension in variable.dims}
+    # The values of a variable without an index are assigned later.
+    expanded = {
+        name: xr.Variable([_SCALAR_DIMENSION], np.empty(1, item.dtype), item.attrs, item.encoding)
+        for name, item in variables.items()
+        if item.ndim == 0 and name in dimensions
+    }
+    dataset = xr.Dataset({**variables, **expanded}, attrs=attributes)
+    return dataset.isel({_SCALAR_DIMENSION: 0}) if expanded else dataset
 
 
 def _build_key(variable: xr.Variable, indexes: DimensionIndexes) -> list[Indexes | int]:

@@ -34,7 +34,7 @@ class DatasetSelection:
 
     def format_json(self) -> str:
         """Raises `InvalidRequestError` if a decoding option has no representation."""
-        return json.dumps(vars(self), default=_encode_value, sort_keys=True)
+        return format_json(vars(self))
 
 
 @dataclass
@@ -46,43 +46,65 @@ class Description:
     listing: Listing
     format_version: int = _FORMAT_VERSION
 
-    def write_file(self, path: Path) -> None:
-        """Replaces the file `path` atomically and durably."""
-        content = {
+    def get_fields(self) -> dict[str, Any]:
+        """Returns the content of the file."""
+        return {
             _FORMAT_KEY: self.format_version,
             "digest": self.digest,
             "selection": vars(self.selection),
             "listing": vars(self.listing),
         }
-        temporary = path.with_name(f".cep-{uuid.uuid4().hex}")
-        try:
-            with temporary.open("x") as file:
-                json.dump(content, file, default=_encode_value, sort_keys=True)
-                file.flush()
-                os.fsync(file.fileno())
-            temporary.replace(path)
-        finally:
-            temporary.unlink(missing_ok=True)
-        directory = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)
+
+    def write_file(self, path: Path) -> None:
+        """Replaces the file `path` atomically and durably."""
+        write_json(path, self.get_fields())
+
+    @classmethod
+    def from_fields(cls, fields: dict[str, Any]) -> "Description":
+        """Reverses `get_fields`, after the conversion to JSON and back."""
+        if (version := fields[_FORMAT_KEY]) not in range(1, _FORMAT_VERSION + 1):
+            raise ValueError(f"its format is {version}; expected 1 to {_FORMAT_VERSION}")
+        selection = DatasetSelection(**fields["selection"])
+        for dimension, indexes in selection.indexes.items():
+            if isinstance(indexes, list):
+                selection.indexes[dimension] = np.array(indexes, np.intp)
+        return cls(fields["digest"], selection, Listing(**fields["listing"]), version)
 
     @classmethod
     def parse_file(cls, path: Path) -> "Description":
         """Raises `InvalidRequestError` if the file `path` is not a description."""
         try:
-            content = json.loads(path.read_bytes(), object_hook=_decode_value)
-            if (version := content[_FORMAT_KEY]) not in range(1, _FORMAT_VERSION + 1):
-                raise ValueError(f"its format is {version}; expected 1 to {_FORMAT_VERSION}")
-            selection = DatasetSelection(**content["selection"])
-            for dimension, indexes in selection.indexes.items():
-                if isinstance(indexes, list):
-                    selection.indexes[dimension] = np.array(indexes, np.intp)
-            return cls(content["digest"], selection, Listing(**content["listing"]), version)
+            return cls.from_fields(parse_json(path.read_bytes()))
         except (AttributeError, LookupError, TypeError, ValueError) as error:
             raise InvalidRequestError(f"{path} does not describe a dataset: {error!r}") from None
+
+
+def format_json(value: object) -> str:
+    """Returns `value` as JSON, including ranges, arrays and xarray's coders."""
+    return json.dumps(value, default=_encode_value, sort_keys=True)
+
+
+def parse_json(text: str | bytes) -> Any:  # noqa: ANN401
+    """Reverses `format_json`, except that arrays become lists."""
+    return json.loads(text, object_hook=_decode_value)
+
+
+def write_json(path: Path, value: object) -> None:
+    """Replaces the file `path` atomically and durably."""
+    temporary = path.with_name(f".cep-{uuid.uuid4().hex}")
+    try:
+        with temporary.open("x") as file:
+            file.write(format_json(value))
+            file.flush()
+            os.fsync(file.fileno())
+        temporary.replace(path)
+    finally:
+        temporary.unlink(missing_ok=True)
+    directory = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory)
+    finally:
+        os.close(directory)
 
 
 def _encode_value(value: object) -> object:

@@ -2,6 +2,8 @@
 
 import asyncio
 import io
+import sys
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
@@ -53,7 +55,8 @@ class StorageFile(io.RawIOBase):
             return
         errors = self._errors = []
         try:
-            yield
+            with _collect_interrupts(errors):
+                yield
         finally:
             self._errors = None
             if errors:
@@ -105,6 +108,30 @@ class StorageFile(io.RawIOBase):
         content = self.read(len(buffer))
         memoryview(buffer)[: len(content)] = content
         return len(content)
+
+
+@contextmanager
+def _collect_interrupts(errors: list[BaseException]) -> Iterator[None]:
+    """Appends to `errors` what a signal handler raises within a finalizer, where Python ignores it.
+
+    h5py runs a finalizer right after most calls of HDF5, and so whenever a signal arrives in one.
+    """
+    if threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    previous_hook = sys.unraisablehook
+
+    def handle_exception(event: "sys.UnraisableHookArgs") -> None:
+        if isinstance(event.exc_value, KeyboardInterrupt | SystemExit):
+            errors.append(event.exc_value)
+        else:
+            previous_hook(event)
+
+    try:
+        sys.unraisablehook = handle_exception
+        yield
+    finally:
+        sys.unraisablehook = previous_hook
 
 
 class Storage(Protocol):

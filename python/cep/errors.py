@@ -4,17 +4,10 @@ Zarr replaces a chunk with fill values when reading it raises `FileNotFoundError
 `IsADirectoryError`. Only the two errors about a path of a sealed version derive from those.
 """
 
-from collections.abc import Iterable
-from typing import NamedTuple
+from collections.abc import Iterable, Sequence
 
-
-class UnavailableRange(NamedTuple):
-    """Requested bytes whose `reason` is "unreachable", "missing" or "corrupt"."""
-
-    file: str
-    offset: int
-    length: int
-    reason: str
+from cep._ranges import LazyRanges
+from cep._ranges import UnavailableRange as UnavailableRange
 
 
 class CepError(OSError):
@@ -46,8 +39,17 @@ class RetryError(CepError):
 
 
 class UnavailableError(CepError):
-    """The bytes in `ranges` exist, but have no reachable, intact source."""
+    """The bytes in `ranges` exist, but have no reachable, intact source.
 
-    def __init__(self, message: str, ranges: Iterable[tuple[str, int, int, str]] = ()) -> None:
+    `ranges` is a list of up to 100,000 entries, or else a sequence that generates them on demand.
+    """
+
+    def __init__(
+        self, message: str, ranges: Iterable[tuple[str, int, int, str]] | str = ()
+    ) -> None:
         super().__init__(message)
-        self.ranges = [UnavailableRange(*fields) for fields in ranges]
+        self.ranges: Sequence[UnavailableRange] = (
+            LazyRanges(ranges)
+            if isinstance(ranges, str)
+            else [UnavailableRange(*fields) for fields in ranges]
+        )

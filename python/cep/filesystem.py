@@ -5,13 +5,14 @@
 
 import asyncio
 import errno
+import fcntl
 import hashlib
 import inspect
 import os
 import tempfile
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -260,7 +261,12 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             prefix=".cep-", dir=output.parent, ignore_cleanup_errors=True
         ) as directory:
             temporary = Path(directory, "output")
-            await run_operation(self.client.binding.download(version, [name], [], temporary, False))
+            if await asyncio.to_thread(_supports_locks, directory):
+                operation = self.client.binding.download(version, [name], [], temporary, False)
+                await run_operation(operation)
+            else:
+                with await asyncio.to_thread(open, temporary, "wb") as file:
+                    await self._get_file(url, file)
             temporary.replace(output)
 
     def _open(
@@ -314,6 +320,16 @@ def _report_version_as_path(client: Client, path: str) -> Iterator[None]:
             if isinstance(error, VersionRemovedError) and split_url(path)[1]:
                 raise
             raise PathNotFoundError(str(error)) from None
+
+
+def _supports_locks(directory: str) -> bool:
+    """Returns whether a file in `directory` can be locked, which a download requires."""
+    with tempfile.NamedTemporaryFile(dir=directory) as file:
+        for lock_file in (fcntl.flock, fcntl.lockf):
+            with suppress(OSError):
+                lock_file(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return True
+    return False
 
 
 def _raise_unless_absent(error: OSError) -> None:

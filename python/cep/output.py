@@ -8,6 +8,7 @@ import os
 import threading
 from collections.abc import Hashable, Iterable, Mapping
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -20,13 +21,14 @@ from xarray.core import indexing
 from cep._arguments import PathArgument, convert_patterns, split_url
 from cep._combination import open_combined_dataset
 from cep._description import SUFFIX, DatasetSelection, Description
+from cep._download_plan import DownloadPlan, PlanFile
 from cep._indexes import Indexes, convert_to_array, convert_to_indexer
 from cep._packed import PackedOutput, read_index
 from cep._recording import OutputStorage, RecordingStorage
 from cep._tiles import OuterIndexedArray, load_arrays, plan_blocks
-from cep.client import Download
+from cep.client import Client, Download
 from cep.dataset import expand_urls, list_names
-from cep.errors import InvalidRequestError
+from cep.errors import InvalidRequestError, VersionRemovedError
 from cep.filesystem import CepFileSystem
 
 
@@ -60,18 +62,41 @@ def download_dataset(
         CepFileSystem(**{"config": config, **(storage_options or {})}),
         _resolve_path(output),
     )
-    urls = expand_urls(filesystem, url)
+    items = [url] if isinstance(url, str | os.PathLike) else list(url)
+    names, indexers = list_names(variables), (sel, isel, method, tolerance)
+    selection = DatasetSelection(items, group, concat_dim, decode_options, names, {})
+    binding = filesystem.client.binding
+    plan_file = PlanFile(path, [binding.get_authority(), selection, indexers])
+    if (plan := plan_file.load_plan()) is None:
+        plan = _plan_download(filesystem, selection, indexers)
+    _check_description(path, plan.description.selection, overwrite)
+    # A state directory would make a file of the user look like an earlier output.
+    if overwrite or not os.path.lexists(path) or os.path.isdir(f"{path}.cep"):
+        plan_file.save_plan(plan)
+    try:
+        summary = _execute_plan(filesystem.client, plan, path, overwrite)
+    except InvalidRequestError:
+        plan_file.remove_plan()
+        raise
+    plan_file.remove_other_plans()
+    return summary
+
+
+def _plan_download(
+    filesystem: CepFileSystem, selection: DatasetSelection, indexers: tuple[Any, Any, Any, Any]
+) -> DownloadPlan:
+    """Resolves the globs of `selection`, and `indexers`: `sel`, `isel`, `method`, `tolerance`."""
+    urls = expand_urls(filesystem, selection.urls)
     version, *other_versions = sorted({split_url(item)[0] for item in urls})
     if other_versions:
         raise InvalidRequestError(
             f"a download reads one version, but url names {version} and {other_versions[0]}"
         )
     storage = RecordingStorage(filesystem.client)
-    with open_combined_dataset(storage, urls, group, concat_dim, decode_options) as combined:
-        names = list_names(variables)
-        indexes = combined.find_indexes(names, sel, isel, method, tolerance)
-        selection = DatasetSelection(urls, group, concat_dim, decode_options, names, indexes)
-        _check_description(path, selection, overwrite)
+    with open_combined_dataset(
+        storage, urls, selection.group, selection.concat_dim, selection.decode_options
+    ) as combined:
+        indexes = combined.find_indexes(selection.variables, *indexers)
         _, requests = combined.select_subset(selection.variables, indexes)
         for block in plan_blocks(list(requests.values())):
             if block.plan is not None:
@@ -79,13 +104,24 @@ def download_dataset(
                 if not block.plan.reads:
                     # Only reading such values shows where they lie.
                     block.plan.extract_values([])
-    patterns = [
-        (name, convert_patterns(patterns)) for name, patterns in storage.build_selection().items()
-    ]
-    binding = filesystem.client.binding
-    summary = Download(*binding.download_patterns(version, patterns, path, overwrite).wait())
-    description = Description(read_index(path)["digest"], selection, storage.listing)
-    description.write_file(Path(path + SUFFIX))
+    patterns = storage.build_selection()
+    digests = {entry.name: entry.digest for entry in filesystem.client.list_versions()}
+    if (digest := digests.get(version)) is None:
+        raise VersionRemovedError(f"version {version} was removed")
+    resolved = replace(selection, urls=urls, indexes=indexes)
+    return DownloadPlan(patterns, Description(digest, resolved, storage.listing))
+
+
+def _execute_plan(client: Client, plan: DownloadPlan, path: str, overwrite: bool) -> Download:
+    version = split_url(plan.description.selection.urls[0])[0]
+    patterns = [(name, convert_patterns(patterns)) for name, patterns in plan.patterns.items()]
+    summary = Download(*client.binding.download_patterns(version, patterns, path, overwrite).wait())
+    if read_index(path)["digest"] != plan.description.digest:
+        raise InvalidRequestError(
+            f"version {version} has changed its digest since the first attempt to download {path}; "
+            "repeat the call with overwrite=True"
+        )
+    plan.description.write_file(Path(path + SUFFIX))
     return summary
 
 

@@ -211,3 +211,12 @@ def test_reports_invalid_arguments(cluster: LocalCluster, tmp_path: Path) -> Non
         cep.read_dataset(f"{version}/absent.nc")
     with pytest.raises(cep.VersionNotFoundError):
         cep.read_dataset("absent@v1/a.nc")
+
+
+def test_index_may_leave_a_scalar_with_the_name_of_a_dimension(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    original = xr.Dataset({"y": ("x", [1.0, 2, 3]), "a": (("x", "y"), np.ones((3, 2)))})
+    original.to_netcdf(tmp_path / "a.nc")
+    actual = cep.read_dataset(f"{cluster.publish_path(tmp_path)}/a.nc", isel={"x": 1})
+    assert actual.identical(xr.load_dataset(tmp_path / "a.nc").isel(x=1))

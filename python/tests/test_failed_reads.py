@@ -1,16 +1,21 @@
 """What follows a failed read. The failures are injected, so no test waits for a real report."""
 
+import errno
+import signal
+import weakref
 from collections.abc import Sequence
 from pathlib import Path
 from unittest.mock import Mock
 
 import fsspec
+import h5py
 import numpy as np
 import pytest
 import xarray as xr
 from local_cluster import LocalCluster
 
 import cep
+from cep._file import SmallReadCache
 from cep._storage import ClusterStorage, Read
 
 
@@ -65,3 +70,55 @@ def test_failed_prefetch_is_repeated(
         reader.read(isel={"time": 0})
         assert failed_urls
         xr.testing.assert_equal(xr.concat([first_block, *blocks], "time"), original)
+
+
+def publish_netcdf4(cluster: LocalCluster, directory: Path) -> str:
+    attributes = {f"a{index}": "text" for index in range(10)}
+    dataset = xr.Dataset({name: ("x", np.arange(5000.0), attributes) for name in "abcdefghij"})
+    dataset.to_netcdf(directory / "a.nc", encoding={"a": {"zlib": True}})
+    return f"{cluster.publish_path(directory)}/a.nc"
+
+
+def test_first_failed_read_ends_the_opening_of_netcdf4(
+    cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    url, fetch_range = publish_netcdf4(cluster, tmp_path), SmallReadCache._fetch
+    read_count = 0
+
+    def fail_from_index(cache: SmallReadCache, start: int, end: int) -> bytes:
+        nonlocal read_count
+        read_count += 1
+        if read_count > failure_index:
+            raise cep.RetryError("no leader")
+        return fetch_range(cache, start, end)
+
+    monkeypatch.setattr(SmallReadCache, "_fetch", fail_from_index)
+    for failure_index in range(60):
+        read_count = 0
+        with pytest.raises(cep.RetryError):
+            cep.DatasetReader(url)
+        assert read_count == failure_index + 1
+
+
+def test_interrupt_within_a_finalizer_of_h5py_is_raised(
+    cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt_finalizer(*arguments: object) -> None:
+        weakref.finalize(set(), signal.default_int_handler, signal.SIGINT, None)
+
+    url = publish_netcdf4(cluster, tmp_path)
+    monkeypatch.setattr(h5py.Dataset, "read_direct", interrupt_finalizer)
+    with pytest.raises(KeyboardInterrupt):
+        cep.read_dataset(url)
+
+
+def test_get_needs_no_file_locks(
+    cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, content: bytes
+) -> None:
+    version, filesystem = cluster.publish_files({"a": content * 2}), cluster.create_filesystem()
+    filesystem.client.binding = Mock(wraps=filesystem.client.binding)
+    filesystem.client.binding.download.side_effect = cep.CepError("cannot lock")
+    for name in ("fcntl.flock", "fcntl.lockf"):
+        monkeypatch.setattr(name, Mock(side_effect=OSError(errno.ENOSYS, "no locks")))
+    filesystem.get(f"{version}/a", str(tmp_path / "a"))
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [content * 2]

@@ -1,11 +1,15 @@
 """Series of calls during and after an outage of a holder or of the scheduler."""
 
 import asyncio
+import pickle
 import signal
 import threading
 import time
+from pathlib import Path
 
+import numpy as np
 import pytest
+import xarray as xr
 from local_cluster import LocalCluster, run_command
 from test_streams import wait_for_text
 
@@ -116,3 +120,43 @@ def test_removal_ends_cached_metadata(cluster: LocalCluster, filesystem: cep.Cep
     assert not filesystem.exists(version)
     with pytest.raises(cep.VersionRemovedError):
         filesystem.exists(f"{version}/a")
+
+
+def test_error_has_every_unavailable_range(own_cluster: LocalCluster, content: bytes) -> None:
+    url = f"{own_cluster.publish_thirds('a', content)}/a"
+    for name in ("node-0", "node-1"):
+        own_cluster.send_signal(name, signal.SIGKILL)
+    with pytest.raises(cep.UnavailableError) as raised:
+        own_cluster.client.read_patterns(url, [(8, 4, 10, 199_999)])
+    ranges = pickle.loads(pickle.dumps(raised.value)).ranges
+    expected = [("a", offset, 4, "unreachable") for offset in range(8, 1_999_990, 10)]
+    assert list(ranges) == expected
+    assert (ranges[0], ranges[-1], ranges[5:9]) == (expected[0], expected[-1], expected[5:9])
+
+
+def test_blocks_are_monitored_after_an_outage_of_the_scheduler(
+    own_cluster: LocalCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    content = xr.Dataset({"a": ("x", np.ones(300_000))}).to_netcdf(engine="scipy")
+    url = f"{own_cluster.publish_thirds('a.nc', bytes(content))}/a.nc"
+    with cep.DatasetReader(url, config=own_cluster.config) as reader:
+        own_cluster.send_signal("scheduler-0", signal.SIGKILL)
+        with reader.iter_blocks("a", "x", 1000) as blocks:
+            next(blocks)
+            wait_for_text("cannot monitor", lambda: caplog.text)
+            run_command("cluster", "up", own_cluster.directory)
+            arguments = ("requests", "--config", own_cluster.config)
+            wait_for_text("active", lambda: run_command(*arguments).stdout)
+
+
+def test_download_needs_neither_lost_neighbors_nor_durable_bytes(
+    own_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    original = xr.Dataset({"a": ("x", np.arange(1500.0))})
+    url = f"{own_cluster.publish_thirds('a.nc', bytes(original.to_netcdf(engine='scipy')))}/a.nc"
+    options = {"isel": {"x": slice(9)}, "output": tmp_path / "out", "config": own_cluster.config}
+    own_cluster.send_signal("node-1", signal.SIGKILL)
+    cep.download_dataset(url, **options)
+    own_cluster.send_signal("node-0", signal.SIGKILL)
+    assert cep.download_dataset(url, **options).received_bytes == 0
+    xr.testing.assert_identical(cep.open_output(tmp_path / "out"), original.isel(x=slice(9)))

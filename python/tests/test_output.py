@@ -120,3 +120,18 @@ def test_storage_options_reach_the_client(cluster: LocalCluster, tmp_path: Path)
         cep.download_dataset(
             "a@v1/a.nc", output=tmp_path / "a", storage_options={"stall_timeout": "soon"}
         )
+
+
+def test_stored_plan_serves_only_equal_arguments_and_may_be_damaged(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    url, output = publish_snapshot(cluster, tmp_path), tmp_path / "output"
+    for index in (0, 1):
+        xr.Dataset({"index": ((), index)}).to_zarr(tmp_path / "i", mode="w", zarr_format=2)
+        isel = {"lat": xr.open_dataset(tmp_path / "i", engine="zarr", cache=False)["index"]}
+        cep.download_dataset(url, "so", isel=isel, output=output, overwrite=True)
+        assert cep.open_output(output).lat == index - 89.5
+    [plan_path] = tmp_path.glob("output.cep/dataset-*.json")
+    plan_path.write_text(plan_path.read_text().replace('lat\\": 1', 'lat\\": 2'))
+    assert cep.download_dataset(url, "so", isel=isel, output=output).received_bytes == 0
+    assert cep.open_output(output).lat == -88.5

@@ -15,7 +15,7 @@ import_exception!(cep.errors, UnavailableError);
 import_exception!(cep.errors, VersionNotFoundError);
 import_exception!(cep.errors, VersionRemovedError);
 
-/// The most entries of `UnavailableError.ranges`.
+/// `UnavailableError.ranges` is a list up to this length, and a `LazyRanges` above it.
 const MAX_RANGE_COUNT: usize = 100_000;
 
 pub fn convert_error(error: &ClientError) -> PyErr {
@@ -23,10 +23,12 @@ pub fn convert_error(error: &ClientError) -> PyErr {
     match error {
         ClientError::PathNotFound { .. } => PathNotFoundError::new_err(message),
         ClientError::IsDirectory { .. } => PathIsDirectoryError::new_err(message),
+        ClientError::Unavailable { ranges, .. } if ranges.iter().nth(MAX_RANGE_COUNT).is_some() => {
+            UnavailableError::new_err((message, ranges.encode_patterns()))
+        }
         ClientError::Unavailable { ranges, .. } => {
             let ranges: Vec<_> = ranges
                 .iter()
-                .take(MAX_RANGE_COUNT)
                 .map(|range| {
                     (
                         range.file.to_string(),
