@@ -2,15 +2,15 @@
 
 Trigger: the reply to a committed `cep cancel` is lost in a short partition of the operator's host, and
 the leader crashes. Meanwhile the worker has exited as cancelled, and its user has run it again.
-The followers pause for 0.4 s, only to delay the reply. CONTROL=1 leaves out the partition.
+The followers' fdatasync takes 0.5 s, only to delay the reply. CONTROL=1 leaves out the partition.
 Expected: the rerun completes. "A late message never ends a later run" (docs/sessions.md).
 Failure: the command repeats its call on the next leader, and the rerun exits with 1, `cancelled`.
 """
 
-import signal
+import subprocess
 import time
 
-from recorder import MIB, Host, enter_namespaces, generate_bytes, run_shell
+from recorder import MIB, Host, enter_namespaces, generate_bytes, run_shell, wait_until
 from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict, wait_for_acknowledgement
 
 enter_namespaces()
@@ -21,16 +21,21 @@ leader = cluster.get_leader()
 followers = [name for name in cluster.schedulers if name != leader]
 first_run = cluster.start_get("ocean@v1", "output", data, "--download-limit=200kB")
 request_id = wait_for_acknowledgement(first_run)
-cluster.send_signals(followers, signal.SIGSTOP)
+options = ["-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_exit=500000"]
+tracer = subprocess.Popen(["strace", *options, *(f"--attach={cluster.processes[x].pid}" for x in followers)])
+time.sleep(2)
+log_path = cluster.directory / leader / "log"
+log_bytes = log_path.stat().st_size
 command = cluster.start_command("cancel", request_id, prefix=operator_host.prefix)
-time.sleep(0.4)
+wait_until(lambda: log_path.stat().st_size > log_bytes, "log entry of the cancellation")
 if not IS_CONTROL:
     table = "table ip faults { chain input { type filter hook input priority 0; policy drop; }; }"
     run_shell(f"nft '{table}'", operator_host.prefix)
-cluster.send_signals(followers, signal.SIGCONT)
+tracer.terminate()
 assert first_run.process.wait(20) == 1, "the first run was not cancelled"
 second_run = cluster.start_get("ocean@v1", "output", data, "--download-limit=200kB")
 wait_for_acknowledgement(second_run)
+assert IS_CONTROL or command.poll() is None, "the reply was not lost"
 cluster.kill_server(leader)
 # A crashed host retransmits nothing, but the kernel does so for a killed process.
 leader_port = cluster.addresses[leader].split(":")[1]

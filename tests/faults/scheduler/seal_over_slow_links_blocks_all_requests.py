@@ -2,7 +2,7 @@
 
 Trigger: each scheduler sends at LINK_RATE, 1 Mbit/s, and a version with a manifest of 1.5 MB is sealed.
 CONTROL=1 uses 4 Mbit/s.
-Expected: the manifest is replicated in about 25 s. The seal ends, and a small download completes.
+Expected: the manifest is replicated in about 25 s, and sent to its holder in 15 s. The seal ends, and a small download completes.
 Failure: each append times out and is sent again. The seal never ends, and no request is acknowledged.
 """
 
@@ -24,12 +24,13 @@ for host in cluster.hosts.values():
     rate = "4mbit" if IS_CONTROL else get_parameter("LINK_RATE", "1mbit")
     host.limit_upload(rate, "50ms")
 seal = cluster.start_command("seal", "large@v1")
+deadline = time.monotonic() + 60
 time.sleep(10)
 run = cluster.start_get("small@v1", "output", data)
 wait_for_runs([run], get_parameter("TIMEOUT_S", 90))
-deadline = time.monotonic() + 15
 while seal.poll() is None and time.monotonic() < deadline:
     time.sleep(0.2)
+print(f"waited {time.monotonic() + 60 - deadline:.0f} s for the seal")
 sent_bytes = sum(host.read_counters()[1] for host in cluster.hosts.values())
 print(cluster.get_replica_states(), [x["reason"] for x in run.events if x.get("event") == "stalled"])
 state = run.get_summary().get("state")

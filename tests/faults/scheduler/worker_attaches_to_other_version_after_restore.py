@@ -21,14 +21,20 @@ cluster.create_backups("backup")
 
 
 def advance_log(index):
-    assert index < 1000, "a version ID is no longer its log index, so this script needs a replacement"
+    assert index < 1000, "a version ID no longer starts with its log index, so this script needs a replacement"
     while cluster.get_replica_states()[cluster.get_leader()][2] < index:
         cluster.run_command("rm", "absent@v1", check=False)
 
 
+def get_log_index(node):
+    """Return the index that has created the only version of `node`. Newer IDs end with 24 random bits."""
+    (version_id,) = map(int, os.listdir(cluster.directory / node / "versions"))
+    return version_id >> 24 or version_id
+
+
 advance_log(20)
 cluster.publish_parts("lost@v1", data, [("first", 0, 2 * MIB), ("first", 2 * MIB, len(data))])
-(version_id,) = map(int, os.listdir(cluster.directory / "first" / "versions"))
+log_index = get_log_index("first")
 run = cluster.start_get("lost@v1", "output", data, "--download-limit=200kB")
 request_id = wait_for_acknowledgement(run)
 relay = cluster.start_get("lost@v1", "relay", data, "--linger=5m")
@@ -37,9 +43,9 @@ for worker in (run, relay):
     worker.process.send_signal(signal.SIGSTOP)
 cluster.restore_backups("backup")
 cluster.wait_for_nodes("first", "second")
-advance_log(version_id + 1 if IS_CONTROL else version_id - 1)
+advance_log(log_index + 1 if IS_CONTROL else log_index - 1)
 cluster.publish_file("other@v1", generate_bytes(MIB, 1), "second")
-assert (cluster.directory / "second" / "versions" / str(version_id)).exists() != IS_CONTROL, "wrong version ID"
+assert (get_log_index("second") == log_index) != IS_CONTROL, "wrong log index"
 for worker in (run, relay):
     worker.process.send_signal(signal.SIGCONT)
 wait_for_runs([run], get_parameter("TIMEOUT_S", 60))
