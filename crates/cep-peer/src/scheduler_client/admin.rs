@@ -12,6 +12,7 @@ use cep_messages::session::{Call, FromScheduler, MAX_FRAME_BYTES, Reply, ToSched
 use cep_transport::{Config, Endpoint, Service, resolve_address};
 use futures_util::future::join_all;
 use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
 
 use super::{SchedulerClient, describe_wrong_reply};
 use crate::{Error, ErrorKind};
@@ -77,12 +78,15 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
 }
 
 async fn query_status(endpoint: &Endpoint, address: &str) -> Result<SchedulerStatus, Error> {
-    // A slow resolver says nothing about the replica.
-    let addresses = resolve_address(address.to_owned())
-        .await
-        .map_err(Error::retry)?;
+    let deadline = Instant::now() + STATUS_TIMEOUT;
+    let Ok(addresses) = timeout_at(deadline, resolve_address(address.to_owned())).await else {
+        return Err(Error::retry(format_args!(
+            "its name was not resolved within {STATUS_TIMEOUT:?}"
+        )));
+    };
+    let addresses = addresses.map_err(Error::retry)?;
     let query = call_replica(endpoint, addresses, AdminCall::GetStatus);
-    match tokio::time::timeout(STATUS_TIMEOUT, query).await {
+    match timeout_at(deadline, query).await {
         Ok(Ok(AdminReply::Status(status))) => Ok(*status),
         Ok(Ok(_)) => Err(describe_wrong_reply("status")),
         Ok(Err(error)) => Err(error),
