@@ -3,8 +3,10 @@
 import asyncio
 import multiprocessing
 import pickle
+import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import textwrap
@@ -50,6 +52,22 @@ def test_objects_work_after_fork(cluster: LocalCluster, url: str, content: bytes
     run_in_forked_processes(read_and_publish)
     read_and_publish(5)
     assert filesystem.client.seal(version).file_count == 6
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_client_uses_current_addresses(cluster: LocalCluster, tmp_path: Path) -> None:
+    config, text = tmp_path / "reader.toml", cluster.config.read_text()
+
+    def list_versions(_index: int) -> None:
+        client.list_versions()
+
+    with socket.socket() as refusing:
+        refusing.bind(("127.0.0.1", 0))
+        old_address = f"127.0.0.1:{refusing.getsockname()[1]}"
+        config.write_text(re.sub(r"127(\.\d+){3}:\d+", old_address, text))
+        client = cep.Client(config)
+        config.write_text(text)
+        run_in_forked_processes(list_versions)
 
 
 def test_pickles_keep_their_configuration(

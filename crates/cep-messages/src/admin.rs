@@ -217,7 +217,7 @@ pub struct TotalProgress {
     pub held_bytes: u64,
     pub download_bytes_per_s: u64,
     /// The longest time that one request needs at its current rate. `None` if one cannot finish so.
-    pub remaining_time: Option<Duration>,
+    pub remaining_s: Option<u64>,
 }
 
 /// Where a worker runs, by its own account.

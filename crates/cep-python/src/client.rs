@@ -26,6 +26,7 @@ use crate::stream::Stream;
 #[pyclass(frozen, module = "cep._native")]
 pub struct Client {
     config: Config,
+    config_path: PathBuf,
     options: PeerOptions,
     client: Mutex<ProcessLocal<cep_peer::Client>>,
 }
@@ -35,9 +36,23 @@ impl Client {
         let mut client = self.client.lock().unwrap_or_else(PoisonError::into_inner);
         client.get_or_create(|| {
             let _guard = get_runtime(py)?.enter();
-            cep_peer::Client::with_peer_options(self.config.clone(), self.options.clone())
+            cep_peer::Client::with_peer_options(self.reload_addresses(), self.options.clone())
                 .map_err(|error| convert_error(&error))
         })
+    }
+
+    /// Returns the configuration with the addresses that its file has now, if that still describes the
+    /// same cluster. A forked process lacks those that its parent has learned from the schedulers.
+    fn reload_addresses(&self) -> Config {
+        let mut config = self.config.clone();
+        // A pipe cannot be read twice.
+        if self.config_path.is_file()
+            && let Ok(current) = Config::load(&self.config_path)
+            && current.parse_authority().ok() == config.parse_authority().ok()
+        {
+            config.schedulers = current.schedulers;
+        }
+        config
     }
 }
 
@@ -57,7 +72,8 @@ impl Client {
             ..py.detach(|| settings.resolve()).map_err(reject_argument)?
         };
         Ok(Self {
-            config: Config::load(config_path).map_err(reject_argument)?,
+            config: Config::load(&config_path).map_err(reject_argument)?,
+            config_path,
             options,
             client: Mutex::new(ProcessLocal::EMPTY),
         })

@@ -79,7 +79,7 @@ impl Leader {
     /// Sums the progress of `requests`, each with its requested bytes, that have a session.
     pub fn sum_progress(&self, requests: &[(RequestId, u64)]) -> TotalProgress {
         let mut total = TotalProgress {
-            remaining_time: Some(Duration::ZERO),
+            remaining_s: Some(0),
             ..TotalProgress::default()
         };
         for &(request, requested_bytes) in requests {
@@ -95,10 +95,8 @@ impl Leader {
                     0 => Some(0),
                     missing_bytes => missing_bytes.checked_div(bytes_per_s).filter(|_| !has_loss),
                 };
-                let times = total
-                    .remaining_time
-                    .zip(remaining_s.map(Duration::from_secs));
-                total.remaining_time = times.map(|(longest, own)| longest.max(own));
+                let times = total.remaining_s.zip(remaining_s);
+                total.remaining_s = times.map(|(longest, own)| longest.max(own));
             }
         }
         total

@@ -19,7 +19,7 @@ pub(super) fn render_total_progress(total: TotalProgress) -> Markup {
             p {
                 "Active requests hold " (DecimalBytes(total.held_bytes)) " of " (DecimalBytes(total.requested_bytes))
                 ", at " (DecimalBytes(total.download_bytes_per_s)) "/s."
-                @if let Some(time) = total.remaining_time {
+                @if let Some(time) = total.remaining_s.map(Duration::from_secs) {
                     " At their current rates they finish in " (HumanDuration(time)) "."
                 }
             }

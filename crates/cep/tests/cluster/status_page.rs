@@ -197,7 +197,7 @@ fn finish_time_is_that_of_the_slowest_request() {
             .overview
             .and_then(|overview| overview.total_progress)
             .unwrap_or_default();
-        let remaining_s = total.remaining_time.unwrap_or_default().as_secs();
+        let remaining_s = total.remaining_s.unwrap_or_default();
         remaining_s * total.download_bytes_per_s > 2 * total.requested_bytes
     });
 }
