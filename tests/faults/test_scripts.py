@@ -23,6 +23,7 @@ def build_parameter(row: dict[str, str]) -> object:
     is_strict = {"fixed": None, "open": True, "intermittent": False}[row["state"]]
     reason = f"bug {row['bug']} is a known issue"
     marks = [] if is_strict is None else [pytest.mark.xfail(raises=PromiseViolatedError, strict=is_strict, reason=reason)]
+    marks += {"default": [], "extended": [pytest.mark.extended]}[row["suite"]]
     return pytest.param(DIRECTORY / row["script"], id=Path(row["script"]).stem, marks=marks)
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import xarray as xr
 from python_harness import IS_CONTROL, run_reproduction, start_cluster
 
-# Only the last field of this header lies in the second cache block, so known bug 57 costs 20 s only once.
+# Only the last field of this header lies in the second cache block.
 HEADER_BYTES = 8196
 
 

@@ -1,4 +1,4 @@
-"""Helpers that the scripts of the tester `core` add to `recorder`. Needs root."""
+"""Helpers that the scripts of this directory add to `recorder`. Needs root."""
 
 import atexit
 import json

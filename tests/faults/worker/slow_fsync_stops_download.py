@@ -2,7 +2,7 @@
 
 Trigger: each fdatasync of the payload takes 3 s (injected by strace), as on a busy shared file system.
 CONTROL=1 injects no delay.
-Expected: 16 MB at 4 MB/s take about 10 s, as on e2b03d5.
+Expected: 16 MB at 4 MB/s take about 10 s.
 Failure: the download is incomplete after 20 s.
 """
 
