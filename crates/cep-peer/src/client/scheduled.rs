@@ -170,12 +170,14 @@ impl ScheduledReader {
         let mut splitter = StreamSplitter::new(files, reads);
         let (partial, mut updates) = watch::channel(None);
         let consume = async {
-            while let Some(block) = reader.read_block().await? {
+            // Only one large result is assembled or queued while the consumer has the previous one.
+            while let Ok(permit) = sender.reserve().await
+                && let Some(block) = reader.read_block().await?
+            {
                 let results = splitter.split_block(&block).into_iter();
                 let results = Vec::from_iter(results.map(|(index, bytes)| (index, Ok(bytes))));
                 if !results.is_empty() {
-                    // Dropping the receiver aborts this task.
-                    let _ = sender.send(results).await;
+                    permit.send(results);
                 }
             }
             Ok(())
