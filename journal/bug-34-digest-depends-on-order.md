@@ -9,9 +9,9 @@ the segments.
 **Fix.** Such parts are ordered by their encoding. That is one of the orders that could occur before, so a digest that
 did not depend on the order is unchanged.
 
-**Alternatives.** Trying the old order for a removed name would succeed only with the same node IDs and the same order
-of publishers.
+**Alternatives.** At first, a name that e2b03d5 had sealed and removed could not be sealed again, as the model tester
+`check-nodes` showed. If the digest does not match a removed name, the seal now also tries the former order.
 
-**Cost.** A name that e2b03d5 has sealed with an order-dependent digest and then removed may need a new version name.
+**Cost.** Such a seal takes twice as long. In a new cluster, the same parts can have another digest than under e2b03d5.
 
 **Test.** `order_of_the_parts_changes_no_segment` in `cep-layout`.

@@ -6,8 +6,12 @@
 pinned bytes included.
 
 **Fix.** A read error skips the file too, unless it is a lack of permission. Only bindings that were loaded can be
-removed as superseded.
+removed as superseded. The node reads a skipped index again every second.
 
-**Cost.** After a temporary error on an index without a mirror, its segments are absent until the next start.
+**Alternatives.** Without that retry, one temporary error hid a version until the next start, as the model tester
+`check-nodes` showed.
 
-**Test.** `unreadable_index_is_skipped_and_outlasts_the_next_binding` in `cep-store`.
+**Cost.** One more listing of each version at the start.
+
+**Test.** `index_is_loaded_once_it_is_readable` and `unreadable_index_is_skipped_and_outlasts_the_next_binding` in
+`cep-store`.

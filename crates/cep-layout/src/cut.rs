@@ -19,6 +19,15 @@ pub struct SegmentCut {
     pub parts: Vec<usize>,
 }
 
+/// The order of parts with the same first byte. It can change the structure of the segments, which the
+/// digest covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PartOrder {
+    Canonical,
+    /// That of the caller, which earlier releases used.
+    Given,
+}
+
 /// Why the parts of a file cannot be sealed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CutError {
@@ -36,6 +45,15 @@ pub enum CutError {
 /// Strided parts stay symbolic, also where they overlap. No segment crosses a multiple of
 /// [`MAX_SEGMENT_BYTES`]. An empty file has no segment. The order of `parts` affects no extent.
 pub fn cut_parts(length: u64, parts: &[Extent]) -> Result<Vec<SegmentCut>, CutError> {
+    cut_ordered_parts(length, parts, PartOrder::Canonical)
+}
+
+/// Like [`cut_parts`], in any `order`.
+pub fn cut_ordered_parts(
+    length: u64,
+    parts: &[Extent],
+    order: PartOrder,
+) -> Result<Vec<SegmentCut>, CutError> {
     if let Some(part) = parts.iter().position(|part| part.bounds().end > length) {
         return Err(CutError::PastEnd {
             part,
@@ -47,8 +65,10 @@ pub fn cut_parts(length: u64, parts: &[Extent]) -> Result<Vec<SegmentCut>, CutEr
     crate::error::check_limit("segment count", min_segment_count, MAX_SEGMENT_COUNT as u64)?;
     let mut combiner = Combiner::new(MAX_CUT_STEPS);
     let mut indexes: Vec<_> = (0..parts.len()).collect();
-    // The order shapes the tree, and with it the structure of the segments, which the digest covers.
-    indexes.sort_by_cached_key(|&index| (parts[index].bounds().start, parts[index].encode()));
+    indexes.sort_by_cached_key(|&index| {
+        let encoding = (order == PartOrder::Canonical).then(|| parts[index].encode());
+        (parts[index].bounds().start, encoding)
+    });
     let tree = PartTree::build(&mut combiner, parts, &indexes)?;
     if tree.union.byte_count() < length {
         let gaps = combiner.combine(Operation::Difference, &(0..length).into(), &tree.union)?;

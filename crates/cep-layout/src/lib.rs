@@ -25,7 +25,9 @@ mod request_layout;
 mod search;
 mod selection;
 
-pub use cut::{CutError, SegmentCut, cut_parts, split_at_segment_limit};
+pub use cut::{
+    CutError, PartOrder, SegmentCut, cut_ordered_parts, cut_parts, split_at_segment_limit,
+};
 pub use error::LayoutError;
 pub use extent::Extent;
 pub use format::format_ranges;

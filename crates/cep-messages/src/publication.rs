@@ -27,11 +27,11 @@ impl fmt::Display for PublicationId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PublicationState {
     Running,
-    /// The publisher has succeeded, and the node has its parts.
+    /// The publisher has ended without a failure, and the node has its parts.
     Confirmed,
     /// The publisher has reported an error.
     Withdrawn,
-    /// The publisher has ended without an outcome.
+    /// The publisher was cancelled, as by SIGTERM.
     Interrupted,
 }
 

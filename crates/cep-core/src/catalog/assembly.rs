@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use cep_layout::{CutError, Extent, Hash, ManifestBuilder, NodeId, cut_parts, format_ranges};
+use cep_layout::{
+    CutError, Extent, Hash, ManifestBuilder, NodeId, PartOrder, cut_ordered_parts, format_ranges,
+};
 use cep_messages::catalog::SealOptions;
 use cep_messages::publication::{PartIndex, PartSummary};
 
@@ -54,6 +56,15 @@ pub struct Assembly {
 impl Assembly {
     /// Cuts the parts into segments. Fails on gaps, conflicting lengths and unexpected totals.
     pub fn new(inventories: Vec<Inventory>, options: SealOptions) -> Result<Self, SealError> {
+        Self::with_order(inventories, options, PartOrder::Canonical)
+    }
+
+    /// Like [`Self::new`], in any `order`.
+    pub fn with_order(
+        inventories: Vec<Inventory>,
+        options: SealOptions,
+        order: PartOrder,
+    ) -> Result<Self, SealError> {
         let mut references: Vec<_> = inventories
             .iter()
             .enumerate()
@@ -67,7 +78,7 @@ impl Assembly {
         let mut files = Vec::new();
         let mut error = SealError::default();
         for parts in references.chunk_by(|left, right| get_name(left) == get_name(right)) {
-            match plan_file(&inventories, parts, &mut queries) {
+            match plan_file(&inventories, parts, order, &mut queries) {
                 Ok(file) => files.push(file),
                 Err(cause) => {
                     error.add_problem(format_args!("file {:?}: {cause}", get_name(&parts[0])));
@@ -166,6 +177,7 @@ fn get_part(inventories: &[Inventory], reference: PartReference) -> &PartSummary
 fn plan_file(
     inventories: &[Inventory],
     parts: &[PartReference],
+    order: PartOrder,
     queries: &mut [Vec<(PartIndex, Extent)>],
 ) -> Result<PlannedFile, String> {
     let first_part = parts[0];
@@ -183,7 +195,8 @@ fn plan_file(
         .iter()
         .map(|part| get_part(inventories, *part).extent.clone())
         .collect();
-    let cuts = cut_parts(length, &extents).map_err(|error| describe_cut_error(error, length))?;
+    let cuts = cut_ordered_parts(length, &extents, order)
+        .map_err(|error| describe_cut_error(error, length))?;
     let segments = cuts.into_iter().map(|cut| {
         let roots = cut.parts.iter().map(|&index| {
             if extents[index].byte_count() == cut.extent.byte_count() {

@@ -38,7 +38,8 @@ pub struct RunSummary<'a> {
     pub parts: Vec<PartNumber>,
     /// The sources whose last successful publication the node may lack, as with an old disk.
     pub lost_sources: Vec<&'a str>,
-    /// The sources with a run that has no outcome, and after which none has succeeded.
+    /// The sources with a run that was interrupted, killed or is running, and after which none has
+    /// succeeded. Numbered parts are left out, because a seal requires their indexes anyway.
     pub unfinished_sources: Vec<&'a str>,
 }
 
@@ -74,6 +75,7 @@ impl NodeRuns {
                         break;
                     }
                     Some(PublicationState::Withdrawn) => {}
+                    _ if run.part.is_some() => {}
                     _ => summary.unfinished_sources.push(source),
                 }
             }
@@ -106,7 +108,10 @@ mod tests {
         ] {
             let (mut runs, mut states) = (Vec::new(), BTreeMap::new());
             for (index, &(is_adopted, state)) in (0..).zip(&history) {
-                let (id, part) = (PublicationId(index), "0/1".parse().ok());
+                let (id, part) = (
+                    PublicationId(index),
+                    "0/1".parse().ok().filter(|_| state == Some(Confirmed)),
+                );
                 runs.push(PublicationRun {
                     id,
                     part,

@@ -27,14 +27,13 @@ impl CatalogService {
         let adopted = open.runs.values().flat_map(|runs| runs.iter_adopted());
         let parts: Vec<_> = adopted.filter_map(|run| run.part).collect();
         open.check_numbered_parts(&parts).map_err(convert_error)?;
-        let checks_completeness = !parts.is_empty()
-            || options.expected_file_count.is_some()
-            || options.expected_byte_count.is_some();
+        let checks_totals =
+            options.expected_file_count.is_some() || options.expected_byte_count.is_some();
 
-        let nodes = open
-            .runs
-            .iter()
-            .filter(|(_, runs)| runs.has_parts() || !checks_completeness);
+        let nodes = open.runs.iter().filter(|(_, runs)| {
+            runs.iter_runs()
+                .any(|run| run.is_adopted || (run.part.is_none() && !checks_totals))
+        });
         let reports = nodes.map(|(&node, runs)| async move {
             match self.retain_publications(version, node, runs).await {
                 Ok(states) => Ok((node, states)),
@@ -57,7 +56,7 @@ impl CatalogService {
                 )));
             }
         }
-        self.check_publications(open, &reports, options, checks_completeness)
+        self.check_publications(open, &reports, options, checks_totals)
             .map_err(convert_error)?;
 
         let mut inventories = Vec::new();
@@ -76,13 +75,13 @@ impl CatalogService {
     }
 
     /// Fails on lost publications and missing numbered parts. Also fails on unfinished publications,
-    /// unless the seal `checks_completeness` in another way.
+    /// unless the seal `checks_totals`.
     fn check_publications(
         &self,
         open: &OpenVersion,
         reports: &[(NodeId, PublicationStates)],
         options: SealOptions,
-        checks_completeness: bool,
+        checks_totals: bool,
     ) -> Result<(), SealError> {
         let (mut parts, mut error) = (Vec::new(), SealError::default());
         for (node, states) in reports {
@@ -100,11 +99,7 @@ impl CatalogService {
                     "{label} has lost the publication of {source}; publish it again"
                 ));
             }
-            for source in summary
-                .unfinished_sources
-                .iter()
-                .filter(|_| !checks_completeness)
-            {
+            for source in summary.unfinished_sources.iter().filter(|_| !checks_totals) {
                 error.add_problem(format_args!(
                     "the publication of {source} on {label} has not finished; wait for it, publish \
                      it again, or seal without it by passing --expect-files or --expect-bytes"

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use cep_core::catalog::{Assembly, Inventory, OpenVersion, SealError, SealedContent};
 use cep_layout::{
-    Extent, Hash, MAX_MANIFEST_PIECE_BYTES, NodeId, VersionId, VersionInfo, VersionName,
+    Extent, Hash, MAX_MANIFEST_PIECE_BYTES, NodeId, PartOrder, VersionId, VersionInfo, VersionName,
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply, SealOptions};
 use cep_messages::publication::{PartIndex, Task, TaskOutput};
@@ -70,14 +70,22 @@ impl CatalogService {
             })?;
             return Ok(info);
         };
-        let inventories = self.collect_inventories(version, &open, options).await?;
-        let content = self
-            .assemble_content(version, &open, inventories, options)
-            .await;
-        let content = content.map_err(|error| describe_failure(name, error))?;
-        let digest = content.manifest.digest();
-        self.raft
-            .read(|state| state.catalog.check_name_reuse(name, &digest))?;
+        let assemble = async |order| {
+            let inventories = self.collect_inventories(version, &open, options).await?;
+            let content = self.assemble_content(version, &open, inventories, options, order);
+            content.await.map_err(|error| describe_failure(name, error))
+        };
+        let check_name_reuse = |content: &SealedContent| {
+            let digest = content.manifest.digest();
+            self.raft
+                .read(|state| state.catalog.check_name_reuse(name, &digest))
+        };
+        let mut content = assemble(PartOrder::Canonical).await?;
+        if check_name_reuse(&content).is_err() {
+            // An earlier release may have sealed the same parts under this name.
+            content = assemble(PartOrder::Given).await?;
+            check_name_reuse(&content)?;
+        }
         if options.is_dry_run {
             return Ok(content.manifest.get_version_info(version, name.clone()));
         }
@@ -92,9 +100,11 @@ impl CatalogService {
         open: &OpenVersion,
         inventories: Vec<Inventory>,
         options: SealOptions,
+        order: PartOrder,
     ) -> Result<SealedContent, SealError> {
         tracing::debug!(version = %open.name, node_count = inventories.len(), "cutting the parts");
-        let assembly = run_blocking(move || Assembly::new(inventories, options)).await?;
+        let assembly =
+            run_blocking(move || Assembly::with_order(inventories, options, order)).await?;
         tracing::debug!(version = %open.name, "computing the roots at the cuts");
         let answers = assembly.iter_queries().map(|(node, queries)| async move {
             let roots = self.compute_roots(version, node, queries).await;

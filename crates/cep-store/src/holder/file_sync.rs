@@ -18,12 +18,11 @@ use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::groups::{fold_groups, hash_opened_groups, list_groups};
 use super::parts::Part;
+use super::progress::run_steps_in_parallel;
 use super::scan::ScannedFile;
 use super::scrub::direct_file::DirectFile;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
-use crate::files::{
-    get_parent_directory, run_in_parallel, sync_directory, sync_file, sync_filesystem,
-};
+use crate::files::{get_parent_directory, sync_directory, sync_file, sync_filesystem};
 use crate::io_error::IoContext;
 
 /// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
@@ -128,16 +127,16 @@ fn sync_files(files: &[ScannedFile]) -> Result<(), HolderError> {
 
     if files.len() > MAX_SEPARATELY_SYNCED_FILE_COUNT && sync_filesystems(&parents)? {
         // An earlier `syncfs` of any process may have taken the error of the file system.
-        return run_in_parallel(&Vec::from_iter(paths), |path| {
+        return run_steps_in_parallel(&Vec::from_iter(paths), |path| {
             ignore_unsupported(File::open(path).and_then(take_writeback_error), path)
         });
     }
-    run_in_parallel(&Vec::from_iter(paths), |path| {
+    run_steps_in_parallel(&Vec::from_iter(paths), |path| {
         ignore_unsupported(File::open(path).and_then(|file| sync_file(&file)), path)
     })?;
     // A name is durable only if the entries of all directories above it are.
     let directories: BTreeSet<_> = parents.iter().flat_map(|path| path.ancestors()).collect();
-    run_in_parallel(&Vec::from_iter(directories), |path| {
+    run_steps_in_parallel(&Vec::from_iter(directories), |path| {
         ignore_unsupported(sync_directory(path), path)
     })
 }

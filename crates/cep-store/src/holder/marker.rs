@@ -1,8 +1,11 @@
 //! The outcome of a run of `cep publish`, as a file that the publisher shares with its node.
 //!
 //! The log may record a publication after its publisher has stopped waiting, so the log cannot decide
-//! whether it is sealed. The publisher decides, by confirming its marker after the acknowledgement.
-//! It locks the marker while it runs, so the content of an unlocked marker is final.
+//! whether it is sealed. A publisher therefore records its failure in its marker before it exits. It
+//! locks the marker while it runs, so the content of an unlocked marker is final.
+//!
+//! A marker without a failure counts as confirmed, although its publisher may have been killed: an old
+//! copy of the directory has the same marker for a publisher that has succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
@@ -25,13 +28,15 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_millis(200);
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The contents of a marker.
 const STARTED: u8 = b's';
-const CONFIRMED: u8 = b'c';
+const INTERRUPTED: u8 = b'i';
 const WITHDRAWN: u8 = b'w';
 
-/// The publisher's side of a marker. Dropping it leaves the publication interrupted.
+/// The publisher's side of a marker. Dropping it records an interruption.
 pub struct PublicationMarker {
     file: File,
     path: PathBuf,
+    /// What `drop` writes. Without a failure, it removes the marker.
+    failure: Option<u8>,
 }
 
 impl PublicationMarker {
@@ -49,30 +54,38 @@ impl PublicationMarker {
             fs::rename(&temporary_path, &path).map(|()| file)
         };
         let file = create().context("create", &path)?;
-        Ok(Self { file, path })
+        Ok(Self {
+            file,
+            path,
+            failure: Some(INTERRUPTED),
+        })
     }
 
-    /// Durably allows a seal to include the publication, or withdraws it if that fails.
-    pub fn confirm(self) -> Result<(), HolderError> {
-        let result = self.write_outcome(CONFIRMED);
-        match result {
-            // The node removes a confirmed marker that remains.
-            Ok(()) => drop(fs::remove_file(&self.path)),
-            Err(_) => self.withdraw(),
-        }
-        result
+    /// Allows a seal to include the publication.
+    pub fn confirm(mut self) {
+        self.failure = None;
     }
 
-    /// Records that the publisher has reported its failure. If that fails, it counts as interrupted.
-    pub fn withdraw(self) {
-        let _ = self.write_outcome(WITHDRAWN);
+    /// Durably records that the publisher reports an error.
+    pub fn withdraw(mut self) {
+        self.failure = Some(WITHDRAWN);
     }
+}
 
-    fn write_outcome(&self, outcome: u8) -> Result<(), HolderError> {
-        let result = self.file.write_all_at(&[outcome], 0);
-        Ok(result
+impl Drop for PublicationMarker {
+    fn drop(&mut self) {
+        let Some(failure) = self.failure else {
+            // The node removes a marker that remains.
+            let _ = fs::remove_file(&self.path);
+            return;
+        };
+        let result = self.file.write_all_at(&[failure], 0);
+        if let Err(error) = result
             .and_then(|()| sync_file(&self.file))
-            .context("write", &self.path)?)
+            .context("write", &self.path)
+        {
+            tracing::warn!("a seal may include the failed publication: {error}");
+        }
     }
 }
 
@@ -126,14 +139,14 @@ pub(super) fn read_unconfirmed(
     let mut content = Vec::new();
     file.read_to_end(&mut content)?;
     let state = match content[..] {
-        [CONFIRMED] => return Ok(None),
+        [INTERRUPTED] => PublicationState::Interrupted,
         [WITHDRAWN] => PublicationState::Withdrawn,
-        _ => PublicationState::Interrupted,
+        _ => return Ok(None),
     };
     Ok(Some((PublicationId(id), state)))
 }
 
-/// Fails if the publisher of `id` has ended without confirming it.
+/// Fails if the publisher of `id` has recorded a failure.
 pub(super) fn check_not_failed(
     directory: &NodeDirectory,
     id: PublicationId,

@@ -15,10 +15,10 @@ use super::error::HolderError;
 use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
-use super::progress::record_progress;
+use super::progress::{record_progress, run_steps_in_parallel};
 use super::source_file::SourceFile;
 use crate::files::{
-    copy_file, create_directories, get_parent_directory, run_in_parallel, sync_directory, sync_file,
+    copy_file, create_directories, get_parent_directory, sync_directory, sync_file,
 };
 use crate::io_error::IoContext;
 
@@ -125,8 +125,7 @@ pub(super) fn find_window_parts<'a>(
 pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Result<(), HolderError> {
     let publication: Publication = read_index(incoming_path)?;
     // The node may run as another user, or in another container, than the publisher.
-    run_in_parallel(&publication.parts, |Part { source, .. }| {
-        record_progress();
+    run_steps_in_parallel(&publication.parts, |Part { source, .. }| {
         File::open(&source.path)
             .map(drop)
             .context("open", &source.path)

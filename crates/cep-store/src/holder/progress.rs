@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::files::run_in_parallel;
+
 thread_local! {
     static CURRENT_CLOCK: RefCell<ProgressClock> = RefCell::new(ProgressClock::start());
 }
@@ -54,6 +56,15 @@ impl ProgressClock {
 /// Records that this thread has completed a step.
 pub fn record_progress() {
     CURRENT_CLOCK.with_borrow(ProgressClock::restart);
+}
+
+/// Like [`run_in_parallel`], and counts each item as a step of this thread.
+pub(super) fn run_steps_in_parallel<T: Sync, E: Send>(
+    items: &[T],
+    operation: impl Fn(&T) -> Result<(), E> + Sync,
+) -> Result<(), E> {
+    let clock = ProgressClock::get_current();
+    run_in_parallel(items, |item| clock.observe_steps(|| operation(item)))
 }
 
 #[cfg(test)]

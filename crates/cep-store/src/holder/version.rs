@@ -30,7 +30,7 @@ pub(super) struct HeldVersion {
     pub info: VersionInfo,
     pub segments: BTreeMap<CopyKey, Arc<HeldSegment>>,
     /// The bindings that were read or written. Nothing is known about the files of any other.
-    binding_numbers: BTreeSet<u64>,
+    pub binding_numbers: BTreeSet<u64>,
     directory: PathBuf,
 }
 
@@ -270,7 +270,7 @@ fn read_index_if_readable<T: DeserializeOwned>(path: &Path) -> Result<Option<T>,
 }
 
 /// Returns the numbers of the bindings in `directory`.
-fn list_bindings(directory: &Path) -> Result<BTreeSet<u64>, HolderError> {
+pub(super) fn list_bindings(directory: &Path) -> Result<BTreeSet<u64>, HolderError> {
     let mut indexes = list_numbered(directory, SEGMENTS_EXTENSION)?;
     indexes.extend(list_numbered(directory, MIRROR_EXTENSION)?);
     Ok(indexes.into_iter().map(|(number, _)| number).collect())

@@ -81,25 +81,25 @@ fn recorded_publication_of_a_failed_publisher_replaces_nothing() {
 fn seal_names_unfinished_publications_unless_it_checks_the_totals() {
     let cluster = Cluster::start(2);
     cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
-    drop(start_publication(&cluster, "killed-late", 0, true));
-    drop(start_publication(&cluster, "killed-early", 1, false));
+    drop(start_publication(&cluster, "interrupted-late", 0, true));
+    drop(start_publication(&cluster, "interrupted-early", 1, false));
     let _running = start_publication(&cluster, "running", 1, false);
     cluster.kill(&cluster.find_leader());
 
     let expected = [
         "stays open",
-        "killed-late",
-        "killed-early",
+        "interrupted-late",
+        "interrupted-early",
         "running",
         "has not finished",
     ];
     cluster.cep("seal ocean@v1").expect_failure(2, &expected);
 
-    publish_path(&cluster, "killed-early", 1);
+    publish_path(&cluster, "interrupted-early", 1);
     let outcome = cluster
         .cep("seal ocean@v1")
-        .expect_failure(2, &["killed-late"]);
-    assert!(!outcome.stderr.contains("killed-early"), "{outcome}");
+        .expect_failure(2, &["interrupted-late"]);
+    assert!(!outcome.stderr.contains("interrupted-early"), "{outcome}");
     cluster
         .cep("seal ocean@v1 --expect-files 2")
         .expect_success();
@@ -119,7 +119,7 @@ fn seal_waits_for_the_confirmation_of_a_recorded_publication() {
 
     let seal = cluster.cep("seal ocean@v1").spawn();
     wait_until("the seal's first task", || !failed_index_path.exists());
-    marker.confirm().unwrap();
+    marker.confirm();
 
     seal.wait().expect_status(0);
     cluster.assert_download(b"late/a");
@@ -196,4 +196,45 @@ fn exit_status_tells_whether_a_publication_is_sealed() {
         .cep("seal ocean@v1 --expect-files 1")
         .expect_success();
     cluster.assert_download(b"first");
+}
+
+/// Ends the publisher of `marker` successfully, and then gives node 0 its earlier `incoming/`.
+fn restore_marker(cluster: &Cluster, marker: PublicationMarker, further_script: &str) {
+    cluster.kill("node-0");
+    cluster
+        .build_script("cp -r cluster/node-0/incoming saved")
+        .expect_success();
+    marker.confirm();
+    let script = format!("cp saved/* cluster/node-0/incoming && {further_script}");
+    cluster.build_script(&script).expect_success();
+    cluster.restart_missing();
+}
+
+#[test]
+fn old_disk_with_the_marker_of_a_successful_publication_cannot_drop_it() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    let marker = start_publication(&cluster, "second/a", 0, true);
+
+    restore_marker(&cluster, marker, "rm cluster/node-0/versions/*/2.*");
+
+    cluster
+        .cep("seal ocean@v1 --expect-files 1")
+        .expect_failure(2, &["has lost the publication", "second/a"]);
+}
+
+#[test]
+fn numbered_parts_do_not_hide_a_killed_publisher_without_a_number() {
+    let cluster = Cluster::start(1);
+    restore_marker(
+        &cluster,
+        start_publication(&cluster, "killed", 0, false),
+        "true",
+    );
+    cluster.write_file("a", "content");
+    publish_path(&cluster, "a --part 0/1", 0);
+
+    cluster
+        .cep("seal ocean@v1")
+        .expect_failure(2, &["killed", "has not finished"]);
 }

@@ -108,9 +108,33 @@ impl TaskRunner {
         tokio::select! {
             () = copy_tasks => unreachable!("the sender outlives its receiver"),
             never = self.record_copies_forever() => never,
+            never = self.reload_bindings() => never,
             never = self.poll_forever(enqueue) => never,
             never = self.work_forever(receiver) => never,
         }
+    }
+
+    /// Serves the bindings whose indexes were unreadable at the start, once they are readable.
+    async fn reload_bindings(&self) -> Infallible {
+        let mut unread = loop {
+            match self.write(|writer| writer.list_unread_bindings()).await {
+                Ok(unread) => break unread,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        };
+        while !unread.is_empty() {
+            for (version, number) in std::mem::take(&mut unread) {
+                let reload = self.write(move |writer| Ok(writer.reload_binding(version, number)));
+                if reload.await.unwrap_or(true) {
+                    unread.push((version, number));
+                } else {
+                    self.catalog_changed.notify_one();
+                    self.placement_changed.notify_one();
+                }
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        std::future::pending().await
     }
 
     async fn poll_forever(&self, enqueue: impl Fn(TaskId, Task)) -> Infallible {

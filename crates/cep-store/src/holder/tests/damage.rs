@@ -348,3 +348,24 @@ fn failed_write_of_the_health_is_repeated_and_noticed_by_a_restart() {
 
     assert_eq!(get_damaged_cells(&fixture.restart()), (0..1).into());
 }
+
+#[test]
+fn index_is_loaded_once_it_is_readable() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    let [index_path, saved_path] =
+        ["1.segments", "saved"].map(|name| fixture.get_version_path(name));
+    fs::rename(&index_path, &saved_path).unwrap();
+    fs::create_dir(&index_path).unwrap();
+    let mut fixture = fixture.restart();
+    assert_eq!(
+        fixture.writer.list_unread_bindings().unwrap(),
+        [(VERSION, 1)]
+    );
+    assert!(fixture.writer.reload_binding(VERSION, 1));
+
+    fs::remove_dir(&index_path).unwrap();
+    fs::rename(&saved_path, &index_path).unwrap();
+
+    assert!(!fixture.writer.reload_binding(VERSION, 1));
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
