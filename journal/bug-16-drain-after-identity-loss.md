@@ -23,3 +23,8 @@ publish` was interrupted after the node had bound it is recorded later.
 **Tests.** `node_with_a_new_identity_serves_and_drains_its_published_files`,
 `draining_node_records_the_pinned_copies_and_replicas_that_a_backup_lacks`, `drain_after_identity_loss.py`,
 `get_hangs_after_identity_loss.py`.
+
+The model tester `check-nodes` broke the first fix (N3): it ignored the pinned copies in `orphaned/`. They now fail the
+drain too. `two_versions_with_one_id_replace_each_other_without_loss` and `drain_ignores_orphaned_copies.py` show it.
+So do the parts of an open version, which the catalog lists under the node's former ID (N10,
+`drain_ignores_open_parts_after_identity_loss.py`).

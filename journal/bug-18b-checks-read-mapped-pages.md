@@ -14,3 +14,6 @@ reads it with `O_DIRECT`, 4 MiB at a time.
 That was not timed. A file system without `O_DIRECT` is read as before.
 
 **Tests.** `scrub_reads_mapped_file_from_cache.py`, `unaligned_reads_return_the_content_up_to_the_end_of_the_file`.
+
+The model tester `check-nodes` broke the first fix (N2): 2 s later, the monitor read the cached pages and restored the
+group. Every check of a segment with known damage now reads directly. `monitor_restores_damage_from_cache.py` shows it.

@@ -139,7 +139,7 @@ pub enum CatalogReply {
     Batches(BatchPage),
     Copies(CopyReport),
     Ranges(RangeSummary),
-    /// The directories with pinned copies of versions whose seal the catalog has lost.
+    /// Describes the node's data of the versions that the catalog has not sealed.
     UnrecordedCopies(Vec<String>),
 }
 

@@ -155,7 +155,7 @@ pub enum TaskOutput {
     Parts(PartPage),
     Roots(Vec<Hash>),
     Copies(CopyReport),
-    /// The directories with pinned copies of versions whose seal the catalog has lost.
+    /// Describes the node's data of the versions that the catalog has not sealed.
     UnrecordedCopies(Vec<String>),
 }
 

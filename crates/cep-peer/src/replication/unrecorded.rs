@@ -28,12 +28,10 @@ pub(super) async fn record_stored_copies(
         Err(Error::other(format_args!("node {node} is dead")))
     };
     match result {
-        Ok(CatalogReply::UnrecordedCopies(paths)) => Ok((!paths.is_empty()).then(|| {
+        Ok(CatalogReply::UnrecordedCopies(descriptions)) => Ok((!descriptions.is_empty()).then(|| {
             Error::other(format_args!(
-                "node {node} has pinned copies of versions that the schedulers have lost, which \
-                 may be the only ones; restore the schedulers from a later backup, or remove \
-                 {:?} on the node",
-                paths.iter().format(", ")
+                "node {node} has data that no drain can copy, and that may exist nowhere else\n  {}",
+descriptions.iter().format("\n  ")
             ))
         })),
         Ok(_) => Err(describe_wrong_reply("catalog")),

@@ -60,7 +60,8 @@ impl HeldSegment {
             is_source_missing: current_fingerprint.is_none(),
             ..previous.clone()
         };
-        let is_direct = matches!(scope, CheckScope::Direct);
+        // Cached pages cannot show that damage on the disk has ended.
+        let is_direct = matches!(scope, CheckScope::Direct) || !previous.damaged_groups.is_empty();
         let checked = match scope {
             _ if health.is_source_missing => None,
             CheckScope::Direct => Some(self.bound.list_published_groups()),

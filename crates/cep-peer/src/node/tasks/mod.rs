@@ -246,14 +246,10 @@ impl TaskRunner {
                 .run_copy_task(version, task, processed_bytes)
                 .await
                 .map(TaskOutput::Copies),
-            Task::RecordStoredCopies => {
-                let lost_directories = self.reconcile_versions(None).await;
-                self.record_stored_copies(true).await?;
-                let paths = lost_directories?
-                    .into_iter()
-                    .map(|path| path.display().to_string());
-                Ok(TaskOutput::UnrecordedCopies(paths.collect()))
-            }
+            Task::RecordStoredCopies => self
+                .record_for_drain()
+                .await
+                .map(TaskOutput::UnrecordedCopies),
         }
     }
 

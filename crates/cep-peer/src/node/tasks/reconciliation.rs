@@ -3,7 +3,7 @@
 //! The catalog can go back in time, when the schedulers are restored from a backup. The absence of
 //! a version therefore justifies no deletion.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use cep_layout::{VersionId, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, Removal};
@@ -14,18 +14,27 @@ use crate::Error;
 use crate::catalog::call_catalog;
 
 impl TaskRunner {
+    /// Has the catalog place on this node all that it stores, and describes what it cannot place.
+    pub(super) async fn record_for_drain(&self) -> Result<Vec<String>, Error> {
+        let unsealed = self.reconcile_versions(None).await;
+        self.record_stored_copies(true).await?;
+        let orphans = self.write(|writer| writer.list_pinned_orphans()).await?;
+        let orphans = orphans.iter().map(|path| describe_lost_copies(path));
+        Ok(unsealed?.into_iter().chain(orphans).collect())
+    }
+
     /// Binds the versions that were sealed, and removes those that were removed, in the node's
-    /// absence. Frees the ID `required` for an open version. Returns the directories with pinned
-    /// copies of versions whose seal the catalog has lost.
+    /// absence. Frees the ID `required` for an open version. Describes the data that no drain
+    /// can copy, because the catalog has not sealed its version.
     pub(super) async fn reconcile_versions(
         &self,
         required: Option<VersionId>,
-    ) -> Result<Vec<PathBuf>, Error> {
+    ) -> Result<Vec<String>, Error> {
         let _exclusive = self.reconciliation_lock.lock().await;
         let mut result = self.restore_orphans().await;
         let local = self.write(|writer| writer.list_versions()).await?;
         let states = self.fetch_states(&local).await?;
-        let mut lost_directories = Vec::new();
+        let mut descriptions = Vec::new();
         for ((id, bound), state) in local.into_iter().zip(states) {
             result = result.and(match state {
                 NodeVersion::Sealed(info) if bound.as_ref().is_none_or(|own| *own == info) => {
@@ -41,15 +50,15 @@ impl TaskRunner {
                     if let Some(VersionInfo { name, .. }) = bound {
                         tracing::warn!(%id, "keeping the hashes of {name}, which the catalog has lost");
                     }
-                    let directory = self.write(move |writer| writer.find_pinned_directory(id));
-                    directory.await.map(|directory| lost_directories.extend(directory))
+let description = self.write(move |writer| describe_unsealed(writer, id, state == NodeVersion::Open));
+description.await.map(|description| descriptions.extend(description))
                 }
                 NodeVersion::Sealed(_) | NodeVersion::Replaced => {
                     self.write(move |writer| writer.release_version(id)).await
                 }
             });
         }
-        result.map(|()| lost_directories)
+        result.map(|()| descriptions)
     }
 
     /// Makes sure that the node has no other sealed version under `id` than `expected`, or none if
@@ -147,4 +156,25 @@ fn release_bindings(writer: &mut HolderWriter, id: VersionId) -> Result<(), Hold
         writer.release_version(id)?;
     }
     Ok(())
+}
+
+/// Describes the pinned copies with `id`, or the parts if that version `is_open`.
+fn describe_unsealed(
+    writer: &HolderWriter,
+    id: VersionId,
+    is_open: bool,
+) -> Result<Option<String>, HolderError> {
+    if let Some(directory) = writer.find_pinned_directory(id)? {
+        return Ok(Some(describe_lost_copies(&directory)));
+    }
+    Ok((is_open && writer.has_unbound_parts(id)?).then(|| {
+        format!("it has parts of the open version with ID {id}; seal or remove the open versions that `cep ls` lists")
+    }))
+}
+
+fn describe_lost_copies(directory: &Path) -> String {
+    format!(
+        "{directory:?} has pinned copies of a version that the schedulers have lost or removed; \
+         restore them from a later backup, or delete that directory if the version is not needed"
+    )
 }

@@ -89,6 +89,17 @@ impl HolderWriter {
             .collect())
     }
 
+    /// Returns the directories in `orphaned` that have pinned copies, with or without their indexes.
+    pub fn list_pinned_orphans(&self) -> Result<Vec<PathBuf>, HolderError> {
+        let mut orphans = Vec::new();
+        for path in list_entries(&self.get_orphaned_directory())? {
+            if !path.is_file() && has_pinned_copies(&path)? {
+                orphans.push(path);
+            }
+        }
+        Ok(orphans)
+    }
+
     /// Serves the directory `orphan` as `version` again, in place of any other files with its ID.
     pub fn restore_orphan(&mut self, orphan: &Path, version: VersionId) -> Result<(), HolderError> {
         let directory = self.store.directory.get_version_directory(version);

@@ -6,6 +6,7 @@ use super::*;
 fn node_with_a_new_identity_serves_and_drains_its_published_files() {
     let content = generate_bytes(1, 100_000);
     let cluster = start_with_one_copy(2, &content);
+    cluster.publish_part("open@v1", "a", 0, b"content", 0..7);
     cluster.kill("node-0");
     flip_byte(&cluster.get_path("cluster/node-0/identity"), 10);
     fs::rename(
@@ -16,10 +17,11 @@ fn node_with_a_new_identity_serves_and_drains_its_published_files() {
     let node = start_node(&cluster, "moved", "");
 
     cluster.cep("get ocean@v1 --output first").expect_success();
-    assert_eq!(
-        run_json(&cluster, "drain moved", 0)["copied_bytes"],
-        content.len()
-    );
+    cluster
+        .cep("drain moved")
+        .expect_failure(1, &["parts of the open version"]);
+    cluster.cep("rm open@v1").expect_success();
+    cluster.cep("drain moved").expect_success();
 
     drop(node);
     cluster.assert_download(&content);

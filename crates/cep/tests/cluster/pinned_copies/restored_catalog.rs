@@ -97,6 +97,9 @@ fn two_versions_with_one_id_replace_each_other_without_loss() {
     publish_file(&cluster, 1, b"other");
     seal_file(&cluster, b"other");
     create_backup(&cluster, "second");
+    cluster
+        .cep("drain node-1")
+        .expect_failure(1, &["node-1/orphaned/"]);
 
     for (backup, expected) in [("first", &content[..]), ("second", b"other")] {
         restore_backup(&cluster, backup);
