@@ -49,6 +49,9 @@ pub enum CatalogCall {
     /// Records that a publisher is about to hash its files, unless the version is sealed:
     /// [`CatalogReply::Done`].
     StartPublication(PublishRequest),
+    /// Forgets the start of a publication that has failed before its adoption, so that no seal needs
+    /// its node: [`CatalogReply::Done`].
+    WithdrawPublication(PublishRequest),
     /// Selects those `publications` of `node` that belong to no open version:
     /// [`CatalogReply::Publications`].
     FindObsoletePublications {
@@ -344,5 +347,12 @@ pub enum CatalogCommand {
         source: String,
         publication: PublicationId,
         part: Option<PartNumber>,
+    },
+    /// Reverts [`Self::StartPublication`], unless `node` has adopted the publication.
+    WithdrawPublication {
+        name: VersionName,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
     },
 }

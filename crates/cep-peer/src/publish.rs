@@ -11,7 +11,7 @@ use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
 use cep_messages::publication::{PublicationId, UnservedBytes};
 use cep_store::holder::{
-    HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource,
+    HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource, Scan,
     StagedPublication,
 };
 use tokio::sync::oneshot;
@@ -108,8 +108,29 @@ async fn record_publication(
     let (scan, ()) = tokio::try_join!(run_disk_operation(&path, scan), record_early_start)?;
     let request = create_request(scan.description.clone());
     record_start(request.clone()).await?;
+    let result = submit_files(client, request.clone(), directory, scan, &path).await;
+    if result
+        .as_ref()
+        .is_err_and(|error| error.kind() != ErrorKind::Retry)
+    {
+        // The marker records the failure too, but only a running node can report it.
+        let _ = client
+            .call_catalog(CatalogCall::WithdrawPublication(request))
+            .await;
+    }
+    result
+}
+
+/// Hashes `scan`, the files of `path`, and has the node adopt them.
+async fn submit_files(
+    client: &SchedulerClient,
+    request: PublishRequest,
+    directory: NodeDirectory,
+    scan: Scan,
+    path: &Path,
+) -> Result<PublishSummary, Error> {
     let stage = move || StagedPublication::create(&directory, request.publication, scan);
-    let staged = run_disk_operation(&path, stage).await?;
+    let staged = run_disk_operation(path, stage).await?;
     let unserved = match client.call_catalog(CatalogCall::Publish(request)).await? {
         CatalogReply::Replicated(unserved) => Some(unserved),
         _ => None,

@@ -95,6 +95,16 @@ impl Catalog {
                 };
                 self.add_run(log_index, version, node, source, run)?;
             }
+            CatalogCommand::WithdrawPublication {
+                name,
+                node,
+                source,
+                publication,
+            } => {
+                if let Some(open) = self.ids.get(&name).and_then(|id| self.open.get_mut(id)) {
+                    Arc::make_mut(open).withdraw_publication(node, &source, publication);
+                }
+            }
             CatalogCommand::AddPublication {
                 version,
                 node,

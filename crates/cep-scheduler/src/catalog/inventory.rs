@@ -102,7 +102,7 @@ impl CatalogService {
             for source in summary.unfinished_sources.iter().filter(|_| !checks_totals) {
                 error.add_problem(format_args!(
                     "the publication of {source} on {label} has not finished; wait for it, publish \
-                     it again, or seal without it by passing --expect-files or --expect-bytes"
+                     it again there, or seal without it by passing --expect-files or --expect-bytes"
                 ));
             }
         }

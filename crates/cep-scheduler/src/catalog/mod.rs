@@ -98,6 +98,15 @@ impl CatalogService {
                     .run_while_serving(self.start_publication(request))
                     .await
             }
+            CatalogCall::WithdrawPublication(request) => {
+                self.propose(CatalogCommand::WithdrawPublication {
+                    name: request.name,
+                    node: request.node,
+                    source: request.source,
+                    publication: request.publication,
+                })
+                .await
+            }
             CatalogCall::FindObsoletePublications { node, publications } => {
                 self.find_obsolete_publications(node, publications).await
             }
@@ -215,9 +224,9 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::GetRecords { .. }
         | CatalogCall::ListVersions { .. }
         | CatalogCall::ListDirectory { .. } => return Ok(()),
-        CatalogCall::StartPublication(_) | CatalogCall::Publish(_) => {
-            ("publishing", Role::Publisher)
-        }
+        CatalogCall::StartPublication(_)
+        | CatalogCall::WithdrawPublication(_)
+        | CatalogCall::Publish(_) => ("publishing", Role::Publisher),
         CatalogCall::Seal { .. } => ("sealing", Role::Publisher),
         CatalogCall::Remove { .. } => ("removing a version", Role::Publisher),
         CatalogCall::PollTasks { .. }

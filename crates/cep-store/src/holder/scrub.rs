@@ -25,7 +25,7 @@ use crate::files::{get_parent_directory, sync_directory};
 use crate::io_error::IoContext;
 
 impl HolderStore {
-    /// Hashes all bytes that the disks have of the node's copies of `segments`, and retires or
+    /// Hashes all bytes that the disks have of the necessary copies of `segments`, and retires or
     /// restores their groups. Adds the size of each copy to `checked_bytes`.
     pub fn scrub_segments(
         &self,
@@ -36,8 +36,26 @@ impl HolderStore {
         let Some(held) = self.get_version(version) else {
             return Ok(());
         };
-        let cached_files = flush_page_cache(held.select_copies(segments))?;
-        for copy in held.select_copies(segments) {
+        let mut checked = BTreeSet::new();
+        // Damage in one copy makes an older one necessary.
+        loop {
+            let mut copies = held.select_necessary_copies(segments);
+            copies.retain(|copy| checked.insert(copy.get_key()));
+            if copies.is_empty() {
+                return Ok(());
+            }
+            self.scrub_copies(version, &copies, checked_bytes)?;
+        }
+    }
+
+    fn scrub_copies(
+        &self,
+        version: VersionId,
+        copies: &[&HeldSegment],
+        checked_bytes: &AtomicU64,
+    ) -> Result<(), HolderError> {
+        let cached_files = flush_page_cache(copies.iter().copied())?;
+        for copy in copies {
             record_progress();
             let extent = &copy.bound.extent;
             // No other process maps a pinned copy.
@@ -59,7 +77,9 @@ impl HolderStore {
         segments: &RangeSet,
     ) -> Result<BTreeMap<FileIdentity, RangeSet>, HolderError> {
         let (held, mut files) = (self.get_version(version), BTreeMap::<_, RangeSet>::new());
-        let copies = held.iter().flat_map(|held| held.select_copies(segments));
+        let copies = held
+            .iter()
+            .flat_map(|held| held.select_necessary_copies(segments));
         let (pinned, published): (Vec<_>, Vec<_>) = copies.partition(|copy| copy.is_pinned());
         let pinned_keys: RangeSet = pinned
             .into_iter()
@@ -146,6 +166,28 @@ impl HeldVersion {
         let ids = segments.iter().flatten();
         ids.flat_map(|id| self.iter_copies(id as SegmentId))
             .map(|copy| &**copy)
+    }
+
+    /// Returns the copies of `segments`, except published ones whose groups newer copies all serve.
+    /// Their files may have been moved off a disk that now blocks.
+    fn select_necessary_copies(&self, segments: &RangeSet) -> Vec<&HeldSegment> {
+        let mut necessary = Vec::new();
+        for id in segments.iter().flatten() {
+            let mut unserved: Option<RangeSet> = None;
+            for copy in self.iter_copies(id as SegmentId).rev() {
+                let absent = copy.bound.get_absent_groups();
+                if copy.is_pinned()
+                    || unserved
+                        .as_ref()
+                        .is_none_or(|groups| !groups.subtract(absent).is_empty())
+                {
+                    necessary.push(&**copy);
+                    unserved =
+                        intersect_all(unserved.into_iter().chain([copy.list_unserved_groups()]));
+                }
+            }
+        }
+        necessary
     }
 }
 

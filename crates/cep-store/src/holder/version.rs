@@ -60,6 +60,13 @@ impl HeldVersion {
                 {
                     tracing::warn!("{error}");
                 }
+                let mirror_path = backup_path.with_extension(MIRROR_EXTENSION);
+                if binding.segments.iter().any(is_stored_as_pinned)
+                    && !mirror_path.exists()
+                    && let Err(error) = write_index(&mirror_path, &binding)
+                {
+                    tracing::warn!("{error}");
+                }
                 let create = || Self::new(binding.version.clone(), directory.to_owned());
                 version
                     .get_or_insert_with(create)
@@ -207,7 +214,7 @@ impl HeldVersion {
     pub(super) fn iter_copies(
         &self,
         segment: SegmentId,
-    ) -> impl Iterator<Item = &Arc<HeldSegment>> {
+    ) -> impl DoubleEndedIterator<Item = &Arc<HeldSegment>> {
         let copies = self.segments.range((segment, 0)..=(segment, u64::MAX));
         copies.map(|(_, copy)| copy)
     }

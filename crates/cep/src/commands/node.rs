@@ -10,6 +10,11 @@ use cep_peer::{Error, ErrorKind};
 
 use crate::arguments::{ConfigArguments, PeerArguments, parse_duration};
 
+const DEFAULT_CACHE_MEMORY_BYTES: u64 = 256 << 20;
+
+/// Without the alias, clap would take `Option<Option<u64>>` for an option whose value may be omitted.
+type OptionalSize = Option<u64>;
+
 /// Run a holder in the foreground: serve the files that are published on this host
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,20 +29,14 @@ pub struct Arguments {
     disk_timeout: Duration,
     /// Disk space for other nodes' hot data; 0 turns the cache off [default: a tenth of the free
     /// space, at most 64GiB]
-    #[arg(long, value_name = "SIZE", env = "CEP_CACHE_SIZE", value_parser = parse_size)]
-    cache_size: Option<u64>,
+    #[arg(long, value_name = "SIZE", env = "CEP_CACHE_SIZE", value_parser = parse_optional_size)]
+    cache_size: Option<OptionalSize>,
     /// Directory for the cache, which several nodes may share [default: cache in the --data directory]
     #[arg(long, value_name = "DIR")]
     cache_directory: Option<PathBuf>,
-    /// Memory for the most recently served part of the cache
-    #[arg(
-        long,
-        value_name = "SIZE",
-        env = "CEP_CACHE_MEMORY",
-        default_value = "256MiB"
-    )]
-    #[arg(value_parser = parse_size)]
-    cache_memory: u64,
+    /// Memory for the most recently served part of the cache [default: 256MiB]
+    #[arg(long, value_name = "SIZE", env = "CEP_CACHE_MEMORY", value_parser = parse_optional_size)]
+    cache_memory: Option<OptionalSize>,
     #[command(flatten)]
     peer: PeerArguments,
 }
@@ -57,10 +56,18 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         disk_timeout: arguments.disk_timeout,
         cache: CacheOptions {
             directory: arguments.cache_directory,
-            disk_bytes: arguments.cache_size,
-            memory_bytes: arguments.cache_memory,
+            disk_bytes: arguments.cache_size.flatten(),
+            memory_bytes: arguments
+                .cache_memory
+                .flatten()
+                .unwrap_or(DEFAULT_CACHE_MEMORY_BYTES),
         },
         peer,
     };
     Ok(cep_peer::node::run(&config.load()?, options).await?)
+}
+
+/// An empty environment variable counts as unset.
+fn parse_optional_size(text: &str) -> Result<OptionalSize> {
+    Ok((!text.is_empty()).then(|| parse_size(text)).transpose()?)
 }

@@ -238,3 +238,19 @@ fn numbered_parts_do_not_hide_a_killed_publisher_without_a_number() {
         .cep("seal ocean@v1")
         .expect_failure(2, &["killed", "has not finished"]);
 }
+
+#[test]
+fn seal_does_not_need_the_node_of_a_failed_publication() {
+    let cluster = Cluster::start(2);
+    cluster.write_file("a", "content");
+    let script = "rmdir cluster/node-0/versions && touch cluster/node-0/versions";
+    cluster.build_script(script).expect_success();
+    cluster
+        .cep("publish ocean@v1 a --node cluster/node-0")
+        .expect_failure(1, &["versions"]);
+    cluster.kill("node-0");
+
+    publish_path(&cluster, "a", 1);
+
+    cluster.cep("seal ocean@v1").expect_success();
+}

@@ -283,3 +283,19 @@ fn node_keeps_its_hashes_while_the_scheduler_runs_on_an_empty_disk() {
     cluster.cep("get ocean@v2 --output second").expect_success();
     assert_content(&cluster.get_path("second"), b"other bytes");
 }
+
+#[test]
+fn node_starts_with_empty_cache_variables_and_writes_a_missing_mirror() {
+    let cluster = Cluster::start(2);
+    cluster.publish_part("ocean@v1", "a", 1, b"content", 0..7);
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster
+        .cep("replicate ocean@v1 --copies 2")
+        .expect_success();
+    cluster.kill("node-0");
+
+    let script = "rm cluster/node-0/versions/*/1.mirror \
+                  && CEP_CACHE_SIZE= CEP_CACHE_MEMORY= cep cluster up cluster \
+                  && ls cluster/node-0/versions/*/1.mirror";
+    cluster.build_script(script).expect_success();
+}

@@ -513,3 +513,25 @@ fn large_directory_is_described_before_its_scan_ends() {
 
     assert_eq!(reported, Some(scan.unwrap().description));
 }
+
+#[test]
+fn scrub_reads_an_earlier_file_only_if_the_later_one_is_damaged() {
+    let (mut fixture, sealed) = Fixture::create_sealed();
+    fixture.path = create_directory(&fixture, "replica", &["a"]).join("a");
+    let staged = fixture.stage(&fixture.describe_source(&[])).unwrap();
+    fixture
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
+        .unwrap();
+    let count_checked_bytes = || {
+        let byte_count = std::sync::atomic::AtomicU64::new(0);
+        fixture
+            .store
+            .scrub_segments(VERSION, &(0..1).into(), &byte_count)
+            .unwrap();
+        byte_count.into_inner()
+    };
+    assert_eq!(count_checked_bytes(), FILE_BYTES);
+    flip_byte(&fixture.path, 0);
+    assert_eq!(count_checked_bytes(), 2 * FILE_BYTES);
+}
