@@ -131,6 +131,15 @@ impl ReplicaContext {
         self.check_vote(request)
     }
 
+    /// Refuses to send or accept entries and heartbeats while the disk is blocked. Followers then
+    /// elect another leader, and a leader notices that it cannot commit.
+    pub fn check_disk(&self) -> Result<(), Refusal> {
+        if self.storage.is_disk_blocked() {
+            return Err(Refusal::from_failure("its disk is blocked"));
+        }
+        Ok(())
+    }
+
     /// Applies the operator's override.
     pub fn exclude_replicas(&self, names: &[String]) -> Result<(), Refusal> {
         let excluded: Result<BTreeSet<_>, _> =

@@ -100,6 +100,7 @@ fn derive_leadership(
     let term = encode_term(&metrics.vote.leader_id);
     let is_serving = metrics.state.is_leader()
         && has_contact
+        && context.check_disk().is_ok()
         && context.storage.state_machine.get_marked_term() == term;
     let leader = metrics.current_leader.filter(|&leader| {
         if leader == context.id {

@@ -120,10 +120,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: AppendEntriesRequest<TypeConfig>,
         _option: RPCOption,
     ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
-        // A leader with a blocked disk may be unable to apply entries. Its silence starts an election.
-        if self.context.storage.is_disk_blocked() {
-            return Err(RpcError::from(Refusal::from_failure("its disk is blocked")).into());
-        }
+        self.context.check_disk().map_err(RpcError::from)?;
         let timeout = get_timeout(request.entries.iter().map(estimate_entry_bytes).sum());
         match self
             .get_client()

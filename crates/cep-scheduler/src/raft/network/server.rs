@@ -75,6 +75,7 @@ impl RequestHandler<'_> {
                 for entry in &request.entries {
                     enforce_revocation(&context.endpoint, entry);
                 }
+                context.check_disk()?;
                 let result = replica.wait_for_raft().await?.append_entries(request).await;
                 Response::Append(AppendResponse::from_result(
                     result.map_err(Refusal::from_failure)?,
