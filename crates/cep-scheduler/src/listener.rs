@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cep_transport::tunnel::{read_tunnel_request, serve_tunnel};
 use cep_transport::{
     Endpoint, Error, HANDSHAKE_TIMEOUT, Service, is_loopback_text, resolve_local_address,
 };
@@ -61,13 +62,14 @@ pub(crate) async fn accept_connections(
     raft: RaftAcceptor,
     sessions: Sessions,
 ) -> Infallible {
+    let connection_limit = get_connection_limit();
+    let slots = Arc::new(Semaphore::new(connection_limit));
     let router = Arc::new(Router {
+        slots: slots.clone(),
         endpoint,
         raft,
         sessions,
     });
-    let connection_limit = get_connection_limit();
-    let slots = Arc::new(Semaphore::new(connection_limit));
     let overflow_slots = Arc::new(Semaphore::new(OVERFLOW_CONNECTIONS));
     let mut next_warning = Instant::now();
     loop {
@@ -110,19 +112,34 @@ async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 }
 
 struct Router {
+    slots: Arc<Semaphore>,
     endpoint: Endpoint,
     raft: RaftAcceptor,
     sessions: Sessions,
 }
 
 impl Router {
-    async fn serve_socket(&self, socket: TcpStream, is_overflow: bool) -> Result<(), Error> {
+    async fn serve_socket(&self, mut socket: TcpStream, is_overflow: bool) -> Result<(), Error> {
         let handshake = self.sessions.start_handshake();
         let peek_timeout = if is_overflow {
             OVERFLOW_TIMEOUT
         } else {
             HANDSHAKE_TIMEOUT
         };
+        let request = tokio::time::timeout(peek_timeout, read_tunnel_request(&mut socket));
+        if let Some(name) = request.await.map_err(io::Error::from)?? {
+            drop(handshake);
+            // The connection to the leader needs a descriptor too.
+            if let Some(address) = self
+                .raft
+                .find_leader_address(&name)
+                .filter(|_| !is_overflow)
+                && let Ok(_slot) = self.slots.try_acquire()
+            {
+                Box::pin(serve_tunnel(socket, &address)).await?;
+            }
+            return Ok(());
+        }
         let is_raft = tokio::time::timeout(peek_timeout, Service::Raft.is_offered_on(&socket));
         if is_raft.await.map_err(io::Error::from)?? {
             drop(handshake);

@@ -9,10 +9,16 @@ use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::net::TcpStream;
 
+use crate::lookup::resolve_address;
 use crate::path::connect_path;
 
 /// The delay between the attempts on two addresses that RFC 8305 recommends.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// Opens a TCP connection to any address of `HOST:PORT`.
+pub async fn open_socket(address: &str) -> io::Result<TcpStream> {
+    connect_socket(resolve_address(address.to_owned()).await?).await
+}
 
 /// Connects to whichever of `addresses` accepts first, as in RFC 8305 ("Happy Eyeballs").
 ///

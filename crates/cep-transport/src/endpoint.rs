@@ -202,7 +202,16 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
         let socket = connect_socket(addresses).await?;
+        self.start_tls(socket, service, max_frame_bytes).await
+    }
 
+    /// Like [`Self::connect`], on an open `socket`.
+    pub async fn start_tls(
+        &self,
+        socket: TcpStream,
+        service: Service,
+        max_frame_bytes: usize,
+    ) -> Result<Connection, Error> {
         service.check_client_role(self.identity.role)?;
         socket.set_nodelay(true)?;
         set_keep_alive(&socket, true)?;

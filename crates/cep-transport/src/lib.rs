@@ -26,10 +26,12 @@ mod read_ahead;
 mod stream;
 mod threads;
 mod tls;
+pub mod tunnel;
 mod validity;
 
 pub use config::{Config, MAX_SCHEDULERS, SchedulerAddress};
 pub use config_error::ConfigError;
+pub use connect::open_socket;
 pub use credential_clock::CredentialClock;
 pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service};
 pub use error::Error;

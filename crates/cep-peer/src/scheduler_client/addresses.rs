@@ -3,20 +3,36 @@
 //! An announced address is newer if a replica has been replaced, but only the configured one may be
 //! routable from this host. Both are therefore tried. Terms only order the announced ones, since
 //! a restore of the schedulers lowers the term.
+//!
+//! A leader that accepts no TCP connection from this host is reached through a follower.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use cep_messages::session::Leadership;
-use cep_transport::{Connection, Endpoint, Error, SchedulerAddress};
+use cep_transport::tunnel::open_tunnel;
+use cep_transport::{Connection, Endpoint, Error, SchedulerAddress, open_socket};
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::link::connect_replica;
+use super::link::start_session_tls;
 
 /// How long an address is tried before the next. A replaced replica may still answer for a moment.
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(200);
+/// A leader is unreachable for this long before a tunnel is tried. Followers replace a dead one sooner.
+const TUNNEL_DELAY: Duration = Duration::from_secs(2);
+/// The limit for opening a tunnel, without TLS.
+const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A session connection to a replica.
+pub(super) struct ReplicaConnection {
+    pub connection: Connection,
+    /// TCP cannot detect the failure of a tunnel, so its user must close it when it is silent.
+    pub is_tunneled: bool,
+}
 
 /// Shared by the clients that descend from one configuration. Replicas are identified by their index.
 pub(crate) struct ReplicaAddresses {
@@ -24,6 +40,8 @@ pub(crate) struct ReplicaAddresses {
     configured: Vec<SchedulerAddress>,
     /// The latest announcement of each replica.
     announcements: watch::Sender<Vec<Leadership>>,
+    /// For each replica, the start of the first attempt since its last direct TCP connection.
+    unreachable_since: Mutex<Vec<Option<Instant>>>,
 }
 
 impl ReplicaAddresses {
@@ -31,6 +49,7 @@ impl ReplicaAddresses {
         Self {
             endpoint,
             announcements: watch::Sender::new(vec![Leadership::default(); configured.len()]),
+            unreachable_since: Mutex::new(vec![None; configured.len()]),
             configured,
         }
     }
@@ -54,14 +73,58 @@ impl ReplicaAddresses {
         self.announcements.subscribe()
     }
 
+    /// Connects to the replica `index`, through a tunnel if necessary.
+    pub(super) async fn connect(&self, index: usize) -> Result<ReplicaConnection, Error> {
+        self.unreachable_since.lock()[index].get_or_insert_with(Instant::now);
+        let tunneled = async {
+            loop {
+                sleep(TUNNEL_DELAY).await;
+                if let Some(connection) = self.connect_through_follower(index).await {
+                    return connection;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.connect_directly(index) => match result {
+                Ok(connection) => Ok(ReplicaConnection { connection, is_tunneled: false }),
+                Err(error) => self.connect_through_follower(index).await.ok_or(error),
+            },
+            connection = tunneled => Ok(connection),
+        }
+    }
+
+    /// Tries the replicas that name `index` as their leader, if that has been unreachable long enough.
+    async fn connect_through_follower(&self, index: usize) -> Option<ReplicaConnection> {
+        self.unreachable_since.lock()[index].filter(|time| time.elapsed() >= TUNNEL_DELAY)?;
+        let name = &self.configured[index].name;
+        let attempts: Vec<_> = (self.configured.iter().zip(&*self.announcements.borrow()))
+            .filter(|(replica, known)| replica.name != *name && known.leader.as_ref() == Some(name))
+            .map(|(replica, _)| open_tunnel(&replica.address, name).boxed())
+            .collect();
+        if attempts.is_empty() {
+            return None;
+        }
+        let (socket, _) = timeout(TUNNEL_TIMEOUT, select_ok(attempts))
+            .await
+            .ok()?
+            .ok()?;
+        Some(ReplicaConnection {
+            connection: start_session_tls(&self.endpoint, socket).await.ok()?,
+            is_tunneled: true,
+        })
+    }
+
     /// Connects to the replica `index` at whichever of its addresses answers first.
-    pub async fn connect(&self, index: usize) -> Result<Connection, Error> {
+    async fn connect_directly(&self, index: usize) -> Result<Connection, Error> {
         let addresses = list_addresses(&self.configured[index], &self.announcements.borrow());
         let attempts = (0..).zip(addresses).map(|(rank, address)| async move {
             if rank > 0 {
-                tokio::time::sleep(NEXT_ADDRESS_DELAY * rank).await;
+                sleep(NEXT_ADDRESS_DELAY * rank).await;
             }
-            connect_replica(&self.endpoint, &address).await
+            let socket = open_socket(&address).await?;
+            self.unreachable_since.lock()[index] = None;
+            start_session_tls(&self.endpoint, socket).await
         });
         let result = select_ok(attempts.map(FutureExt::boxed)).await;
         result.map(|(connection, _)| connection)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_messages::liveness::LivenessReply;
+use cep_messages::liveness::{LivenessReply, PATH_TIMEOUT};
 use cep_messages::session::{
     Call, CallError, CallId, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership,
     MAX_CALL_WEIGHT, MAX_FRAME_BYTES, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
@@ -14,8 +14,11 @@ use cep_messages::session::{
 use cep_transport::{Connection, Endpoint, Error, FrameReader, Service, write_with_heartbeats};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
+
+use super::addresses::ReplicaConnection;
 
 /// The ID of a call whose reply is dropped.
 pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
@@ -189,12 +192,12 @@ impl Link {
     }
 }
 
-/// Opens a session connection to `address`.
-pub(super) async fn connect_replica(
+/// Opens a session connection on `socket`.
+pub(super) async fn start_session_tls(
     endpoint: &Endpoint,
-    address: &str,
+    socket: TcpStream,
 ) -> Result<Connection, Error> {
-    let connect = endpoint.connect(address, Service::Session, MAX_FRAME_BYTES);
+    let connect = endpoint.start_tls(socket, Service::Session, MAX_FRAME_BYTES);
     timeout(IDLE_TIMEOUT, connect)
         .await
         .unwrap_or(Err(Error::Idle(IDLE_TIMEOUT)))
@@ -203,7 +206,10 @@ pub(super) async fn connect_replica(
 /// Runs a link on `connection` until it fails. The first message of a replica is its leadership.
 pub(super) async fn run_link(
     endpoint: &Endpoint,
-    mut connection: Connection,
+    ReplicaConnection {
+        mut connection,
+        is_tunneled,
+    }: ReplicaConnection,
     report_leadership: impl Fn(&Arc<Link>, Leadership),
 ) -> Error {
     let (queue, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
@@ -223,6 +229,7 @@ pub(super) async fn run_link(
     let result = tokio::select! {
         result = link.read_messages(endpoint, &mut connection.reader, report_leadership) => result,
         result = write_with_heartbeats(&mut connection.writer, &mut outgoing, heartbeat, get_interval) => result,
+        () = link.wait_for_silence(PATH_TIMEOUT), if is_tunneled => Err(Error::Idle(PATH_TIMEOUT)),
         () = link.overflow.notified() => {
             Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
         }

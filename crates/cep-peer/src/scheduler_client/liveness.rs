@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cep_messages::liveness::{
-    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat, PATH_TIMEOUT,
 };
 use cep_messages::session::{FromScheduler, ToScheduler};
 use cep_transport::{Connection, Error};
@@ -88,7 +88,8 @@ impl ReplicaAddresses {
         index: usize,
         get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
     ) -> Result<Infallible, Error> {
-        let Connection { reader, writer, .. } = &mut self.connect(index).await?;
+        let mut replica = self.connect(index).await?;
+        let Connection { reader, writer, .. } = &mut replica.connection;
         let mut ticks = interval(NODE_HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut clock: Option<(Duration, Instant)> = None;
@@ -96,6 +97,9 @@ impl ReplicaAddresses {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
+                    if replica.is_tunneled && clock.is_some_and(|(_, received_at)| received_at.elapsed() >= PATH_TIMEOUT) {
+                        return Err(Error::Idle(PATH_TIMEOUT));
+                    }
                     if let Some(mut heartbeat) = get_heartbeat() {
                         heartbeat.sent_at = clock.map(|(time, received_at)| time + received_at.elapsed());
                         writer.send(&ToScheduler::NodeHeartbeat(heartbeat)).await?;

@@ -145,6 +145,13 @@ impl RaftAcceptor {
         self.run_server(accepting).await
     }
 
+    /// Returns the address of `name` if that is another replica, and the leader.
+    pub fn find_leader_address(&self, name: &str) -> Option<String> {
+        let (context, leadership) = (&self.replica.context, self.replica.leadership.borrow());
+        let peer = context.find_peer(name).ok()?;
+        (leadership.leader.as_deref() == Some(name)).then(|| context.get_address(peer))
+    }
+
     /// Serves a connection whose service became known only in the handshake.
     pub async fn serve_connection(
         &self,

@@ -89,7 +89,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
 fn format_status(status: &ClusterStatus) -> String {
     let header = ["SCHEDULER", "ADDRESS", "STATE", "TERM", "NOTE"];
     let mut sections = vec![
-        format!("Leader: {}", status.leader.as_deref().unwrap_or("none")),
+        format!("Leader: {}", describe_leader(status)),
         format_table(header, status.replicas.iter().map(format_replica)),
     ];
     sections.extend(describe_override(status));
@@ -113,6 +113,21 @@ fn format_status(status: &ClusterStatus) -> String {
         sections.push(format_request_section(overview));
     }
     sections.join("\n\n")
+}
+
+fn describe_leader(status: &ClusterStatus) -> String {
+    let mut answers = status
+        .replicas
+        .iter()
+        .filter_map(|replica| replica.status.as_ref());
+    match (
+        &status.leader,
+        answers.find_map(|answer| answer.leader.as_ref()),
+    ) {
+        (Some(leader), _) => leader.clone(),
+        (None, Some(leader)) => format!("none has answered; other replicas follow {leader}"),
+        (None, None) => "none".to_owned(),
+    }
 }
 
 /// Names the command that ends a recovery which waits for unreachable replicas.

@@ -5,8 +5,9 @@ use std::io::Read;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
+use cep_messages::session::{FromScheduler, MAX_FRAME_BYTES};
 use cep_peer::{Client, Destination, Query};
-use cep_transport::Config;
+use cep_transport::{Config, Endpoint, Service, tunnel::open_tunnel};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -395,4 +396,25 @@ fn scheduler_refuses_a_wrong_name_role_or_data_directory() {
     cluster.kill("scheduler-1");
     run_scheduler(&format!("{as_first} --data cluster/scheduler-1"))
         .expect_failure(1, &["belongs to replica \"scheduler-1\""]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_opens_a_tunnel_only_to_the_leader() {
+    let cluster = Cluster::start(0);
+    let [leader, follower, other] = list_replicas(&cluster);
+    let status = get_replica_status(&cluster, &follower);
+    let address = status["address"].as_str().unwrap();
+    for name in [&follower, &other, "unknown"] {
+        assert!(open_tunnel(address, name).await.is_err(), "{name}");
+    }
+
+    let socket = open_tunnel(address, &leader).await.unwrap();
+
+    let config = Config::load(cluster.get_path("cluster/reader.toml")).unwrap();
+    let endpoint = Endpoint::new(&config).unwrap();
+    let connection = endpoint
+        .start_tls(socket, Service::Session, MAX_FRAME_BYTES)
+        .await;
+    let message = connection.unwrap().reader.read().await.unwrap();
+    assert!(matches!(message, FromScheduler::Leadership(leadership) if leadership.is_serving));
 }
