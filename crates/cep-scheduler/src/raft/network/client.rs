@@ -284,7 +284,12 @@ impl PeerClient {
     ) -> Result<Response, RpcError> {
         let result = connection.call(request, timeout).await;
         let mut idle_connections = self.idle_connections.lock();
-        if !matches!(result, Ok(_) | Err(RpcError::Refused(_))) {
+        // A peer may refuse this replica for lack of a move, which the next `Hello` tells it.
+        let is_reusable = match &result {
+            Err(RpcError::Refused(refusal)) => !matches!(refusal, Refusal::Invalid(_)),
+            result => result.is_ok(),
+        };
+        if !is_reusable {
             idle_connections.clear();
         } else if idle_connections.len() < MAX_IDLE_CONNECTIONS {
             idle_connections.push(connection);
