@@ -12,14 +12,14 @@ every small read.
 read's direct pulls fail in the same way, a leader names the same addresses, and no silent holder answers a ping. Other
 bytes of a lost holder still get a scheduled request, which has 0.4 s after its acknowledgement to receive a byte from a
 relay or a cache. Blocks and read-ahead use `try_read`, which gives up when the holders fail; the requested bytes are
-then read alone. The NetCDF-4 reader ends at its first failed read. The two scripts now take 25 s and 5 s in all.
+then read alone. The two scripts now take 25 s and 5 s in all.
 
 **Rejected.** Passing the verdict to the next request's detector: the leader names lost cells only every 2 s, and HDF5
-makes dozens of reads. Failing all bytes of a lost holder at once: relays and caches may have them.
+makes dozens of reads. Failing all bytes of a lost holder at once: relays and caches may have them. Keeping the first
+error within `read_dataset`: an error at each of the 74 offsets that opening a file reads already ended that call.
 
 **Cost.** Within those 8 s, bytes whose only source is a relay or cache that needs more than 0.4 s are reported. An
 unconfirmed loss is not remembered, so without a leader each read of an fsspec file still takes 20 s to fail.
 
-**Test.** `test_confirmed_loss_lasts_until_the_holder_returns`, `test_small_reads_do_not_wait_for_lost_neighbors` and
-`test_first_failed_read_ends_the_opening_of_netcdf4`. `test_confirmed_loss_ends_with_a_new_replica` guards against false
-reports.
+**Test.** `test_confirmed_loss_lasts_until_the_holder_returns` and `test_small_reads_do_not_wait_for_lost_neighbors`.
+`test_confirmed_loss_ends_with_a_new_replica` guards against false reports.

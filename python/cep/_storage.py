@@ -41,26 +41,19 @@ class StorageFile(io.RawIOBase):
         self._fetch_range, self.size = fetch_range, size
         self._position = 0
         self._provided_range: tuple[int, bytes] | None = None
-        # Within `raise_read_errors`, the exception of the first failed read.
-        self._errors: list[BaseException] | None = None
+        self._interrupts: list[BaseException] = []
 
     @contextmanager
-    def raise_read_errors(self) -> Iterator[None]:
-        """Raises the exception of a failed read again for each later read, and on exit.
-
-        HDF5 and its wrappers ignore some exceptions, including `KeyboardInterrupt`, and continue.
-        """
-        if self._errors is not None:
-            yield
-            return
-        errors = self._errors = []
+    def raise_interrupts(self) -> Iterator[None]:
+        """Raises an interrupt that a finalizer has ignored at each later read, and on exit."""
         try:
-            with _collect_interrupts(errors):
+            with _collect_interrupts(self._interrupts):
                 yield
         finally:
-            self._errors = None
-            if errors:
-                raise errors.pop()
+            if self._interrupts:
+                interrupt = self._interrupts[0]
+                self._interrupts.clear()
+                raise interrupt
 
     @contextmanager
     def provide_range(self, start: int, content: bytes) -> Iterator[None]:
@@ -85,24 +78,16 @@ class StorageFile(io.RawIOBase):
         return self._position
 
     def read(self, size: int = -1) -> bytes:
+        if self._interrupts:
+            raise self._interrupts[0]
         start, provided = self._position, self._provided_range
         end = self.size if size < 0 else min(start + size, self.size)
         if provided is not None and provided[0] == start and len(provided[1]) == size:
             content = provided[1]
         else:
-            content = self._read_range(start, end) if start < end else b""
+            content = self._fetch_range(start, end) if start < end else b""
         self._position += len(content)
         return content
-
-    def _read_range(self, start: int, end: int) -> bytes:
-        if self._errors:
-            raise self._errors[0]
-        try:
-            return self._fetch_range(start, end)
-        except BaseException as error:
-            if self._errors is not None:
-                self._errors.append(error)
-            raise
 
     def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
         content = self.read(len(buffer))

@@ -15,7 +15,6 @@ import xarray as xr
 from local_cluster import LocalCluster
 
 import cep
-from cep._file import SmallReadCache
 from cep._storage import ClusterStorage, Read
 
 
@@ -72,41 +71,14 @@ def test_failed_prefetch_is_repeated(
         xr.testing.assert_equal(xr.concat([first_block, *blocks], "time"), original)
 
 
-def publish_netcdf4(cluster: LocalCluster, directory: Path) -> str:
-    attributes = {f"a{index}": "text" for index in range(10)}
-    dataset = xr.Dataset({name: ("x", np.arange(5000.0), attributes) for name in "abcdefghij"})
-    dataset.to_netcdf(directory / "a.nc", encoding={"a": {"zlib": True}})
-    return f"{cluster.publish_path(directory)}/a.nc"
-
-
-def test_first_failed_read_ends_the_opening_of_netcdf4(
-    cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    url, fetch_range = publish_netcdf4(cluster, tmp_path), SmallReadCache._fetch
-    read_count = 0
-
-    def fail_from_index(cache: SmallReadCache, start: int, end: int) -> bytes:
-        nonlocal read_count
-        read_count += 1
-        if read_count > failure_index:
-            raise cep.RetryError("no leader")
-        return fetch_range(cache, start, end)
-
-    monkeypatch.setattr(SmallReadCache, "_fetch", fail_from_index)
-    for failure_index in range(60):
-        read_count = 0
-        with pytest.raises(cep.RetryError):
-            cep.DatasetReader(url)
-        assert read_count == failure_index + 1
-
-
 def test_interrupt_within_a_finalizer_of_h5py_is_raised(
     cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def interrupt_finalizer(*arguments: object) -> None:
         weakref.finalize(set(), signal.default_int_handler, signal.SIGINT, None)
 
-    url = publish_netcdf4(cluster, tmp_path)
+    xr.Dataset({"a": ("x", np.ones(9))}).to_netcdf(tmp_path / "a", encoding={"a": {"zlib": True}})
+    url = f"{cluster.publish_path(tmp_path)}/a"
     monkeypatch.setattr(h5py.Dataset, "read_direct", interrupt_finalizer)
     with pytest.raises(KeyboardInterrupt):
         cep.read_dataset(url)

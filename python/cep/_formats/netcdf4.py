@@ -101,7 +101,7 @@ class _Handle:
     def use(self) -> Iterator[None]:
         """Encloses the calls of `get_dataset` and the use of their results."""
         try:
-            with self.file.raise_read_errors():
+            with self.file.raise_interrupts():
                 yield
         finally:
             if self._is_released:
