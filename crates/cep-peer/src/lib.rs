@@ -14,6 +14,7 @@ mod server;
 mod source;
 mod stage;
 mod stall;
+mod stopwatch;
 mod transfer;
 
 pub use cep_core::worker::{ReportState, StallReason, UnavailableExtent, UnavailableReason};

@@ -14,6 +14,8 @@ const BASELINE_SOURCE_COUNT: usize = 3;
 const BACKOFF_S: [f64; 2] = [0.2, 3.2];
 /// How long a node whose stage has failed a receiver gets no further stage for it.
 const FAILED_ROUTE_TIMEOUT_S: f64 = 120.0;
+/// How long the consecutive failures of relays count after the last one.
+const RELAY_FAILURE_TIMEOUT_S: f64 = 30.0;
 
 /// Consecutive failures, and the time of the next attempt.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,6 +50,9 @@ pub struct History {
     baseline_round_trip_s: f32,
     failures: FxHashMap<PeerKey, Backoff>,
     exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
+    /// The failures of any relays since the last success of one, and the time of the last.
+    relay_failure_count: u32,
+    relay_failed_at: f64,
     /// The nodes whose stages could not carry cells to the receiver, and when that was last seen.
     failed_routes: FxHashMap<PeerKey, f64>,
     /// The node of the last stage that was started because the receiver cannot reach a holder.
@@ -135,6 +140,19 @@ impl History {
 
     pub fn iter_failed_sources(&self) -> impl Iterator<Item = PeerKey> {
         self.failures.keys().copied()
+    }
+
+    /// Records that an assignment from a worker, a stage or a cache `has_failed` or succeeded.
+    pub fn record_relay_result(&mut self, now: f64, has_failed: bool) {
+        (self.relay_failure_count, self.relay_failed_at) = match has_failed {
+            true => (self.relay_failure_count.saturating_add(1), now),
+            false => (0, 0.0),
+        };
+    }
+
+    /// Returns the number of recent consecutive failures of any relays.
+    pub fn count_relay_failures(&self, now: f64) -> u32 {
+        self.relay_failure_count * u32::from(now < self.relay_failed_at + RELAY_FAILURE_TIMEOUT_S)
     }
 
     pub fn record_failed_route(&mut self, now: f64, node: PeerKey) {

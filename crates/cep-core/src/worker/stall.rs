@@ -16,7 +16,7 @@ pub enum StallReason {
     NoSource,
     /// Sources have pulls, and have not answered them.
     SlowSource,
-    /// Responses have arrived, and are not stored yet.
+    /// Bytes have arrived, and are not stored, synced or verified yet.
     SlowOutput,
     /// No leader is planning.
     NoLeader,
@@ -42,7 +42,7 @@ impl Worker {
     pub fn describe_stall(&self) -> Stall {
         let (availability, missing) = (&self.availability, self.coverage.get_missing());
         let pulls = || self.pulls.values().chain(self.late_pulls.values());
-        if pulls().any(|pull| pull.is_accepted) {
+        if missing.is_empty() || pulls().any(|pull| pull.is_accepted) {
             let (reason, nodes) = (StallReason::SlowOutput, Vec::new());
             return Stall { reason, nodes };
         }

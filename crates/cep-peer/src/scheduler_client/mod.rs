@@ -22,7 +22,7 @@ use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Repl
 use cep_transport::{Config, Endpoint, SchedulerAddress};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
 use addresses::ReplicaAddresses;
 pub use admin::{ClusterStatus, ReplicaEntry, get_cluster_status};
@@ -30,6 +30,7 @@ use discovery::{LeaderLink, LeaderView};
 pub(crate) use liveness::LivenessWatcher;
 pub use session::{Session, SessionEnd, SessionEvent};
 
+use crate::stopwatch::Stopwatch;
 use crate::{Error, ErrorKind};
 
 /// A call fails once it has waited this long, in total, for a leader that accepts it.
@@ -118,21 +119,25 @@ impl SchedulerClient {
         let (budget, mut delay) = (self.get_budget(), MIN_RETRY_DELAY);
         loop {
             let leader = self.wait_for_leader(&budget).await?;
-            let sent_at = Instant::now();
+            let mut stopwatch = Stopwatch::start_at(Duration::ZERO);
             let refusal = tokio::select! {
                 biased;
                 result = leader.link.call(call.clone()) => match result {
                     Err(refusal @ CallError::Retry(_)) => Some(refusal),
                     result => return Ok(result?),
                 },
-                () = self.wait_for_replacement(&leader) => None,
+                _ = stopwatch.run_until(Duration::MAX, self.wait_for_replacement(&leader)) => None,
                 () = leader.link.wait_for_silence(budget.get_remaining().max(LEASE_TIMEOUT)) => {
                     budget.spend(LEADER_TIMEOUT);
                     return Err(self.describe_timeout(LEADER_TIMEOUT));
                 }
             };
             // A leader that was paused or cut off has not been executing the call.
-            budget.spend(sent_at.max(leader.link.last_received()).elapsed());
+            budget.spend(
+                stopwatch
+                    .read_elapsed()
+                    .min(leader.link.last_received().elapsed()),
+            );
             match refusal {
                 Some(refusal) if budget.get_remaining() <= delay => return Err(refusal.into()),
                 Some(_) => budget.spend(self.back_off(&leader, &mut delay).await),
@@ -178,10 +183,12 @@ impl SchedulerClient {
 
     /// Returns the link to the leader. Fails at once if the replicas reject the credential.
     async fn wait_for_leader(&self, budget: &WaitBudget) -> Result<Arc<LeaderLink>, Error> {
-        let (start, limit) = (Instant::now(), budget.get_remaining());
-        let result = timeout(limit, self.wait_for_view(LeaderView::get_result)).await;
-        budget.spend(start.elapsed());
-        result.unwrap_or_else(|_| Err(self.describe_timeout(LEADER_TIMEOUT)))
+        let (mut stopwatch, limit) = (Stopwatch::start_at(Duration::ZERO), budget.get_remaining());
+        let result = stopwatch
+            .run_until(limit, self.wait_for_view(LeaderView::get_result))
+            .await;
+        budget.spend(stopwatch.read_elapsed());
+        result.unwrap_or_else(|| Err(self.describe_timeout(LEADER_TIMEOUT)))
     }
 
     /// Returns once `leader` is no longer the link to the leader.
@@ -211,13 +218,13 @@ impl SchedulerClient {
 
     /// Waits for about `delay` or for another leader, doubles `delay`, and returns the time waited.
     async fn back_off(&self, leader: &Arc<LeaderLink>, delay: &mut Duration) -> Duration {
-        let start = Instant::now();
+        let mut stopwatch = Stopwatch::start_at(Duration::ZERO);
         tokio::select! {
             () = sleep(delay.mul_f64(rand::random_range(0.5..1.0))) => {}
             () = self.wait_for_replacement(leader) => {}
         }
         *delay = (*delay * 2).min(MAX_RETRY_DELAY);
-        start.elapsed()
+        stopwatch.read_elapsed()
     }
 }
 

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{
-    Completion, PROBE_INTERVAL, ReportState, STALL_THRESHOLD, StallReason, Worker,
-};
+use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, StallReason, Worker};
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_store::worker::WorkerStore;
@@ -23,6 +21,7 @@ use super::{
 };
 use crate::pull::Receiver;
 use crate::scheduler_client::LEADER_TIMEOUT;
+use crate::stopwatch::Stopwatch;
 use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The interval of syncs and progress events. Received bytes are durable within a second.
@@ -71,7 +70,10 @@ struct Driver {
     stream_sender: Option<StreamSender>,
     /// Whether a leader has acknowledged the request in an earlier run.
     was_acknowledged: bool,
-    started_at: Instant,
+    /// The running time since the start of the request, which each tick reads.
+    stopwatch: Stopwatch,
+    /// Whether the output's disk has not answered within the stall timeout.
+    is_output_blocked: bool,
     waits: Waits,
     /// Whether the unavailable ranges have changed since `announced_at`.
     has_announcement: bool,
@@ -96,7 +98,6 @@ pub(super) async fn run_transfer(
     store_cell: StoreCell,
     stream_sender: StreamSender,
 ) -> Summary {
-    let deadline = Instant::from(prior_wait.started_at) + ACKNOWLEDGEMENT_TIMEOUT;
     let leader_wait = LeaderWait {
         limits: request.peer.wait_limits,
         started_at: prior_wait.started_at.into(),
@@ -127,6 +128,8 @@ pub(super) async fn run_transfer(
                         ACKNOWLEDGEMENT_TIMEOUT - LEADER_TIMEOUT
                     }
                 };
+                // The verification of a large existing output is no stall.
+                let elapsed = prior_wait.started_at.elapsed().min(ACKNOWLEDGEMENT_TIMEOUT);
                 let driver = Driver {
                     attachment,
                     layout: started.layout,
@@ -143,17 +146,16 @@ pub(super) async fn run_transfer(
                     has_saved_holders: false,
                     stream_sender: Some(stream_sender),
                     was_acknowledged: started.was_acknowledged,
-                    // The verification of a large existing output is no stall.
-                    started_at: Instant::from(prior_wait.started_at)
-                        .max(Instant::now() - ACKNOWLEDGEMENT_TIMEOUT),
+                    stopwatch: Stopwatch::start_at(elapsed),
+                    is_output_blocked: false,
                     waits: Waits::new(request.peer.wait_limits),
                     has_announcement: false,
                     announced_at: None,
                 };
                 let deadline = if driver.was_acknowledged {
-                    Instant::from(prior_wait.started_at) + PROBE_INTERVAL
+                    PROBE_INTERVAL
                 } else {
-                    deadline.max(Instant::now() + min_timeout)
+                    ACKNOWLEDGEMENT_TIMEOUT.max(elapsed + min_timeout)
                 };
                 return driver.run(deadline, stop).await;
             }
@@ -168,7 +170,7 @@ fn describe_interruption() -> Error {
 }
 
 impl Driver {
-    async fn run(mut self, deadline: Instant, mut stop: oneshot::Receiver<StopReason>) -> Summary {
+    async fn run(mut self, deadline: Duration, mut stop: oneshot::Receiver<StopReason>) -> Summary {
         let (result, stop_reason) = match self.download(deadline, &mut stop).await {
             Ok(result) => (result, None),
             Err(reason) => (Err(describe_interruption()), Some(reason)),
@@ -206,7 +208,7 @@ impl Driver {
     /// Returns when the output is complete or cannot be completed, or the reason of `stop`.
     async fn download(
         &mut self,
-        deadline: Instant,
+        deadline: Duration,
         stop: &mut oneshot::Receiver<StopReason>,
     ) -> Result<Result<(), Error>, StopReason> {
         let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
@@ -312,8 +314,8 @@ impl Driver {
         });
     }
 
-    fn handle_tick(&mut self, deadline: Instant) -> Result<(), Error> {
-        if !self.is_registered && Instant::now() >= deadline {
+    fn handle_tick(&mut self, deadline: Duration) -> Result<(), Error> {
+        if !self.is_registered && self.stopwatch.read_elapsed() >= deadline {
             if self.was_acknowledged {
                 self.attachment
                     .receiver
@@ -356,7 +358,7 @@ impl Driver {
         let duration = if self.is_registered {
             receiver.inspect(Worker::get_idle_time)
         } else {
-            self.started_at.elapsed()
+            self.stopwatch.read_elapsed()
         };
         let report_age = receiver.inspect(Worker::get_report_age);
         let Some(action) = self.waits.check_stall(Instant::now(), duration, report_age) else {
@@ -461,9 +463,7 @@ impl Driver {
             self.summary.unavailable = UnavailableRanges::default();
             return Ok(true);
         }
-        self.join_disk_tasks().await?;
-        let store = self.store.clone();
-        match run_blocking(move || store.finish()).await {
+        match self.run_last_step(WorkerStore::finish).await? {
             Ok(()) => {
                 self.summary.durable_bytes = self.summary.requested_bytes;
                 self.summary.unavailable = UnavailableRanges::default();
@@ -474,9 +474,34 @@ impl Driver {
         }
     }
 
-    async fn join_disk_tasks(&mut self) -> Result<(), Error> {
-        while let Some(result) = self.disk_tasks.join_next().await {
-            match resume_panic(result).await? {
+    /// Runs `step` after the running disk tasks, and returns its result. Announces a stall meanwhile,
+    /// and fails at the stall timeout or if one of those tasks has failed.
+    async fn run_last_step<T: Send + 'static>(
+        &mut self,
+        step: fn(&WorkerStore) -> T,
+    ) -> Result<T, Error> {
+        let (mut tasks, store) = (std::mem::take(&mut self.disk_tasks), self.store.clone());
+        let steps = async move {
+            let mut results = Vec::new();
+            while let Some(result) = tasks.join_next().await {
+                results.push(resume_panic(result).await?);
+            }
+            Ok::<_, Error>((results, run_blocking(move || step(&store)).await))
+        };
+        let idle_time = self.attachment.receiver.inspect(Worker::get_idle_time);
+        let announce = |stall| {
+            let _ = self
+                .events
+                .send(TransferEvent::Stalled(self.summary.clone(), stall));
+        };
+        let waited = self
+            .waits
+            .wait_for_step(StallReason::SlowOutput, idle_time, steps, announce)
+            .await;
+        self.is_output_blocked = waited.is_err();
+        let (results, output) = waited??;
+        for result in results {
+            match result {
                 DiskResult::Verified { resumed_bytes } => {
                     self.summary.resumed_bytes += resumed_bytes.unwrap_or(0);
                 }
@@ -485,18 +510,13 @@ impl Driver {
                 DiskResult::Synced { .. } => self.is_syncing = false,
             }
         }
-        Ok(())
+        Ok(output)
     }
 
     /// Stops pulling and syncs. Delivers the available ranges if the request allows it.
     async fn save_incomplete(&mut self) {
         self.attachment.receiver.stop();
-        // A sync would wait for the same disk.
-        let is_output_blocked = self.attachment.receiver.inspect(|worker| {
-            worker.get_idle_time() >= STALL_THRESHOLD.min(self.waits.get_stall_timeout())
-                && worker.describe_stall().reason == StallReason::SlowOutput
-        });
-        if self.is_stream() || is_output_blocked {
+        if self.is_stream() || self.is_output_blocked {
             return;
         }
         let is_unavailable = self
@@ -512,14 +532,14 @@ impl Driver {
                     ..
                 }
             );
-        let (joined, store) = (self.join_disk_tasks().await, self.store.clone());
         let save = if is_partial {
+            // It copies the output, which takes any time.
+            self.waits.disable_stall_timeout();
             WorkerStore::finish_partial
         } else {
             WorkerStore::sync
         };
-        let saved = run_blocking(move || save(&store)).await;
-        match joined.and(saved.map_err(Error::from)) {
+        match self.run_last_step(save).await.and_then(|saved| Ok(saved?)) {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
             Err(error) if is_partial => self.summary.error = Some(error),
             Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),

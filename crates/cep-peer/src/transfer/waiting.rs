@@ -6,10 +6,11 @@ use std::time::Duration;
 use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
 use itertools::Itertools;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{Summary, TransferEvent};
 use crate::Error;
+use crate::stopwatch::Stopwatch;
 
 /// The interval at which a stall is announced again.
 const STALL_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
@@ -55,7 +56,7 @@ impl Stall {
         match self.reason {
             StallReason::NoSource => ("no_source", "some ranges have no holder that serves them"),
             StallReason::SlowSource => ("slow_source", "its sources have not answered"),
-            StallReason::SlowOutput => ("slow_output", "a write to its output has not returned"),
+            StallReason::SlowOutput => ("slow_output", "the disk of its output has not answered"),
             StallReason::NoLeader => ("no_leader", "no scheduler is planning"),
             StallReason::Queued => ("queued", "its sources are assigned to other requests"),
         }
@@ -113,8 +114,36 @@ impl Waits {
         }
     }
 
-    pub fn get_stall_timeout(&self) -> Duration {
-        self.limits.stall_timeout
+    /// Waits for `step`, which follows `idle_time` without a byte. Passes each stall with `reason` to
+    /// `announce`, and fails at the stall timeout.
+    pub async fn wait_for_step<T>(
+        &mut self,
+        reason: StallReason,
+        idle_time: Duration,
+        step: impl Future<Output = T>,
+        announce: impl Fn(Stall),
+    ) -> Result<T, Error> {
+        let (mut step, mut stopwatch) = (Box::pin(step), Stopwatch::start_at(idle_time));
+        loop {
+            let duration = stopwatch.read_elapsed() + Duration::from_secs(1);
+            if let Some(output) = stopwatch.run_until(duration, &mut step).await {
+                return Ok(output);
+            }
+            let stall = Stall {
+                reason,
+                nodes: Vec::new(),
+                duration,
+            };
+            match self.check_stall(Instant::now(), duration, None) {
+                Some(StallAction::Announce) => announce(stall),
+                Some(StallAction::Fail) => return Err(Error::retry(stall)),
+                None => {}
+            }
+        }
+    }
+
+    pub fn disable_stall_timeout(&mut self) {
+        self.limits.stall_timeout = Duration::MAX;
     }
 
     /// Returns whether a report whose newest range has `report_age` still waits for a holder.
@@ -174,26 +203,16 @@ impl LeaderWait<'_> {
         &self,
         call: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let (mut call, mut waits) = (Box::pin(call), Waits::new(self.limits));
-        loop {
-            if let Ok(result) = timeout(Duration::from_secs(1), &mut call).await {
-                return result;
-            }
-            let stall = Stall {
-                reason: StallReason::NoLeader,
-                nodes: Vec::new(),
-                duration: self.started_at.elapsed(),
-            };
-            match waits.check_stall(Instant::now(), stall.duration, None) {
-                Some(StallAction::Announce) => {
-                    let _ = self
-                        .events
-                        .send(TransferEvent::Stalled(Summary::default(), stall));
-                }
-                Some(StallAction::Fail) => return Err(Error::retry(stall)),
-                None => {}
-            }
-        }
+        let announce = |stall| {
+            let _ = self
+                .events
+                .send(TransferEvent::Stalled(Summary::default(), stall));
+        };
+        // The time before the call may have been a pause, or the verification of a large output.
+        let idle_time = self.started_at.elapsed().min(STALL_THRESHOLD);
+        Waits::new(self.limits)
+            .wait_for_step(StallReason::NoLeader, idle_time, call, announce)
+            .await?
     }
 }
 

@@ -220,6 +220,9 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
     {
         let (source, history) = (assignment.get_source(), &mut state.histories[key]);
         history.retain_failures(|failed| failed != source && state.peers.contains(failed));
+        if state.index.get(source).is_some() {
+            history.record_relay_result(state.now, false);
+        }
         state.network.record_success(source);
         record_round_trip(state, key, source, result.round_trip_us as f32 / 1e6);
     }
@@ -231,6 +234,9 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
             ShortfallCause::Failed => {
                 if state.histories[key].record_failure(state.now, source) {
                     state.network.record_failure(state.now, source);
+                    if state.index.get(source).is_some() {
+                        state.histories[key].record_relay_result(state.now, true);
+                    }
                 }
                 continue;
             }

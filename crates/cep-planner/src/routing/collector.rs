@@ -13,6 +13,9 @@ use crate::state::State;
 
 /// The number of a region's relays that are scanned, unless no holder has the cells.
 const SCAN_COUNT: usize = 256;
+/// The consecutive failures of relays after which a receiver uses an idle holder, and any holder.
+const IDLE_HOLDER_FAILURE_COUNT: u32 = 2;
+const ANY_HOLDER_FAILURE_COUNT: u32 = 8;
 
 struct Collector<'a> {
     router: &'a Router<'a>,
@@ -66,6 +69,10 @@ pub fn collect_candidates(
         healthy: 0,
     };
     collector.add_holders();
+    if collector.needs_holder() {
+        router.add_work(1 + 2 * collector.result.list.len());
+        return collector.result;
+    }
     if cells & region.relays.counts.select_positive() != 0 {
         collector.add_relays(source);
     }
@@ -138,6 +145,18 @@ impl Collector<'_> {
                 self.result.list.push(holder);
             }
         }
+    }
+
+    /// Returns whether the holders replace the relays, which keep failing this receiver. It may be cut
+    /// off from thousands of them, and each attempt takes seconds.
+    fn needs_holder(&self) -> bool {
+        let failure_count = self.router.history.count_relay_failures(self.state.now);
+        failure_count >= IDLE_HOLDER_FAILURE_COUNT
+            && self.result.list.iter().any(|holder| {
+                let is_usable = holder.offered != 0 && !holder.is_suspect;
+                is_usable
+                    && (holder.backlog_rounds < 1.0 || failure_count >= ANY_HOLDER_FAILURE_COUNT)
+            })
     }
 
     /// Adds the latest connections, the peers of a small location, and then other relays.

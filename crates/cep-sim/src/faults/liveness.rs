@@ -107,7 +107,12 @@ impl World {
             replicas, links, ..
         } = &mut self.liveness;
         for &replica in replicas.keys() {
-            if self.network.is_alive(replica) {
+            // The model has no handshake here, but a real one cannot cross a partition.
+            let [from, to] = [process, replica].map(|process| self.network.get_host(process));
+            let is_connectable = self.network.get_blockage_end(from, to) <= self.network.now;
+            if self.network.is_alive(replica)
+                && (is_connectable || links.contains_key(&(process, replica)))
+            {
                 let link = links.entry((process, replica));
                 let connection =
                     *link.or_insert_with(|| self.network.connect_plain(process, replica));

@@ -82,6 +82,8 @@ pub(super) struct Holder {
     /// When the last probe counts as failed. Pauses of this process postpone it.
     probe_deadline: Duration,
     error_at: Duration,
+    /// Whether its last ping has ended with an error.
+    has_failed_ping: bool,
     /// Whether a proof has failed since its last valid response.
     has_failed_proof: bool,
     probe_phase: Duration,
@@ -160,6 +162,15 @@ impl Holder {
             false => self.congested_until.min(Some(now)),
         };
         self.handle_activity(now);
+        // A path that only drops large packets fails no ping, so the holder or its path has returned.
+        if std::mem::take(&mut self.has_failed_ping) {
+            self.add_evidence(now, now);
+        }
+    }
+
+    pub fn handle_ping_error(&mut self, now: Duration) {
+        self.has_failed_ping = true;
+        self.handle_error(now);
     }
 
     /// A response that the path drops would hold up this reply, so the holder has yet to send one.

@@ -224,7 +224,7 @@ impl Availability {
             if responder == Some(node) {
                 holder.handle_ping_reply(now);
             } else {
-                holder.handle_error(now);
+                holder.handle_ping_error(now);
             }
         }
     }

@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 use cep_store::holder::CallClock;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::thread::{Pid, gettid};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,8 @@ use crate::transfer::resume_panic;
 pub(super) const SLOT_COUNT: u32 = 16;
 /// A call is *stalled* when its current system call has lasted this long.
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+/// The further time after which a call that no thread has started is blocked: there may be none left.
+const THREAD_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// The limit of the threads of one lane, those of stalled calls included.
 const MAX_LANE_THREAD_COUNT: usize = 256;
 /// A lane in which this many files are blocked may have used up its threads.
@@ -61,12 +64,41 @@ struct Call {
     path: Arc<Path>,
     clock: Arc<CallClock>,
     slots: Option<OwnedSemaphorePermit>,
+    /// Set once a thread has started it.
+    thread: Arc<OnceLock<Pid>>,
+    /// When that thread was last seen to wait only for a core, and last seen to wait for more.
+    runnable_at: Instant,
+    waiting_at: Instant,
 }
 
 impl Call {
     fn get_age(&self, now: Instant) -> Duration {
         now.saturating_duration_since(self.clock.get_start_time())
     }
+
+    /// Returns whether the system call has waited for [`BLOCKED_READ_THRESHOLD`]. On a starved host a
+    /// call takes that long without any fault, so a thread that only lacks a core starts anew.
+    fn is_blocked(&mut self, now: Instant) -> bool {
+        let due_at = self.clock.get_start_time().max(self.runnable_at) + BLOCKED_READ_THRESHOLD;
+        if now >= due_at && self.waiting_at < due_at {
+            if self.thread.get().is_some_and(|&thread| is_runnable(thread)) {
+                self.runnable_at = now;
+            } else if self.thread.get().is_some() || now >= due_at + THREAD_START_TIMEOUT {
+                self.waiting_at = now;
+            }
+        }
+        self.waiting_at >= due_at
+    }
+}
+
+/// Returns whether `thread` of this process runs or waits for a core.
+fn is_runnable(thread: Pid) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/self/task/{}/stat", thread.as_raw_pid()));
+    // The state follows the name, which is in parentheses and may contain any character.
+    status.is_ok_and(|text| {
+        text.rsplit_once(')')
+            .is_some_and(|(_, fields)| fields.starts_with(" R"))
+    })
 }
 
 /// The running calls of a holder.
@@ -86,11 +118,14 @@ pub(super) struct CallGuard {
     calls: Calls,
     id: u64,
     clock: Arc<CallClock>,
+    thread: Arc<OnceLock<Pid>>,
 }
 
 impl CallGuard {
     /// Runs `work` as this call.
     pub fn observe_reads<T>(self, work: impl FnOnce() -> T) -> T {
+        thread_local!(static THREAD: Pid = gettid());
+        self.thread.get_or_init(|| THREAD.with(|&thread| thread));
         self.clock.clone().observe_reads(work)
     }
 }
@@ -143,19 +178,27 @@ impl Calls {
         path: &Arc<Path>,
         slots: Option<OwnedSemaphorePermit>,
     ) -> CallGuard {
-        let clock = CallClock::start();
+        let (clock, thread) = (CallClock::start(), Arc::new(OnceLock::new()));
         let call = Call {
             lane: lane.clone(),
             path: path.clone(),
             clock: clock.clone(),
             slots,
+            thread: thread.clone(),
+            runnable_at: clock.get_start_time(),
+            waiting_at: clock.get_start_time(),
         };
         let mut table = self.0.lock();
         table.call_count += 1;
         let id = table.call_count;
         table.calls.insert(id, call);
         let calls = self.clone();
-        CallGuard { calls, id, clock }
+        CallGuard {
+            calls,
+            id,
+            clock,
+            thread,
+        }
     }
 
     /// Waits for `operation`, which needs a call on `path` in `lane`, for as long as it can end.
@@ -166,7 +209,7 @@ impl Calls {
         operation: impl Future<Output = T>,
     ) -> Result<T, Blocked> {
         let (mut operation, started_at) = (pin!(operation), Instant::now());
-        while self.get_call_age(path) < BLOCKED_READ_THRESHOLD {
+        while !self.has_call(path, Call::is_blocked) {
             if let Ok(result) = timeout(STALL_THRESHOLD, &mut operation).await {
                 return Ok(result);
             }
@@ -186,29 +229,22 @@ impl Calls {
         let (mut table, now) = (self.0.lock(), Instant::now());
         (table.refused_files)
             .retain(|_, (lane, refused_at)| *lane.returned_at.lock() < *refused_at);
-        let calls = table.calls.values();
-        let blocked = calls.filter(|call| call.get_age(now) >= BLOCKED_READ_THRESHOLD);
-        let paths = blocked
-            .map(|call| &call.path)
-            .chain(table.refused_files.keys());
-        let paths: Vec<_> = paths.cloned().collect();
+        let mut paths = Vec::from_iter(table.refused_files.keys().cloned());
+        let calls = table.calls.values_mut();
+        paths.extend(calls.filter_map(|call| call.is_blocked(now).then(|| call.path.clone())));
         drop(table);
         paths.into_iter().collect()
     }
 
     pub fn is_stalled(&self, path: &Path) -> bool {
-        self.get_call_age(path) >= STALL_THRESHOLD
+        self.has_call(path, |call, now| call.get_age(now) >= STALL_THRESHOLD)
     }
 
-    /// Returns the duration of the oldest current system call on `path`.
-    fn get_call_age(&self, path: &Path) -> Duration {
-        let (table, now) = (self.0.lock(), Instant::now());
-        let calls = table.calls.values();
-        let calls = calls.filter(|call| call.path.as_os_str() == path.as_os_str());
-        calls
-            .map(|call| call.get_age(now))
-            .max()
-            .unwrap_or_default()
+    /// Returns whether a call on `path` satisfies `predicate` at the current time.
+    fn has_call(&self, path: &Path, predicate: fn(&mut Call, Instant) -> bool) -> bool {
+        let (mut table, now) = (self.0.lock(), Instant::now());
+        let mut calls = table.calls.values_mut();
+        calls.any(|call| call.path.as_os_str() == path.as_os_str() && predicate(call, now))
     }
 
     /// Frees the slots of the calls of `lane` that delay others without loading the device. Returns
@@ -227,7 +263,7 @@ impl Calls {
         let has_free_threads = calls.len() + SLOT_COUNT as usize <= MAX_LANE_THREAD_COUNT;
         let mut blocked_paths = Vec::new();
         for call in &mut calls {
-            let is_blocked = call.get_age(now) >= BLOCKED_READ_THRESHOLD;
+            let is_blocked = call.is_blocked(now);
             if has_free_threads && (is_stalled || is_blocked) {
                 call.slots = None;
             }
@@ -250,6 +286,23 @@ mod tests {
     use parking_lot::RwLock;
 
     use super::*;
+
+    #[test]
+    fn call_whose_thread_only_needs_a_core_is_not_blocked() {
+        let (calls, path) = (Calls::default(), Arc::from(Path::new("a")));
+        let later = Instant::now() + 2 * BLOCKED_READ_THRESHOLD;
+        let is_blocked = || {
+            calls
+                .0
+                .lock()
+                .calls
+                .values_mut()
+                .any(|call| call.is_blocked(later))
+        };
+        let call = calls.register_call(&Arc::default(), &path, None);
+        assert!(!is_blocked());
+        assert!(!call.observe_reads(is_blocked));
+    }
 
     #[tokio::test]
     #[expect(clippy::await_holding_lock, reason = "the lock blocks the calls")]
