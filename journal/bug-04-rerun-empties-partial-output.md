@@ -14,7 +14,7 @@ output never replaces one of the same request that has bytes which it lacks.
 model tester `check-outputs` showed that another version's tree with equal lengths then passed for the partial output
 (`partial_output_keeps_other_version.py`), and that `--overwrite` still emptied the output if `request` was lost too
 (`overwrite_empties_partial_output.py`). Status 3 now needs an index with the version's digest; otherwise the status is
-1. With `--overwrite`, a tree that has lost both files is like any other directory, and is replaced.
+1. A tree has no index, so any remains of a request now protect the output (`overwrite_empties_partial_tree.py`).
 
 **Cost.** Each replacement of a partial output reads it and the payload once more.
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use cep_layout::VersionInfo;
 
@@ -16,6 +17,10 @@ use super::state::{
 };
 use crate::files::{evict_cached_pages, ignore_not_found, write_file};
 use crate::io_error::IoContext;
+
+/// A read error of the journal counts as permanent this long after the first one.
+const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(15);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What [`verify_output`] has checked an output against.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,7 +130,9 @@ impl WorkerStore {
         if has_earlier_writer {
             lock.replace_journal();
         }
-        if has_output && lock.stored_request.is_none() && lock.overwrite {
+        // The remains of a request may be those of this one, and so may the output.
+        let has_state = has_payload || get_metadata(&paths.request)?.is_some();
+        if has_output && !has_state && lock.overwrite {
             paths.mark_unknown_output()?;
         }
         if !has_output && !has_payload {
@@ -160,6 +167,7 @@ impl WorkerStore {
         }
         let store = Self::open_read_only(paths, request, existing.payload, true)?;
         let recorded_bytes = store.unverified.lock().count_bytes(&request.layout);
+        let has_records = store.unverified.lock().has_records;
         let was_finished = !has_payload && recorded_bytes == request.layout.requested_bytes();
         let defect = match existing.defect {
             None if was_finished => store.payload.find_defect()?,
@@ -173,6 +181,16 @@ impl WorkerStore {
                 Err(StoreError::OutputExists { path })
             }
             Err(error) if !lock.overwrite => Err(error),
+            // The request is lost, and its records prove none of the output's bytes for this one.
+            _ if !lock.overwrite
+                && lock.stored_request.is_none()
+                && has_records
+                && store.get_held_bytes() == 0
+                && !existing.packed_offsets.is_empty() =>
+            {
+                let path = paths.directory.clone();
+                Err(StoreError::OtherRequest { path })
+            }
             _ if !lock.overwrite && paths.has_previous_state()? => {
                 let path = paths.output.clone();
                 Err(StoreError::OutputExists { path })
@@ -211,8 +229,8 @@ impl WorkerStore {
         self
     }
 
-    /// A read error may be temporary, so it fails the run. Only if the next run has one too are the
-    /// unreadable records skipped. Without `is_locked`, nothing is modified.
+    /// A read error may be temporary, so it fails the run. Later runs retry, and skip the unreadable
+    /// records after [`READ_ERROR_TIMEOUT`]. Without `is_locked`, nothing is modified.
     fn replay(
         paths: &StatePaths,
         request: &StoredRequest,
@@ -235,7 +253,18 @@ impl WorkerStore {
         };
         let marker_path = paths.directory.join("journal.unreadable");
         let (journal, unverified) = match read_records(false) {
-            Err(_) if get_metadata(&marker_path)?.is_some() => read_records(true)?,
+            Err(_) if let Some(marker) = get_metadata(&marker_path)? => {
+                let age = marker.modified().ok().and_then(|time| time.elapsed().ok());
+                let deadline =
+                    Instant::now() + READ_ERROR_TIMEOUT.saturating_sub(age.unwrap_or_default());
+                loop {
+                    let is_permanent = Instant::now() >= deadline;
+                    match read_records(is_permanent) {
+                        Err(_) if !is_permanent => std::thread::sleep(READ_RETRY_INTERVAL),
+                        result => break result?,
+                    }
+                }
+            }
             Err(error) if is_locked => {
                 write_file(&marker_path, &[]).context("write", &marker_path)?;
                 return Err(error);

@@ -47,6 +47,8 @@ pub(super) struct Unverified {
     /// In journal order. The newest is verified first, as it supersedes a damaged older one.
     records: Vec<(SegmentId, Location)>,
     spans: BTreeMap<SegmentId, RangeSet>,
+    /// Whether the journal has any record, even one of another request.
+    pub has_records: bool,
     /// The existing output, which may have recorded bytes that the payload lacks.
     pub output: Option<Payload>,
     /// Whether bytes of `output` have differed from their checksums.
@@ -85,6 +87,7 @@ impl Unverified {
 
     /// Adds a replayed record, unless it cannot belong to `layout`.
     pub fn add_record(&mut self, layout: &RequestLayout, location: Location, body: &[u8]) {
+        self.has_records = true;
         if let Some((segment, leaves, _)) = Record::decode_head(layout, body) {
             let segment = segment.id;
             self.records.push((segment, location));

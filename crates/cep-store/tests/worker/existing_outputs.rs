@@ -312,3 +312,32 @@ fn tree_has_a_file_name_of_4096_bytes() {
     assert_eq!(complete(&output.open(&layout), &version), (10, 5));
     verify_output(&output.path).unwrap();
 }
+
+#[test]
+fn overwrite_keeps_a_partial_tree_whose_request_and_journal_are_damaged() {
+    let (version, output) = generate_tree();
+    let store = output.open(&version.select(None));
+    pull_segment(&store, &version, 0);
+    store.finish_partial().unwrap();
+    drop(store);
+    for name in ["request", "journal"] {
+        fs::write(output.get_state_path(name), "").unwrap();
+    }
+
+    let store = output.try_open(&version.select(None), true).unwrap();
+
+    assert_error!(store.finish_partial(), OutputKept);
+    assert!(output.path.join("a").exists());
+}
+
+#[test]
+fn other_request_of_equal_length_does_not_take_over_a_damaged_state() {
+    let (version, output) = (Version::generate_file(1), Output::new(OutputForm::Packed));
+    let [layout, other] = [0..1000, 5000..6000].map(|range| version.select(Some(&range.into())));
+    complete(&output.open(&layout), &version);
+    edit_file(&output.get_state_path("request"), |bytes| bytes.fill(0));
+
+    assert_error!(output.try_open(&other, false), OtherRequest);
+
+    assert!(output.open(&layout).is_finished());
+}
