@@ -15,3 +15,6 @@ did not depend on the order is unchanged.
 **Cost.** Such a seal takes twice as long. In a new cluster, the same parts can have another digest than under e2b03d5.
 
 **Test.** `order_of_the_parts_changes_no_segment` in `cep-layout`.
+
+The tester's fuzzer, driven through the command line, still found two digests in 7 of 26 cases, and in none of 65 once no
+part covered another. A part that a later one replaces on its node is not among the sealed parts.
