@@ -100,7 +100,10 @@ fn the_leader_names_the_limiting_resource() {
     for worker in &mut workload.workers {
         worker.rack = Some("r0".to_owned());
     }
-    check_reason(&workload, "limited by the worker's own link or disk");
+    check_reason(
+        &workload,
+        r#"limited by the worker's own link or disk, or by the link of location "r0""#,
+    );
     workload.racks[0].download_bytes_per_s = to_rate(MB);
     check_reason(&workload, r#"limited by the link of location "r0""#);
 }
