@@ -5,7 +5,7 @@ import io
 import sys
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from functools import partial
@@ -223,22 +223,6 @@ def start_reads(storage: Storage, reads: Sequence[Read]) -> Iterator[Future[list
         yield future
     finally:
         future.cancel()
-
-
-@contextmanager
-def monitor_availability(client: Client, urls: Iterable[str]) -> Iterator[None]:
-    """Logs a warning whenever more bytes of the files or directories `urls` become unavailable."""
-    paths = defaultdict(list)
-    for version, path in map(split_url, sorted(urls)):
-        paths[version].append(path)
-
-    operations = [client.binding.monitor_availability(*query) for query in paths.items()]
-    futures = [asyncio.run_coroutine_threadsafe(run_operation(o), get_loop()) for o in operations]
-    try:
-        yield
-    finally:
-        for future in futures:
-            future.cancel()
 
 
 def execute_reads(storage: Storage, reads: Sequence[Read]) -> list[bytes | None]:

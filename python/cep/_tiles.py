@@ -292,9 +292,34 @@ def list_selected_tiles(requests: Iterable[ArrayRequest]) -> list[Tile]:
     return tiles
 
 
-def list_source_urls(requests: Iterable[ArrayRequest]) -> set[str]:
-    """Returns the files and directories that have values of `requests`."""
-    return {tile.encoded.url for tile in list_selected_tiles(requests) if tile.encoded is not None}
+class TileSelection(NamedTuple):
+    """The `indexes` of the variable `name` in one dataset, whose values are in `array_url`."""
+
+    dataset_url: str
+    array_url: str
+    name: str
+    indexes: Selection
+    chunk_shape: Sequence[int]
+
+    def count_chunks(self) -> int:
+        """Returns 1 if single elements can be read."""
+        starts = map(find_chunk_starts, self.indexes, self.chunk_shape)
+        return math.prod(map(len, starts)) if math.prod(self.chunk_shape) > 1 else 1
+
+
+def list_tile_selections(requests: Iterable[ArrayRequest]) -> list[TileSelection]:
+    """Returns what `requests` have to read from each of their files."""
+    selections = []
+    for array, key in requests:
+        axes = list(map(_Axis, split_key(key)[0]))
+        for tile in array.tiles:
+            spans = list(map(_Axis.find_span, axes, tile.extent))
+            if (encoded := tile.encoded) is not None and all(spans):
+                indexes = _select_in_tile(axes, tile, spans)
+                selections.append(
+                    TileSelection(tile.url, encoded.url, array.name, indexes, encoded.chunk_shape)
+                )
+    return selections
 
 
 def plan_blocks(requests: Sequence[ArrayRequest]) -> list[Block]:
@@ -331,15 +356,17 @@ def _plan_results(
 ) -> tuple[list[_Result], list[Block]]:
     results = [_Result(*request) for request in requests]
     parts = [(result, tile, spans) for result in results for tile, spans in result.tiles]
-    total_bytes = sum(_count_bytes(tile, _select_in_tile(r, tile, s)) for r, tile, s in parts)
+    total_bytes = sum(_count_bytes(tile, _select_in_tile(r.axes, tile, s)) for r, tile, s in parts)
     is_divided = total_bytes > _MAX_UNDIVIDED_BYTES
     block_bytes = total_bytes // _BLOCK_COUNT if is_divided else total_bytes
     blocks = []
     for result, tile, tile_spans in parts:
         spans = list(
-            _split_spans(tile, _select_in_tile(result, tile, tile_spans), tile_spans, block_bytes)
+            _split_spans(
+                tile, _select_in_tile(result.axes, tile, tile_spans), tile_spans, block_bytes
+            )
         )
-        selections = [_select_in_tile(result, tile, block_spans) for block_spans in spans]
+        selections = [_select_in_tile(result.axes, tile, block_spans) for block_spans in spans]
         plans = [None] * len(spans) if tile.encoded is None else tile.encoded.plan_reads(selections)
         blocks += [
             Block(result, block_spans, tile, selection, plan, _count_bytes(tile, selection))
@@ -348,10 +375,10 @@ def _plan_results(
     return results, blocks
 
 
-def _select_in_tile(result: _Result, tile: Tile, spans: Sequence[range]) -> Selection:
+def _select_in_tile(result_axes: list[_Axis], tile: Tile, spans: Sequence[range]) -> Selection:
     axes = [
         shift_indexes(axis.ascending[span.start : span.stop], -origin)
-        for axis, span, origin in zip(result.axes, spans, tile.origin, strict=True)
+        for axis, span, origin in zip(result_axes, spans, tile.origin, strict=True)
     ]
     character_shape = () if tile.encoded is None else tile.encoded.shape[tile.decoded.ndim :]
     return [*axes[len(axes) - tile.decoded.ndim :], *map(range, character_shape)]

@@ -17,8 +17,9 @@ from cep._arguments import PathArgument, join_url, split_url
 from cep._blocks import load_blocks, split_indexes
 from cep._combination import open_combined_dataset
 from cep._iterator import BlockIterator
-from cep._storage import ClusterStorage, monitor_availability
-from cep._tiles import list_source_urls, load_arrays
+from cep._monitor import monitor_availability
+from cep._storage import ClusterStorage
+from cep._tiles import list_tile_selections, load_arrays
 from cep.errors import InvalidRequestError, PathNotFoundError
 from cep.filesystem import CepFileSystem
 
@@ -89,7 +90,7 @@ class DatasetReader(ExitStack):
         super().__init__()
         filesystem = CepFileSystem(**{"config": config, **(storage_options or {})})
         self._storage = ClusterStorage(filesystem.client)
-        urls = expand_urls(filesystem, url)
+        urls, self._group = expand_urls(filesystem, url), (group or "").strip("/")
         self._combined = self.enter_context(
             open_combined_dataset(self._storage, urls, group, concat_dim, decode_options)
         )
@@ -127,16 +128,16 @@ class DatasetReader(ExitStack):
 
         The last block may be shorter. Each block arrives while the caller processes the previous
         one. If some bytes are unavailable, it yields every block before them and then raises. Until
-        then, a loss anywhere in the selection's files is a warning on the logger `cep`.
+        then, a loss anywhere in the selection is a warning on the logger `cep`.
         """
         names = list_names(variables)
         indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
         dataset = self._combined.select_variables(names)
         blocks = split_indexes(dataset, indexes, dimension, operator.index(size))
-        urls = list_source_urls(self._combined.select_subset(names, indexes)[1].values())
+        selections = list_tile_selections(self._combined.select_subset(names, indexes)[1].values())
 
         def generate_blocks() -> Generator[xr.Dataset, None, None]:
-            with monitor_availability(self._storage.client, urls):
+            with monitor_availability(self._storage.client, selections, self._group):
                 yield from load_blocks(self._storage, self._combined, names, blocks)
 
         return BlockIterator(generate_blocks())

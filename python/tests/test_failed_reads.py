@@ -1,11 +1,12 @@
 """What follows a failed read. The failures are injected, so no test waits for a real report."""
 
 import errno
+import json
 import signal
 import weakref
 from collections.abc import Sequence
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import fsspec
 import h5py
@@ -15,6 +16,7 @@ import xarray as xr
 from local_cluster import LocalCluster
 
 import cep
+from cep._monitor import _is_needed
 from cep._storage import ClusterStorage, Read
 
 
@@ -94,3 +96,24 @@ def test_get_needs_no_file_locks(
         monkeypatch.setattr(name, Mock(side_effect=OSError(errno.ENOSYS, "no locks")))
     filesystem.get(f"{version}/a", str(tmp_path / "a"))
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [content * 2]
+
+
+@pytest.mark.parametrize("shards", [None, (200,)])
+def test_monitor_tells_selected_zarr_chunks_from_others(
+    cluster: LocalCluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    shards: tuple[int] | None,
+) -> None:
+    encoding = {"a": {"chunks": (100,), "shards": shards}}
+    dataset = xr.Dataset({"a": ("x", np.arange(400.0))})
+    dataset.to_zarr(tmp_path / "store", group="g", consolidated=False, encoding=encoding)
+    version = cluster.publish_path(tmp_path)
+    monkeypatch.setattr("cep.dataset.monitor_availability", monitor := MagicMock())
+    with cep.DatasetReader(f"cep://{version}/store/", group="/g") as reader:
+        list(reader.iter_blocks("a", "x", 100, isel={"x": slice(100)}))
+    for name, expected in (("a/c/0", True), ("a/c/1", False), ("unknown", True)):
+        groups = [{"files": [f"store/g/{name}"], "patterns": [[0, 1]]}]
+        report = json.dumps({"groups": groups, "complete": True})
+        storage = ClusterStorage(cluster.client)
+        assert _is_needed(storage, version, report, *monitor.call_args.args[1:]) == expected

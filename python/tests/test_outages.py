@@ -14,6 +14,7 @@ from local_cluster import LocalCluster, run_command
 from test_streams import wait_for_text
 
 import cep
+from cep import _monitor
 from cep._arguments import build_pattern_read
 from cep._asyncio import run_operation
 
@@ -160,3 +161,30 @@ def test_download_needs_neither_lost_neighbors_nor_durable_bytes(
     own_cluster.send_signal("node-0", signal.SIGKILL)
     assert cep.download_dataset(url, **options).received_bytes == 0
     xr.testing.assert_identical(cep.open_output(tmp_path / "out"), original.isel(x=slice(9)))
+
+
+def test_blocks_warn_only_of_selected_bytes(
+    own_cluster: LocalCluster, caplog: pytest.LogCaptureFixture, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    content = xr.Dataset({"a": ("x", np.ones(300_000))}).to_netcdf(engine="h5netcdf")
+    url = f"{own_cluster.publish_thirds('a.nc', bytes(content))}/a.nc"
+    is_needed, verdicts = _monitor._is_needed, []
+
+    def record_verdict(*arguments: object) -> bool:
+        verdicts.append(verdict := is_needed(*arguments))
+        return verdict
+
+    monkeypatch.setattr(_monitor, "_is_needed", record_verdict)
+    monkeypatch.setattr(_monitor, "_CHECK_TIMEOUT_S", 60)
+    with cep.DatasetReader(url, config=own_cluster.config) as reader:
+        iterators = [
+            reader.iter_blocks("a", "x", 1000, isel={"x": slice(end)}) for end in (90_000, 110_000)
+        ]
+        for blocks in iterators:
+            next(blocks)
+        own_cluster.send_signal("node-1", signal.SIGKILL)
+        wait_for_text("[False, True]", lambda: str(sorted(verdicts)))
+        wait_for_text("unavailable", lambda: caplog.text)
+        assert len(list(iterators[0])) == 89
+        iterators[1].close()
+    assert caplog.text.count("unavailable") == 1

@@ -7,6 +7,7 @@ use cep_peer::{
     Config, Destination, PeerOptions, PublicationSource, PublishOptions, Query, SealOptions,
     StreamOptions,
 };
+use futures_util::StreamExt;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 
@@ -200,22 +201,22 @@ impl Client {
         ))
     }
 
-    /// The operation runs until it is cancelled.
+    /// Each block has a warning, and all unavailable ranges as a JSON object of patterns.
     fn monitor_availability(
         &self,
         py: Python<'_>,
         version: &str,
         paths: Vec<String>,
-    ) -> PyResult<Operation> {
+    ) -> PyResult<Stream> {
         let query = Query {
             version: parse_version(version)?,
             paths,
             patterns: Vec::new(),
         };
-        let client = self.get_client(py)?;
-        Ok(Operation::new(async move {
-            client.monitor_availability(query).await;
-            Ok(())
+        let _guard = get_runtime(py)?.enter();
+        let reports = self.get_client(py)?.monitor_availability(query);
+        Ok(Stream::new(reports.map(Ok), |py, (warning, ranges)| {
+            (warning, ranges.encode_patterns()).into_py_any(py)
         }))
     }
 

@@ -56,6 +56,22 @@ pub fn build_pattern(fields: PatternFields) -> PyResult<Pattern> {
     Pattern::try_from(fields).map_err(reject_argument)
 }
 
+/// Returns whether the patterns `left` and `right` have a byte in common.
+#[pyfunction]
+pub fn has_overlap(left: Vec<PatternFields>, right: Vec<PatternFields>) -> PyResult<bool> {
+    let [left, right] = [left, right].map(|fields| {
+        let patterns: Vec<_> = fields
+            .into_iter()
+            .map(build_pattern)
+            .collect::<PyResult<_>>()?;
+        cep_layout::Extent::from_patterns(patterns).map_err(reject_argument)
+    });
+    Ok(!left?
+        .intersect(&right?)
+        .map_err(reject_argument)?
+        .is_empty())
+}
+
 /// Returns patterns that apply to each file of a request.
 pub fn build_unnamed_patterns(patterns: Vec<PatternFields>) -> PyResult<Vec<NamedPattern>> {
     let build = |fields| {

@@ -25,8 +25,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        client::Client, completion::CompletionQueue, logging::log_warnings, operation::Operation,
-        stream::Stream,
+        client::Client, completion::CompletionQueue, convert::has_overlap, logging::log_warnings,
+        operation::Operation, stream::Stream,
     };
 
     #[pymodule_export]

@@ -10,13 +10,13 @@ use cep_core::worker::MIN_WINDOW_BYTES;
 use futures_util::stream::{self, BoxStream, Fuse};
 use futures_util::{Stream, StreamExt};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Client, ClientError};
 use crate::transfer::PriorWait;
 use crate::{
     Destination, Error, ErrorKind, GetRequest, Query, StreamOptions, StreamReader, Summary,
-    Transfer, TransferEvent,
+    Transfer, TransferEvent, UnavailableRanges,
 };
 
 /// The pause before [`Client::monitor_availability`] replaces a request that has failed.
@@ -89,18 +89,57 @@ impl Client {
         )
     }
 
-    /// Logs a warning whenever more bytes of `query` become unavailable, until it is dropped.
-    ///
+    /// Yields a warning and all unavailable ranges of `query` whenever those grow. Must be called
+    /// within a tokio runtime.
+    pub fn monitor_availability(
+        &self,
+        query: Query,
+    ) -> BoxStream<'static, (String, UnavailableRanges)> {
+        let (client, (sender, mut receiver)) = (self.clone(), mpsc::unbounded_channel());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = client.send_losses(query, &sender) => {}
+                () = sender.closed() => {}
+            }
+        });
+        stream::poll_fn(move |context| {
+            let report = std::task::ready!(receiver.poll_recv(context));
+            // Each report replaces the earlier ones.
+            Poll::Ready(
+                std::iter::from_fn(|| receiver.try_recv().ok())
+                    .last()
+                    .or(report),
+            )
+        })
+        .boxed()
+    }
+
     /// The failure detector of a stream covers all of its bytes, and one that is never read
-    /// transfers only the first half of its window. It returns if that is the whole query.
-    pub async fn monitor_availability(&self, query: Query) {
+    /// transfers only the first half of its window. Returns if that is the whole `query`.
+    async fn send_losses(
+        &self,
+        query: Query,
+        sender: &mpsc::UnboundedSender<(String, UnavailableRanges)>,
+    ) {
         let options = StreamOptions {
             window_bytes: MIN_WINDOW_BYTES,
             skip_bytes: 0,
         };
         loop {
             let mut transfer = TransferGuard::new(self.start_stream(query.clone(), options));
-            let Some(error) = follow_transfer(&mut transfer).await.error else {
+            let mut previous = Summary::default();
+            let summary = loop {
+                let event = transfer.next_event().await;
+                previous = match (event.describe_warning(&previous), event) {
+                    (_, TransferEvent::Finished(summary)) => break summary,
+                    (Some(warning), TransferEvent::Unavailable(summary)) => {
+                        let _ = sender.send((warning, summary.unavailable.clone()));
+                        summary
+                    }
+                    (_, event) => event.log_warning(&previous),
+                };
+            };
+            let Some(error) = summary.error else {
                 return;
             };
             tracing::warn!("cannot monitor {} for losses: {error}", query.version);

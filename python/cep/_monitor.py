@@ -1,0 +1,127 @@
+"""Warns of the losses that a selection has yet to reach.
+
+The client monitors whole files. Which of their bytes the selection needs is found only after a
+loss, because that can take a read of each file's metadata.
+"""
+
+import asyncio
+import json
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from itertools import accumulate
+from typing import TypeAlias
+
+from fsspec.asyn import get_loop
+
+from cep import _native
+from cep._arguments import convert_patterns, join_url, split_url
+from cep._asyncio import run_operation
+from cep._formats import open_encoded_dataset
+from cep._storage import ClusterStorage, Read
+from cep._tiles import TileSelection
+from cep.client import Client
+
+# A loss is logged unless it is shown within this time that the selection does not need it.
+_CHECK_TIMEOUT_S = 2
+# The reads of more chunks cannot be planned within that time.
+_MAX_CHUNK_COUNT = 100_000
+
+_PatternsByUrl: TypeAlias = dict[str, list[list[int]]]
+
+
+class _DeadlineStorage(ClusterStorage):
+    """Raises instead of waiting for unavailable bytes, or beyond `deadline`."""
+
+    def __init__(self, client: Client, deadline: float) -> None:
+        super().__init__(client)
+        self._deadline = deadline
+
+    def read_range(self, url: str, start: int, end: int) -> bytes:
+        raise TimeoutError(f"the holders of {url} have not served it in time")
+
+    def try_read_range(self, url: str, start: int, end: int) -> bytes | None:
+        is_late = time.monotonic() > self._deadline
+        return None if is_late else super().try_read_range(url, start, end)
+
+    async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
+        return await asyncio.wait_for(super().read_many(reads), self._deadline - time.monotonic())
+
+
+@contextmanager
+def monitor_availability(
+    client: Client, selections: Sequence[TileSelection], group: str
+) -> Iterator[None]:
+    """Logs a warning whenever `selections` of `group` may lack more bytes."""
+    versions = defaultdict(list)
+    for selection in selections:
+        versions[split_url(selection.array_url)[0]].append(selection)
+    futures = [
+        asyncio.run_coroutine_threadsafe(_log_losses(client, *item, group), get_loop())
+        for item in versions.items()
+    ]
+    try:
+        yield
+    finally:
+        for future in futures:
+            future.cancel()
+
+
+async def _log_losses(
+    client: Client, version: str, selections: list[TileSelection], group: str
+) -> None:
+    paths = sorted({split_url(selection.array_url)[1] for selection in selections})
+    reports = client.binding.monitor_availability(version, paths)
+    try:
+        while report := await run_operation(reports.read_block()):
+            warning, patterns = report
+            storage = _DeadlineStorage(client, time.monotonic() + _CHECK_TIMEOUT_S)
+            check = asyncio.to_thread(_is_needed, storage, version, patterns, selections, group)
+            try:
+                is_needed = await asyncio.wait_for(check, _CHECK_TIMEOUT_S)
+            except Exception:
+                is_needed = True
+            if is_needed:
+                logging.getLogger("cep").warning("%s", warning)
+    finally:
+        # A traceback would keep this frame, and so the request.
+        del reports
+
+
+def _is_needed(
+    storage: ClusterStorage, version: str, report: str, selections: list[TileSelection], group: str
+) -> bool:
+    """Returns whether `selections` may need a byte of `report`, an object of strided patterns."""
+    content = json.loads(report)
+    lost: _PatternsByUrl = defaultdict(list)
+    for entry in content["groups"]:
+        for path in entry["files"]:
+            lost[join_url(version, path)] += entry["patterns"]
+    array_urls, affected_urls = {selection.array_url for selection in selections}, set()
+    for url in lost:
+        prefixes = set(accumulate(url.split("/"), join_url))
+        # A URL such as `NAME@VERSION/./a.nc` differs from that of the report.
+        if not (matches := array_urls & prefixes):
+            return True
+        affected_urls |= matches
+    for selection in selections:
+        if selection.array_url not in affected_urls:
+            continue
+        if selection.count_chunks() > _MAX_CHUNK_COUNT:
+            return True
+        # The reader's own HDF5 handles belong to its thread.
+        with open_encoded_dataset(storage, selection.dataset_url, group) as dataset:
+            [plan] = dataset.arrays[selection.name].plan_reads([selection.indexes])
+        # A plan without reads may leave them to h5py.
+        if not plan.reads or any(_overlaps_loss(read, lost) for read in plan.reads):
+            return True
+    return not content["complete"]
+
+
+def _overlaps_loss(read: Read, lost: _PatternsByUrl) -> bool:
+    return read.url in lost and (
+        read.patterns is None
+        or _native.has_overlap(convert_patterns(read.patterns), convert_patterns(lost[read.url]))
+    )
