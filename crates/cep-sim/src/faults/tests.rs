@@ -160,3 +160,28 @@ fn resend_checker_detects_an_ignored_journal() {
 fn liveness_checker_detects_a_worker_that_is_never_served() {
     assert_detected(InjectedBug::SkipSnapshotAfterFailover, Promise::Liveness);
 }
+
+#[test]
+fn seeds_with_rare_faults_keep_every_promise() {
+    for result in [
+        run_seed(2_111_689, None),
+        run_streams(1_194_217, None),
+        run_streams(1_102_378, None),
+    ] {
+        result.unwrap_or_else(|violation| panic!("{violation}"));
+    }
+}
+
+#[test]
+#[ignore = "expected to fail: the model's unbounded queue delays some messages by minutes"]
+fn every_seed_of_a_slow_holder_link_keeps_every_promise() {
+    for seed in 5_000_000..5_000_200 {
+        let overload = Some(Overload::HolderLink);
+        run_simulation(Options {
+            seed,
+            overload,
+            ..Options::default()
+        })
+        .unwrap_or_else(|violation| panic!("{violation}"));
+    }
+}

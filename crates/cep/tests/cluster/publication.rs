@@ -92,7 +92,10 @@ fn sealed_version_accepts_identical_bytes_as_a_replica_and_nothing_else() {
 #[test]
 fn replicas_with_other_boundaries_serve_their_bytes_without_the_first_holder() {
     let content = generate_bytes(7, FILE_BYTES);
-    let cluster = Cluster::start(3);
+    // On a busy machine, caches would keep the first holder's bytes.
+    let cluster = Cluster::start(0);
+    let start = cluster.cep("cluster up cluster --nodes 3");
+    start.with_variable("CEP_CACHE_SIZE", "0").expect_success();
     cluster.publish_part("ocean@v1", "a", 0, &content, 0..FILE_BYTES);
     cluster.cep("seal ocean@v1").expect_success();
     cluster.publish_part("ocean@v1", "a", 1, &content, 100_001..300_003);

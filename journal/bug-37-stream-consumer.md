@@ -1,0 +1,13 @@
+# A stream failed before its consumer reached the loss
+
+**Found by:** Model testers (`worker`, `record`).
+
+**Symptom.** Status 3 for an outage that had ended 15 s before the consumer read. This file is about streams, not `iter_blocks`.
+
+**Cause.** Bytes in the pipe and in the pending write counted as consumed.
+
+**Fix.** A report or a stall ends a stream only while its reader asks for the next byte. The command asks only once its pipe is empty or has no reader.
+
+**Cost.** A consumer that waits for the exit before it reads no longer gets status 3. Bytes in a socket still count as consumed.
+
+**Tests.** `stream_ends_at_a_loss_only_once_its_consumer_asks_for_it`, `worker/stream_fails_before_consumer_reaches_loss.py`.
