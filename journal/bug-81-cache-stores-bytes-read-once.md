@@ -1,0 +1,14 @@
+# Bug 81: caches store bytes that were read only once (open)
+
+**Found by.** The model tester `worker`.
+
+**How it showed.** Two workers read disjoint halves of each MiB, and the caches stored 21 MB. No byte is wrong.
+
+**Cause.** A whole line becomes active 0.5 s after any part of it was read.
+
+**Attempt, not kept.** With activation only on a repetition, the script stores nothing, and the 8 cluster tests of the cache pass.
+But a holder remembers the sent leaves of only 8 GiB. By the code, repeated passes over more would then never be cached; that was
+not measured. An untested alternative: the holder tells a cache which leaves of a fill it has never sent, and the cache keeps those
+in memory only.
+
+**Test.** `worker/cache_stores_bytes_read_once.py`, expected to fail.
