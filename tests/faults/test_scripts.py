@@ -36,6 +36,8 @@ def list_parameters() -> list[object]:
 @pytest.mark.timeout(TIMEOUT_S + 60)
 @pytest.mark.parametrize("script", list_parameters())
 def test_script(script: Path) -> None:
+    if script.name.startswith("upgrade_") and "CEP_OLD_BINARY" not in os.environ:
+        pytest.skip("needs CEP_OLD_BINARY, a build of commit e2b03d5")
     # A background job inherits an ignored SIGINT, which would disable the triggers that send it.
     command = ["env", "--default-signal"]
     # Its own PID and mount namespaces keep a script from leaving processes or mounts.

@@ -1,4 +1,4 @@
-"""B4, X3: a blocked output disk stops neither reports, nor `stalled` events, nor the stall timeout.
+"""A blocked output disk stops neither reports, nor `stalled` events, nor the stall timeout.
 
 Trigger: the writes of one download block, and the syncs of another. The first also needs a killed holder.
 Expected: the report within 30 s. Both downloads announce a stall, and exit with 4 at the stall timeout of 35 s.

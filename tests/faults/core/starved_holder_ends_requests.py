@@ -1,4 +1,4 @@
-"""G2: a holder with 0.05% of a core ends no request, also across a restart of all schedulers.
+"""A holder with 0.05% of a core ends no request, also across a restart of all schedulers.
 
 Trigger: the holder at nice 19 shares one core with 32 busy loops, under 64 downloads. Its threads then wait for
 seconds within a read, and its handshakes with the restarted schedulers take as long.

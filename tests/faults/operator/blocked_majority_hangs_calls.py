@@ -1,9 +1,12 @@
-"""G7: while the disks of a majority of the schedulers are blocked, `cep publish` never exits with 4.
+"""While the disks of a majority of the schedulers are blocked, `cep publish` never exits with 4.
 
 SCHEDULER_COUNT=1 blocks the only scheduler. CONTROL=1 kills the replicas instead.
 """
 
-from operator_harness import *
+import recorder
+from operator_harness import PowerCluster, run_with_timeout
+from recorder import MIB, generate_bytes
+from replication_harness import IS_CONTROL, exit_with_verdict
 
 recorder.enter_namespaces()
 cluster = PowerCluster(recorder.get_parameter("SCHEDULER_COUNT", 3))

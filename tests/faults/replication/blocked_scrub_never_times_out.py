@@ -1,9 +1,9 @@
-"""L3, R8: a scrub of a blocked file does not time out while its node hashes another file.
+"""A scrub of a blocked file does not time out while its node hashes another file.
 
 Trigger: reads of the only copy block, while another version of that node is scrubbed repeatedly. In the
 control, it is not.
 Expected: `scrub` and `drain` fail after five passes of `--disk-timeout`, and the drain copies the other version.
-Actual: the scrub never ends.
+Failure: the scrub never ends.
 """
 
 import threading

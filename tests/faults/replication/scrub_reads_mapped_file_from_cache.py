@@ -1,9 +1,9 @@
-"""R6, R1: a scrub reads a published file from the page cache while another process maps it.
+"""A scrub reads a published file from the page cache while another process maps it.
 
 Trigger: a replica on ext4 on a loop device is mapped and read, and one byte changes on the device. In the
 control, the mapping is closed before the scrub.
 Expected: `scrub` lists the damage, and after `drain` exits with 0 the file is readable without the source.
-Actual: `scrub` and `drain` exit with 0. After a remount, `cep get` exits with 3.
+Failure: `scrub` and `drain` exit with 0. After a remount, `cep get` exits with 3.
 """
 
 import mmap

@@ -1,9 +1,9 @@
-"""B1, O1: where locks exclude only one host, a worker exits with 0 on the bytes of another request.
+"""Where locks exclude only one host, a worker exits with 0 on the bytes of another request.
 
 Trigger: a second `cep get --overwrite` of another version starts while the first one is about to rename its
 tree. Removing `OUTPUT.cep/lock` hides the first one's lock, as `localflock` does. CONTROL=1 leaves the lock.
 Expected: a run that exits with 0 has delivered its own version.
-Actual: the first run renames the second one's payload, and exits with 0.
+Failure: the first run renames the second one's payload, and exits with 0.
 """
 
 import subprocess
