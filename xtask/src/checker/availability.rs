@@ -3,7 +3,9 @@
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::{Loss, RECOVERY_LIMIT_S, REPORT_LIMIT_S, Severity, Sources};
 use super::{Promise, Verdict};
-use crate::blackbox::ranges::{Ranges, expand_selection, intersect_ranges, subtract_ranges};
+use crate::blackbox::ranges::{
+    Ranges, count_bytes, expand_selection, intersect_ranges, subtract_ranges,
+};
 use crate::blackbox::record::{Effect, Line, UnavailableRange};
 
 /// A report that takes longer is printed, since such reports precede late ones.
@@ -41,8 +43,51 @@ pub fn check_reports(history: &History, request: &RequestHistory, verdict: &mut 
             );
             let subject = request.describe_attempt(attempt);
             verdict.add_violation(Promise::BoundedSilence, subject, description);
+        } else if let Some(description) = find_unreported_loss(history, &sources, request, attempt)
+        {
+            let subject = request.describe_attempt(attempt);
+            verdict.add_violation(Promise::BoundedSilence, subject, description);
         }
     }
+}
+
+/// Describes bytes that `attempt` never reported, although it lacked them after they had had no
+/// holder for 30 s. Progress of other bytes is no excuse.
+///
+/// Which bytes a worker has cannot be seen, so they must exceed all that it has.
+fn find_unreported_loss(
+    history: &History,
+    sources: &Sources,
+    request: &RequestHistory,
+    attempt: &AttemptHistory,
+) -> Option<String> {
+    let (acknowledgement_s, _) = attempt.get_acknowledgement()?;
+    let connection_s = attempt.first_connection.as_ref().map(|(time_s, _)| *time_s);
+    let start_s = acknowledgement_s.max(connection_s.unwrap_or(0.0));
+    let lines = attempt.lines.iter();
+    let reported: Ranges = lines
+        .clone()
+        .flat_map(|(_, line)| history.locate_entries(&request.request, &line.unavailable))
+        .collect();
+    let unreported = subtract_ranges(&request.requested, &reported);
+    lines.filter(|(time_s, _)| *time_s > start_s + REPORT_LIMIT_S).find_map(|(time_s, line)| {
+        let window = time_s - REPORT_LIMIT_S..*time_s;
+        if history.faults.has_fault(&request.request.host, &Effect::Paused, &window) {
+            return None;
+        }
+        let lost = sources.list_lost_throughout(&unreported, &window);
+        let held_bytes = count_held_bytes(line)?;
+        let range = lost.first().filter(|_| count_bytes(&lost) > held_bytes)?;
+        Some(format!("{range:?} has had no holder for {REPORT_LIMIT_S} s at {time_s:.1}, and is never reported"))
+    })
+}
+
+/// Returns the bytes that the worker has according to `line`, if that has any count.
+pub fn count_held_bytes(line: &Line) -> Option<u64> {
+    let counted_bytes = line
+        .received_bytes
+        .map(|bytes| bytes + line.resumed_bytes.unwrap_or(0));
+    counted_bytes.max(line.durable_bytes)
 }
 
 /// Returns whether `attempt` neither reported nor answered by 30 s after `start_s`, although no
@@ -54,11 +99,7 @@ fn is_report_missing(
     start_s: f64,
 ) -> bool {
     let due_s = start_s + REPORT_LIMIT_S;
-    let lost = sources.list_sourceless(&request.requested, |loss| {
-        loss.severity == Severity::Outage
-            && loss.interval.start <= start_s
-            && loss.interval.end >= due_s
-    });
+    let lost = sources.list_lost_throughout(&request.requested, &(start_s..due_s));
     let mut lines = attempt.lines.iter();
     lost == request.requested
         && attempt.get_answer_time() > due_s
@@ -159,10 +200,10 @@ impl Report<'_> {
         ))
     }
 
-    /// The first report of each byte must come within 30 s of the loss of its last source.
+    /// The first report of each byte must come within 30 s of the loss of its last holder.
     fn check_delay(&self, reported: &Ranges, verdict: &mut Verdict) {
-        // Each entry is a time at which some of the bytes may still have had a source.
-        let mut losses: Vec<(f64, Ranges)> = self.list_relay_losses(reported);
+        // Each entry is a time at which some of the bytes may still have had a holder.
+        let mut losses: Vec<(f64, Ranges)> = Vec::new();
         for source in self.sources.by_holder.values() {
             let is_outage = |loss: &Loss| loss.severity == Severity::Outage;
             let outages = source.losses.iter().filter(|loss| is_outage(loss));
@@ -201,7 +242,7 @@ impl Report<'_> {
             if delay_s > WARNING_DELAY_S {
                 let subject = self.request.describe_attempt(self.attempt);
                 let description = format!(
-                    "{range:?} is reported {delay_s:.1} s after the loss of its last source"
+                    "{range:?} is reported {delay_s:.1} s after the loss of its last holder"
                 );
                 if delay_s > REPORT_LIMIT_S {
                     verdict.add_violation(Promise::BoundedSilence, subject, description);
@@ -224,59 +265,5 @@ impl Report<'_> {
         });
         let stored = &self.sources.by_holder.get(holder.as_str())?.stored;
         (is_running && *time_s <= self.time_s).then(|| (*time_s, stored.clone()))
-    }
-
-    /// Returns when other workers that may have held some of `reported` ceased to be sources.
-    fn list_relay_losses(&self, reported: &Ranges) -> Vec<(f64, Ranges)> {
-        let (own, window) = (
-            &self.request.request,
-            self.attempt.lifetime.start..self.time_s,
-        );
-        let others = self
-            .history
-            .requests
-            .values()
-            .filter(|other| other.request.name != own.name);
-        let mut losses = Vec::new();
-        for other in others.filter(|other| other.request.version == own.version) {
-            if !reported.iter().any(|range| other.requested.overlaps(range)) {
-                continue;
-            }
-            let overlap = intersect_ranges(&other.requested, reported);
-            for attempt in other.list_primary_attempts() {
-                let outages = self
-                    .history
-                    .faults
-                    .list_outages(&own.host, &other.request.host);
-                let outage_starts = outages
-                    .iter()
-                    .map(|outage| outage.start)
-                    .filter(|start_s| attempt.lifetime.contains(start_s));
-                let end_s = outage_starts
-                    .chain([attempt.lifetime.end])
-                    .filter(|time_s| window.contains(time_s));
-                let Some(loss_s) = end_s.reduce(f64::max) else {
-                    continue;
-                };
-                if attempt
-                    .lines
-                    .iter()
-                    .all(|(_, line)| line.durable_bytes.max(line.received_bytes) <= Some(0))
-                {
-                    continue;
-                }
-                let mut held = overlap.clone();
-                for (_, line) in &attempt.lines {
-                    held = subtract_ranges(
-                        &held,
-                        &self
-                            .history
-                            .locate_entries(&other.request, &line.unavailable),
-                    );
-                }
-                losses.push((loss_s, held));
-            }
-        }
-        losses
     }
 }

@@ -88,6 +88,15 @@ impl<'a> Sources<'a> {
         })
     }
 
+    /// Returns the part of `ranges` for which each holder has an outage during all of `interval`.
+    pub fn list_lost_throughout(&self, ranges: &Ranges, interval: &Interval) -> Ranges {
+        self.list_sourceless(ranges, |loss| {
+            loss.severity == Severity::Outage
+                && loss.interval.start <= interval.start
+                && loss.interval.end >= interval.end
+        })
+    }
+
     /// Returns whether a holder is slow or overloaded for this worker at some time in `interval`.
     pub fn has_slowness(&self, interval: &Interval) -> bool {
         let mut losses = self.by_holder.values().flat_map(|source| &source.losses);

@@ -1,5 +1,6 @@
 //! Promise 4: a request never hangs silently, and a `stalled` event replaces no report.
 
+use super::availability::count_held_bytes;
 use super::faults::{Interval, list_gaps, measure_longest_gap};
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::{Loss, REPORT_LIMIT_S, Severity, Sources};
@@ -107,16 +108,11 @@ impl StallCheck<'_> {
         let mut lines = lines.filter(|(time_s, _)| due_interval.contains(time_s));
         lines.find_map(|(time_s, line)| {
             let window = time_s - REPORT_LIMIT_S..*time_s;
-            let mut lost = sources.list_sourceless(&self.request.requested, |loss| {
-                loss.severity == Severity::Outage
-                    && loss.interval.start <= window.start
-                    && loss.interval.end >= window.end
-            });
+            let mut lost = sources.list_lost_throughout(&self.request.requested, &window);
             let mut held_bytes = 0;
             if sources.has_slowness(&window) {
                 lost = subtract_ranges(&lost, &self.list_relayable(&window));
-                let counted_bytes = line.received_bytes.unwrap_or(0) + line.resumed_bytes.unwrap_or(0);
-                held_bytes = counted_bytes.max(line.durable_bytes.unwrap_or(0));
+                held_bytes = count_held_bytes(line).unwrap_or(0);
             }
             let range = lost.first().filter(|_| count_bytes(&lost) > held_bytes)?;
             Some(format!(

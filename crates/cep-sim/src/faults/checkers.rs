@@ -17,8 +17,6 @@ use super::{Counter, Promise};
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The promised limit for a report of unavailable ranges.
 const SILENCE_LIMIT: Duration = Duration::from_secs(30);
-/// A worker may withdraw a report for this long, in order to try a source that it has just heard of.
-const WITHDRAWAL_LIMIT: Duration = Duration::from_secs(5);
 /// A holder must have been healthy for this long before a report of its ranges counts as false: the
 /// worker has to probe it, or ask again for a range that it had denied, and wait for its queue.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
@@ -209,31 +207,19 @@ impl World {
         }
     }
 
-    /// Checks that the missing leaves without any source for [`SILENCE_LIMIT`] are reported.
+    /// Checks that the missing leaves without any holder for [`SILENCE_LIMIT`] are reported.
     fn check_silence(&mut self, process: ProcessId, unavailable: &Leaves) {
         let (now, host) = (self.network.now, self.network.get_host(process));
         let unreported = self.list_missing(process).subtract(unavailable);
-        let relays = self
-            .receivers
-            .keys()
-            .filter(|&&relay| self.is_working_relay(relay));
-        let relayed: Leaves = relays
-            .map(|&relay| self.get_store(relay))
-            .flat_map(|store| store.held.subtract(&store.discarded).intersect(&unreported))
-            .collect();
-        self.record_supply(process, &relayed);
-        let Some(run) = &mut self.get_receiver(process).run else {
+        let Some(run) = &self.receivers[&process].run else {
             return;
         };
-        run.reported_at
-            .extend(unavailable.iter().map(|keys| (keys, now)));
         let (Some(acknowledged_at), Some(limit_start)) =
             (run.acknowledged_at, now.checked_sub(SILENCE_LIMIT))
         else {
             return;
         };
         let supplied = select_leaves_after(&run.supplied_at, limit_start);
-        let withdrawn = select_leaves_after(&run.reported_at, now - WITHDRAWAL_LIMIT);
         if acknowledged_at.max(self.network.get_pause_end(host)) > limit_start {
             return;
         }
@@ -252,17 +238,9 @@ impl World {
             .map(get_segment_keys)
             .collect();
         let claim =
-            format!("has had no source since {limit_start:.3?} and does not report the leaves");
-        let overdue = unreported
-            .intersect(&lost)
-            .subtract(&supplied.union(&withdrawn));
+            format!("has had no holder since {limit_start:.3?} and does not report the leaves");
+        let overdue = unreported.intersect(&lost).subtract(&supplied);
         self.expect_empty(Promise::BoundedSilence, process, &claim, &overdue);
-    }
-
-    fn is_working_relay(&self, process: ProcessId) -> bool {
-        let host = &self.hosts[self.network.get_host(process)];
-        !host.outage.contains(&self.network.now)
-            && host.job.as_ref().is_none_or(|job| job.accepts_connections)
     }
 
     /// Removes the version after the last request, and checks that the caches delete it.

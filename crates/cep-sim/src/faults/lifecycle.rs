@@ -37,8 +37,6 @@ pub struct Run {
     exit_at: Duration,
     /// The last time at which each leaf was held, or could have come from a relay.
     pub supplied_at: RangeMap<u64, Duration>,
-    /// The last time at which each leaf was reported as unavailable.
-    pub reported_at: RangeMap<u64, Duration>,
 }
 
 impl Run {
@@ -84,7 +82,6 @@ impl World {
             outcome: None,
             exit_at: NEVER,
             supplied_at: RangeMap::new(),
-            reported_at: RangeMap::new(),
         });
         if let Some(stream) = stream {
             self.start_stream(process, stream);

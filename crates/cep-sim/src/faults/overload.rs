@@ -40,7 +40,7 @@ impl World {
             }
             Overload::HolderDisk => {
                 for holder in holders {
-                    let seek_s = sample_log_uniform(&mut self.rng, 0.01..0.4);
+                    let seek_s = sample_log_uniform(&mut self.rng, 0.01..1.0);
                     self.hosts[holder].disk = Some(Disk {
                         seek_time: Duration::from_secs_f64(seek_s),
                         bytes_per_s: sample_log_uniform(&mut self.rng, 1e5..1e7),

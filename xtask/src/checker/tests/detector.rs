@@ -84,6 +84,42 @@ fn overload_does_not_extend_the_limit_of_a_report() {
         .assert_violations(&[BoundedSilence]);
 }
 
+#[test]
+fn progress_of_other_bytes_replaces_no_report_although_the_holder_returns() {
+    for (outage_end_s, expected) in [(31.0, &[][..]), (40.0, &[BoundedSilence])] {
+        Scenario::new()
+            .add_fault(2.0, outage_end_s, "h1", json!("down"))
+            .start(1.0)
+            .add_progress(2..50, 1)
+            .complete(50.0)
+            .assert_violations(expected);
+    }
+}
+
+#[test]
+fn relay_does_not_extend_the_limit_of_a_report() {
+    let relay = json!({"name": "relay", "host": "w2", "version": "a@1", "selection": [[0, super::REQUESTED_BYTES]]});
+    for (report_s, expected) in [(31.0, &[][..]), (40.0, &[BoundedSilence])] {
+        let mut scenario = Scenario::new();
+        scenario
+            .add(0.0, "request", relay.clone())
+            .start_unacknowledged(0.0);
+        scenario.records.last_mut().unwrap()["attempt_started"]["request"] = json!("relay");
+        scenario
+            .add_line(0.0, json!({"event": "acknowledged", "request_id": "other"}))
+            .add_progress(1..20, 1)
+            .complete(20.0);
+        scenario.records.last_mut().unwrap()["output_checked"]["request"] = json!("relay");
+        scenario
+            .add_fault(2.0, 45.0, "h1", json!("down"))
+            .start(1.0)
+            .add_progress(2..50, 1)
+            .add_report(report_s, "unreachable")
+            .complete(50.0)
+            .assert_violations(expected);
+    }
+}
+
 /// Returns a request that is cut off from both holders, and receives relayed bytes until 60 s.
 fn create_relayed_request(connection_s: Option<f64>) -> Scenario {
     let mut scenario = Scenario::new();
@@ -105,8 +141,10 @@ fn partition_counts_from_the_first_observed_connection() {
         (Some(41.0), &[BoundedSilence]),
         (None, &[BoundedSilence]),
     ] {
+        let entry = json!({"file": "f", "offset": 0, "length": super::REQUESTED_BYTES, "reason": "unreachable"});
+        let report = json!({"event": "unavailable", "unavailable": [entry], "nodes": ["h0", "h1"]});
         create_relayed_request(connection_s)
-            .add_report(40.0, "unreachable")
+            .add_line(40.0, report)
             .assert_violations(expected);
     }
 }
