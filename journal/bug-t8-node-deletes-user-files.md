@@ -15,3 +15,6 @@ configuration or a PID file.
 
 **Tests.** `new_node_refuses_a_directory_with_content_under_its_names`, `node_deletes_only_files_with_its_own_names`,
 `node_deletes_user_files_in_data_directory.py`.
+
+The first fix also refused a node's own directory after all of its files had been deleted, since `versions/` still had
+subdirectories. The chaos checker found that. Only files with foreign names now count as content.

@@ -147,17 +147,16 @@ impl NodeDirectory {
     /// Refuses a directory that no node has used, if it has content under a name that a node needs.
     fn check_reserved_names(&self) -> Result<(), HolderError> {
         let path = self.get_incoming_lock_path();
-        if fs::exists(&path).unwrap_or(true) || self.read_identity()?.is_some() {
+        if fs::exists(&path).unwrap_or(true)
+            || self.read_identity()?.is_some()
+            || read_optional_index::<Vec<u8>>(&self.root.join("authority"))?.is_some()
+        {
             return Ok(());
         }
-        let has_content = |path: &PathBuf| match fs::read_dir(path) {
-            Ok(mut entries) => entries.next().is_some(),
-            Err(_) => path.metadata().is_ok_and(|metadata| metadata.len() > 0),
-        };
         match RESERVED_NAMES
             .iter()
             .map(|name| self.root.join(name))
-            .find(has_content)
+            .find(|path| has_foreign_content(path))
         {
             None => Ok(()),
             Some(path) => Err(HolderError::Invalid(format!(
@@ -227,6 +226,20 @@ impl NodeDirectory {
 
     pub(super) fn get_incoming_directory(&self) -> PathBuf {
         self.root.join("incoming")
+    }
+}
+
+/// Returns whether a nonempty file at or below `path` is neither a publication's nor a version's.
+fn has_foreign_content(path: &Path) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries
+            .flatten()
+            .any(|entry| entry.path().is_symlink() || has_foreign_content(&entry.path())),
+        Err(_) => {
+            !is_version_file(path)
+                && !is_publication_file(path)
+                && path.metadata().is_ok_and(|metadata| metadata.len() > 0)
+        }
     }
 }
 

@@ -69,6 +69,7 @@ fn new_node_refuses_a_directory_with_content_under_its_names() {
     for (name, is_accepted) in [
         ("versions/1/a.nc", false),
         ("identity", false),
+        ("versions/1/1.segments", true),
         ("a.nc", true),
     ] {
         let root = tempfile::tempdir().unwrap();
