@@ -4,8 +4,9 @@
 //! whether it is sealed. A publisher therefore records its failure in its marker before it exits. It
 //! locks the marker while it runs, so the content of an unlocked marker is final.
 //!
-//! A marker without a failure counts as confirmed, although its publisher may have been killed: an old
-//! copy of the directory has the same marker for a publisher that has succeeded.
+//! A killed publisher records nothing, so the node does that for it. The exception is a marker that the
+//! node finds at its start: an old copy of the directory has the same one for a publisher that has
+//! succeeded since, so it counts as confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
@@ -19,7 +20,7 @@ use cep_messages::publication::{PublicationId, PublicationState};
 use super::directory::NodeDirectory;
 use super::error::HolderError;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
-use crate::files::{append_suffix, ignore_not_found, sync_file};
+use crate::files::{append_suffix, ignore_not_found, sync_file, write_atomically};
 use crate::io_error::IoContext;
 
 const MARKER_EXTENSION: &str = "marker";
@@ -28,6 +29,7 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_millis(200);
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The contents of a marker.
 const STARTED: u8 = b's';
+const CONFIRMED: u8 = b'c';
 const INTERRUPTED: u8 = b'i';
 const WITHDRAWN: u8 = b'w';
 
@@ -75,7 +77,8 @@ impl PublicationMarker {
 impl Drop for PublicationMarker {
     fn drop(&mut self) {
         let Some(failure) = self.failure else {
-            // The node removes a marker that remains.
+            // Either call suffices.
+            let _ = self.file.write_all_at(&[CONFIRMED], 0);
             let _ = fs::remove_file(&self.path);
             return;
         };
@@ -124,6 +127,46 @@ pub(super) fn wait_for_outcomes(
 pub(super) fn read_unconfirmed(
     path: &Path,
 ) -> io::Result<Option<(PublicationId, PublicationState)>> {
+    let Some((id, content)) = read_marker(path)? else {
+        return Ok(None);
+    };
+    let state = match content.as_deref() {
+        None => PublicationState::Running,
+        Some([STARTED | INTERRUPTED]) => PublicationState::Interrupted,
+        Some([WITHDRAWN]) => PublicationState::Withdrawn,
+        Some(_) => return Ok(None),
+    };
+    Ok(Some((id, state)))
+}
+
+/// Confirms the publications whose publishers have ended without an outcome. A starting node calls it.
+pub(super) fn confirm_undecided(directory: &NodeDirectory) -> Result<(), HolderError> {
+    update_undecided(directory, |path| fs::remove_file(path))
+}
+
+/// Durably records the interruption of the publishers that were killed since the node's start.
+pub(super) fn interrupt_undecided(directory: &NodeDirectory) -> Result<(), HolderError> {
+    update_undecided(directory, |path| write_atomically(path, &[INTERRUPTED]))
+}
+
+fn update_undecided(
+    directory: &NodeDirectory,
+    update: fn(&Path) -> io::Result<()>,
+) -> Result<(), HolderError> {
+    let directory = directory.get_incoming_directory();
+    for entry in fs::read_dir(&directory).context("list", &directory)? {
+        let path = entry.context("list", &directory)?.path();
+        if let Some((_, Some(content))) = read_marker(&path).context("read", &path)?
+            && content == [STARTED]
+        {
+            update(&path).context("update", &path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the publication of the marker at `path`, and its content unless it is locked.
+fn read_marker(path: &Path) -> io::Result<Option<(PublicationId, Option<Vec<u8>>)>> {
     let stem = path
         .file_stem()
         .filter(|_| path.extension().unwrap_or_default() == MARKER_EXTENSION);
@@ -133,17 +176,15 @@ pub(super) fn read_unconfirmed(
     let Some(mut file) = ignore_not_found(File::open(path))? else {
         return Ok(None);
     };
-    if !try_lock_file(&file, LockMode::Shared)? {
-        return Ok(Some((PublicationId(id), PublicationState::Running)));
+    let mut content = None;
+    if try_lock_file(&file, LockMode::Shared)? {
+        // A successful publisher removes its marker before it releases the lock.
+        if !fs::exists(path)? {
+            return Ok(None);
+        }
+        file.read_to_end(content.insert(Vec::new()))?;
     }
-    let mut content = Vec::new();
-    file.read_to_end(&mut content)?;
-    let state = match content[..] {
-        [INTERRUPTED] => PublicationState::Interrupted,
-        [WITHDRAWN] => PublicationState::Withdrawn,
-        _ => return Ok(None),
-    };
-    Ok(Some((PublicationId(id), state)))
+    Ok(Some((PublicationId(id), content)))
 }
 
 /// Fails if the publisher of `id` has recorded a failure.

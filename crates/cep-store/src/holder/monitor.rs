@@ -11,6 +11,7 @@ use cep_layout::VersionId;
 use parking_lot::Mutex;
 
 use super::check::CheckScope;
+use super::marker::interrupt_undecided;
 use super::recent_change::wait_for_timestamp_intervals;
 use super::segment::{CopyKey, HeldSegment};
 use super::source_file::Fingerprint;
@@ -71,6 +72,9 @@ impl Monitor {
         };
         let update_directory = move || {
             store.save_health();
+            if let Err(error) = interrupt_undecided(&store.directory) {
+                tracing::debug!("cannot record a killed publisher: {error}");
+            }
             if let Err(error) = store.directory.clean_incoming() {
                 tracing::debug!("cannot remove abandoned publications: {error}");
             }

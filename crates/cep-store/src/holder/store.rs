@@ -17,6 +17,7 @@ use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::file_cache::FileCache;
 use super::groups::get_covering_groups;
+use super::marker::confirm_undecided;
 use super::open_file::ReadMode;
 use super::parts::has_publications;
 use super::segment::{CacheMiss, CopyKey, HeldSegment};
@@ -52,6 +53,9 @@ impl HolderStore {
     ) -> Result<Self, HolderError> {
         let lock = directory.lock()?;
         directory.remove_pinning_files();
+        if let Err(error) = confirm_undecided(&directory) {
+            tracing::warn!("{error}");
+        }
         let (mut versions, mut unbound_versions) = (BTreeMap::new(), BTreeSet::new());
         for id in directory.list_versions()? {
             let path = directory.get_version_directory(id);

@@ -254,3 +254,46 @@ fn seal_does_not_need_the_node_of_a_failed_publication() {
 
     cluster.cep("seal ocean@v1").expect_success();
 }
+
+#[test]
+fn recorded_publication_of_a_killed_publisher_replaces_nothing() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    let _marker = start_publication(&cluster, "killed/a", 0, true);
+    // A copy has no lock, like the marker of a killed process.
+    let script = "cd cluster/node-0 && cp incoming/*.marker copy && mv copy incoming/*.marker";
+    cluster.build_script(script).expect_success();
+    let expected = ["killed/a", "has not finished"];
+    cluster.cep("seal ocean@v1").expect_failure(2, &expected);
+
+    wait_until("the node's record of the interruption", || {
+        cluster
+            .build_script("cat cluster/node-0/incoming/*.marker")
+            .run()
+            .stdout
+            == "i\n"
+    });
+    cluster.kill("node-0");
+    cluster.restart_missing();
+
+    cluster.cep("seal ocean@v1").expect_failure(2, &expected);
+    cluster
+        .cep("seal ocean@v1 --expect-files 1")
+        .expect_success();
+    cluster.assert_download(b"content");
+}
+
+#[test]
+fn old_disk_from_just_before_a_confirmation_keeps_that_publication() {
+    let cluster = Cluster::start(1);
+    cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+
+    restore_marker(
+        &cluster,
+        start_publication(&cluster, "second/a", 0, true),
+        "true",
+    );
+
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.assert_download(b"second/a");
+}
