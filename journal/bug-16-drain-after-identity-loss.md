@@ -28,3 +28,13 @@ The model tester `check-nodes` broke the first fix (N3): it ignored the pinned c
 drain too. `two_versions_with_one_id_replace_each_other_without_loss` and `drain_ignores_orphaned_copies.py` show it.
 So do the parts of an open version, which the catalog lists under the node's former ID (N10,
 `drain_ignores_open_parts_after_identity_loss.py`).
+
+Two leads of that tester were fixed as well. Published files of a lost version fail the drain, as pinned copies do. A report
+leaves out the older copies that its check has skipped (`report_does_not_count_a_copy_that_its_check_has_skipped`).
+
+Two cases stay open. Both keep the data and fail the drain with the path of the directory.
+
+- A node has missed a removal that is now only in a snapshot of format 2 (N12, `upgrade_forgets_missed_removal.py`). That
+  snapshot has the name, but neither the ID nor the confirmation, so it looks exactly like the backup of bug 11.
+- An orphaned directory does not return while `versions/ID` has another binding of the same version. That needs a merge of
+  two directories, which was not tried.

@@ -55,6 +55,7 @@ pub use open_file::{CallClock, OpenFile, ReadMode};
 pub use pinned::{FetchBlocks, StagedCopies};
 pub use progress::{ProgressClock, record_progress};
 pub use scan::{PublicationSource, Scan};
+pub use scrub::SkippedCopies;
 pub use segment::{CacheMiss, UncachedBlock};
 pub use stage::StagedPublication;
 pub use store::HolderStore;

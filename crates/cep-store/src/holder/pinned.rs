@@ -21,6 +21,7 @@ use super::download::{Download, SegmentGroups};
 use super::error::HolderError;
 use super::fragment::Fragment;
 use super::groups::{get_group_bytes, list_groups};
+use super::scrub::SkippedCopies;
 use super::source_file::SourceFile;
 use super::store::HolderStore;
 use super::stored_tree::StoredTree;
@@ -57,6 +58,7 @@ pub struct StagedCopies {
     segments: Vec<StagedSegment>,
     /// The sources that have not answered a pull.
     pub unreachable_sources: Vec<NodeId>,
+    pub skipped_copies: SkippedCopies,
     _exclusive: Box<dyn Send + Sync>,
 }
 
@@ -83,13 +85,15 @@ impl HolderStore {
             directory: self.directory.clone(),
             segments: Vec::new(),
             unreachable_sources: Vec::new(),
+            skipped_copies: SkippedCopies::default(),
             _exclusive: Box::new(exclusive),
         };
         let (mut data_bytes, mut tree_bytes) = (0, 0);
         let mut fetcher = (download.create_fetcher)();
         let ids = records.segments.iter().map(|record| u64::from(record.id));
         let segments = ids.map(|id| id..id + 1).collect();
-        self.scrub_segments(records.version.id, &segments, &AtomicU64::default())?;
+        staged.skipped_copies =
+            self.scrub_segments(records.version.id, &segments, &AtomicU64::default())?;
         for record in records.segments {
             let missing = self.find_missing_groups(records.version.id, record.id);
             if !shared_segments.contains(record.id.into())

@@ -18,11 +18,15 @@ use super::error::HolderError;
 use super::file_sync::ignore_unsupported;
 use super::groups::list_groups;
 use super::progress::record_progress;
-use super::segment::HeldSegment;
+use super::segment::{CopyKey, HeldSegment};
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use crate::files::{get_parent_directory, sync_directory};
 use crate::io_error::IoContext;
+
+/// The older copies that a check has not read, because later ones were intact at that time.
+#[derive(Clone, Default)]
+pub struct SkippedCopies(BTreeSet<CopyKey>);
 
 impl HolderStore {
     /// Hashes all bytes that the disks have of the necessary copies of `segments`, and retires or
@@ -32,9 +36,9 @@ impl HolderStore {
         version: VersionId,
         segments: &RangeSet,
         checked_bytes: &AtomicU64,
-    ) -> Result<(), HolderError> {
+    ) -> Result<SkippedCopies, HolderError> {
         let Some(held) = self.get_version(version) else {
-            return Ok(());
+            return Ok(SkippedCopies::default());
         };
         let mut checked = BTreeSet::new();
         // Damage in one copy makes an older one necessary.
@@ -42,7 +46,10 @@ impl HolderStore {
             let mut copies = held.select_necessary_copies(segments);
             copies.retain(|copy| checked.insert(copy.get_key()));
             if copies.is_empty() {
-                return Ok(());
+                let keys = held.select_copies(segments).map(HeldSegment::get_key);
+                return Ok(SkippedCopies(
+                    keys.filter(|key| !checked.contains(key)).collect(),
+                ));
             }
             self.scrub_copies(version, &copies, checked_bytes)?;
         }
@@ -121,13 +128,20 @@ impl HolderStore {
     }
 
     /// Returns what the node lacks of `segments`, according to the latest checks. Does no I/O.
-    pub fn report_copies(&self, version: VersionId, segments: &RangeSet) -> CopyReport {
+    pub fn report_copies(
+        &self,
+        version: VersionId,
+        segments: &RangeSet,
+        skipped: &SkippedCopies,
+    ) -> CopyReport {
         let (held, mut report) = (self.get_version(version), CopyReport::default());
         for id in segments.iter().flatten() {
             let copies = held
                 .iter()
                 .flat_map(|held| held.iter_copies(id as SegmentId));
-            let copies: Vec<_> = copies.collect();
+            let copies: Vec<_> = copies
+                .filter(|copy| !skipped.0.contains(&copy.get_key()))
+                .collect();
             let missing = copies.iter().map(|copy| copy.list_unserved_groups());
             let Some(missing) = intersect_all(missing) else {
                 for keys in get_group_keys(&(id..id + 1).into()) {

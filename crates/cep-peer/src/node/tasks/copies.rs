@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 
 use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
 use cep_messages::replication::{CopyAction, CopyReport, CopyTask, ReplicationCall};
-use cep_store::holder::StagedCopies;
+use cep_store::holder::{SkippedCopies, StagedCopies};
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
@@ -27,13 +27,15 @@ impl TaskRunner {
         self.prepare_version(&version).await?;
         let id = version.id;
         if let CopyAction::ListKnownDamage = action {
-            return Ok(self.store.report_copies(id, &segments));
+            return Ok(self
+                .store
+                .report_copies(id, &segments, &SkippedCopies::default()));
         }
         let selected = segments.clone();
         self.write(move |writer| writer.repair_indexes(id, &selected, run))
             .await?;
         let (mut copied_bytes, mut unreachable_sources) = (0, Vec::new());
-        if let CopyAction::Pin {
+        let skipped = if let CopyAction::Pin {
             sources,
             shared_segments,
         } = action
@@ -43,14 +45,16 @@ impl TaskRunner {
                 .await?;
             (copied_bytes, unreachable_sources) =
                 (staged.count_bytes(), staged.unreachable_sources.clone());
+            let skipped = staged.skipped_copies.clone();
             self.commit_copies(version, &segments, staged).await?;
+            skipped
         } else {
             let (store, segments) = (self.store.clone(), segments.clone());
             self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
                 store.scrub_segments(id, &segments, &processed_bytes)
             })
-            .await?;
-        }
+            .await?
+        };
         let store = self.store.clone();
         self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
             store.save_health();
@@ -58,7 +62,7 @@ impl TaskRunner {
                 copied_bytes,
                 unreachable_sources,
                 published_keys: store.identify_published_files(id, &segments)?,
-                ..store.report_copies(id, &segments)
+                ..store.report_copies(id, &segments, &skipped)
             })
         })
         .await

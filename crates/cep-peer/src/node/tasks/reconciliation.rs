@@ -41,17 +41,19 @@ impl TaskRunner {
                     self.bind_parts(&info).await
                 }
                 NodeVersion::Removed(removal) => {
-                    self.write(move |writer| apply_removal(writer, id, bound, removal)).await
+                    self.write(move |writer| apply_removal(writer, id, bound, removal))
+                        .await
                 }
                 NodeVersion::Open if required == Some(id) => {
                     self.write(move |writer| release_bindings(writer, id)).await
                 }
                 NodeVersion::Open | NodeVersion::Unknown => {
-                    if let Some(VersionInfo { name, .. }) = bound {
-                        tracing::warn!(%id, "keeping the hashes of {name}, which the catalog has lost");
+                    if let Some(info) = bound {
+                        warn_of_lost_version(&info);
                     }
-let description = self.write(move |writer| describe_unsealed(writer, id, state == NodeVersion::Open));
-description.await.map(|description| descriptions.extend(description))
+                    let is_open = state == NodeVersion::Open;
+                    let result = self.write(move |writer| describe_unsealed(writer, id, is_open));
+                    result.await.map(|text| descriptions.extend(text))
                 }
                 NodeVersion::Sealed(_) | NodeVersion::Replaced => {
                     self.write(move |writer| writer.release_version(id)).await
@@ -158,23 +160,33 @@ fn release_bindings(writer: &mut HolderWriter, id: VersionId) -> Result<(), Hold
     Ok(())
 }
 
-/// Describes the pinned copies with `id`, or the parts if that version `is_open`.
+fn warn_of_lost_version(VersionInfo { id, name, .. }: &VersionInfo) {
+    tracing::warn!(%id, "keeping the hashes of {name}, which the catalog has lost");
+}
+
+/// Describes the node's data with `id`, whose version is unknown to the catalog or `is_open`.
 fn describe_unsealed(
     writer: &HolderWriter,
     id: VersionId,
     is_open: bool,
 ) -> Result<Option<String>, HolderError> {
-    if let Some(directory) = writer.find_pinned_directory(id)? {
-        return Ok(Some(describe_lost_copies(&directory)));
+    let has_parts = writer.has_unbound_parts(id)?;
+    if writer.has_bindings(id)? || has_parts && !is_open {
+        return Ok(Some(describe_lost_copies(
+            &writer.get_version_directory(id),
+        )));
     }
-    Ok((is_open && writer.has_unbound_parts(id)?).then(|| {
-        format!("it has parts of the open version with ID {id}; seal or remove the open versions that `cep ls` lists")
+    Ok(has_parts.then(|| {
+        format!(
+            "it has parts of the open version with ID {id}; seal or remove the open versions that \
+             `cep ls` lists"
+        )
     }))
 }
 
 fn describe_lost_copies(directory: &Path) -> String {
     format!(
-        "{directory:?} has pinned copies of a version that the schedulers have lost or removed; \
-         restore them from a later backup, or delete that directory if the version is not needed"
+        "{directory:?} belongs to a version that the schedulers have lost or removed; restore \
+         them from a later backup, or delete that directory if the version is not needed"
     )
 }

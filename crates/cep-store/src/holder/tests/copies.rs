@@ -105,3 +105,30 @@ fn node_deletes_only_files_with_its_own_names() {
         ["notes"]
     );
 }
+
+#[test]
+fn report_does_not_count_a_copy_that_its_check_has_skipped() {
+    let (mut fixture, sealed) = Fixture::create_sealed();
+    fixture.path = fixture.directory.path().join("replica/a");
+    fs::create_dir(fixture.path.parent().unwrap()).unwrap();
+    fs::write(&fixture.path, &fixture.content).unwrap();
+    let staged = fixture.stage(&fixture.describe_source(&[])).unwrap();
+    fixture
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
+        .unwrap();
+    let (store, segments) = (&fixture.store, RangeSet::from(0..1));
+    let skipped = store
+        .scrub_segments(VERSION, &segments, &AtomicU64::default())
+        .unwrap();
+
+    flip_byte(&fixture.path, 0);
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+
+    assert_eq!(
+        store
+            .report_copies(VERSION, &segments, &skipped)
+            .missing_keys,
+        (0..1).into()
+    );
+}

@@ -25,9 +25,14 @@ use crate::io_error::IoContext;
 pub(super) type Orphans = BTreeMap<PathBuf, Option<VersionInfo>>;
 
 impl HolderWriter {
+    /// Returns the directory of the node's files of `version`.
+    pub fn get_version_directory(&self, version: VersionId) -> PathBuf {
+        self.store.directory.get_version_directory(version)
+    }
+
     /// Returns whether the directory of `version` has files of a sealed version, readable or not.
     pub fn has_bindings(&self, version: VersionId) -> Result<bool, HolderError> {
-        let directory = self.store.directory.get_version_directory(version);
+        let directory = self.get_version_directory(version);
         Ok(self.store.get_version(version).is_some()
             || has_pinned_copies(&directory)?
             || !list_numbered(&directory, SEGMENTS_EXTENSION)?.is_empty())
@@ -38,14 +43,14 @@ impl HolderWriter {
         &self,
         version: VersionId,
     ) -> Result<Option<PathBuf>, HolderError> {
-        let directory = self.store.directory.get_version_directory(version);
+        let directory = self.get_version_directory(version);
         Ok(has_pinned_copies(&directory)?.then_some(directory))
     }
 
     /// Stops serving `version` and removes the node's own files of it, pinned copies included. The
     /// published files stay, and anything else in its directory is orphaned.
     pub fn remove_version(&mut self, version: VersionId) -> Result<(), HolderError> {
-        let directory = self.store.directory.get_version_directory(version);
+        let directory = self.get_version_directory(version);
         self.close_version(version);
         self.orphan_subdirectories(&directory)?;
         let entries = list_entries(&directory)?.into_iter();
@@ -63,7 +68,7 @@ impl HolderWriter {
 
     /// Stops serving `version`, and frees its ID without deleting anything.
     pub fn release_version(&mut self, version: VersionId) -> Result<(), HolderError> {
-        let directory = self.store.directory.get_version_directory(version);
+        let directory = self.get_version_directory(version);
         self.orphan_subdirectories(&directory)?;
         let result = self.orphan_directory(&directory);
         // Files that stay must keep their identity, or another version would take them for its own.
@@ -102,7 +107,7 @@ impl HolderWriter {
 
     /// Serves the directory `orphan` as `version` again, in place of any other files with its ID.
     pub fn restore_orphan(&mut self, orphan: &Path, version: VersionId) -> Result<(), HolderError> {
-        let directory = self.store.directory.get_version_directory(version);
+        let directory = self.get_version_directory(version);
         if fs::exists(&directory).context("access", &directory)? {
             self.release_version(version)?;
         }

@@ -62,6 +62,9 @@ fn earlier_removal_of_the_name_deletes_nothing_and_lost_pinned_copies_fail_a_dra
     cluster
         .cep("drain node-1")
         .expect_failure(1, &["the schedulers have lost", "node-1/versions/"]);
+    cluster
+        .cep("drain node-0")
+        .expect_failure(1, &["node-0/versions/"]);
     restore_backup(&cluster, "newer");
     cluster.kill("node-0");
     cluster.assert_download(&content);
