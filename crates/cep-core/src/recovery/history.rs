@@ -68,6 +68,11 @@ impl History {
         }
     }
 
+    /// Returns whether the last entry has `term`, and that term has a marker.
+    pub fn has_marker(&self, term: u64) -> bool {
+        self.last.term == term && self.terms.back().is_some_and(|last| last.marker.is_some())
+    }
+
     /// Notes that all entries so far are committed.
     pub fn mark_committed(&mut self) {
         self.committed = self.last;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use cep_core::recovery::{History, Recovery};
@@ -25,7 +25,7 @@ pub(super) struct ReplicaContext {
     /// This replica's name and configured address.
     pub own_address: SchedulerAddress,
     pub endpoint: Endpoint,
-    pub storage: Storage,
+    pub storage: Arc<Storage>,
     pub peers: BTreeMap<ReplicaId, PeerClient>,
     pub recovery: watch::Sender<Recovery>,
     /// The peers whose latest reply to a probe had a history that diverges from this replica's.
@@ -46,11 +46,11 @@ impl ReplicaContext {
         storage: Storage,
     ) -> Self {
         let own_address = replicas[id as usize].clone();
+        let storage = Arc::new(storage);
         let create_client = |target: &SchedulerAddress| {
-            let identity = storage.identity.clone();
             PeerClient::new(
                 endpoint.clone(),
-                identity,
+                storage.clone(),
                 own_address.clone(),
                 target.clone(),
             )

@@ -64,6 +64,10 @@ impl ClusterMetadata {
         }
     }
 
+    pub fn clear_addresses(&mut self) {
+        self.address_histories.clear();
+    }
+
     /// Returns the address that has replaced `replica`, if there is one.
     pub fn find_successor(&self, replica: &SchedulerAddress) -> Option<String> {
         let address = self.resolve_address(&replica.name, &replica.address);

@@ -11,6 +11,7 @@ mod monitor;
 mod network;
 mod operator;
 mod probing;
+mod replacement;
 mod replica;
 mod revocations;
 mod snapshot_install;

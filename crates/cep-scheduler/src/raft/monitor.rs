@@ -119,7 +119,8 @@ fn derive_leadership(
     }
 }
 
-/// Commits the marker of each term that this replica leads, after a cluster ID if the log has none.
+/// Commits the marker of each term that this replica leads, after any cluster ID and moves that the
+/// log lacks.
 pub(super) async fn commit_identifiers(replica: &Replica, raft: &Raft) -> Infallible {
     let storage = &replica.context.storage;
     let mut applied_index = replica.applied_index.subscribe();
@@ -148,6 +149,12 @@ fn create_identifier(storage: &Storage, term: u64) -> LogCommand {
         let change = MetadataChange::SetClusterId(known_id.unwrap_or_else(rand::random));
         return LogCommand::ClusterMetadata(change);
     }
+    let applied = state_machine.read(|state| state.metadata.clone());
+    let mut merged = applied.clone();
+    merged.merge_addresses(&storage.identity.get_metadata());
+    if merged != applied {
+        return LogCommand::ClusterMetadata(MetadataChange::MergeAddresses(merged));
+    }
     LogCommand::TermMarker(TermMarker {
         term,
         nonce: rand::random(),
@@ -175,20 +182,6 @@ pub(super) async fn commit_credential_names(replica: &Replica, raft: &Raft) -> I
                     .await;
             }
         }
-    }
-}
-
-/// Returns once this replica has learned that another has taken over its name.
-pub(super) async fn wait_for_replacement(context: &ReplicaContext) -> Error {
-    loop {
-        if let Some(successor_address) = context.find_successor() {
-            let replica = context.own_address.clone();
-            return Error::Replaced {
-                replica,
-                successor_address,
-            };
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

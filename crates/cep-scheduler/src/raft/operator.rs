@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cep_core::recovery::History;
 use cep_transport::{Config, Endpoint, Role, SchedulerAddress};
 use futures_util::future::select_all;
 
@@ -81,7 +82,8 @@ async fn call_replica(
         target_name: replica.name.clone(),
         replica_names: replicas.into_iter().map(|replica| replica.name).collect(),
         metadata: ClusterMetadata::default(),
+        history: History::default(),
     };
-    let (mut connection, _) = RpcConnection::open(endpoint, &replica.address, hello).await?;
+    let (mut connection, ..) = RpcConnection::open(endpoint, &replica.address, hello).await?;
     connection.call(request, COMMAND_TIMEOUT).await.map(drop)
 }

@@ -13,10 +13,11 @@ use tokio::sync::{SetOnce, watch};
 
 use super::{
     context::ReplicaContext,
-    metadata::{ClusterMetadata, MetadataChange},
+    metadata::MetadataChange,
     monitor,
     network::{NetworkFactory, PeerClient, Refusal},
     probing::{fetch_revocations, probe_until_caught_up},
+    replacement::{follow_committed_addresses, plan_move, wait_for_replacement},
     types::{LogCommand, Raft, decode_term, get_log_position},
 };
 use crate::Error;
@@ -73,13 +74,14 @@ impl Replica {
                 error = monitor::publish_changes(self, &raft) => Err(error),
                 never = monitor::commit_identifiers(self, &raft) => Ok(never),
                 never = monitor::commit_credential_names(self, &raft) => Ok(never),
+                never = follow_committed_addresses(self) => Ok(never),
                 never = monitor::schedule_snapshots(self, &raft, snapshot_threshold_bytes) => Ok(never),
             }
         };
         tokio::select! {
             result = probing => result,
             never = fetching => Ok(never),
-            error = monitor::wait_for_replacement(context) => Err(error),
+            error = wait_for_replacement(context) => Err(error),
             result = consensus => result,
         }
     }
@@ -185,46 +187,14 @@ impl Replica {
         if client.connect().await.is_ok() {
             return Err(create_running_error());
         }
+        let replacement = SchedulerAddress {
+            name,
+            address: new_address,
+        };
         let change =
-            MetadataChange::MergeAddresses(self.plan_move(client, old_address, new_address));
+            MetadataChange::MergeAddresses(plan_move(&self.context, replacement, old_address));
         let result = raft.client_write(LogCommand::ClusterMetadata(change)).await;
         result.map(drop).map_err(|_| Refusal::NotLeader)
-    }
-
-    /// Lets `sender`, which has an empty disk, return to a former address during a rebuild: the
-    /// configuration names that address, its successor does not answer, and there is no leader.
-    ///
-    /// This needs no commit. `sender` recovers only through the leader or through all other
-    /// replicas, which thereby learn of the move and refuse the successor.
-    pub async fn admit_rebuilt_replica(&self, sender: &SchedulerAddress) -> Result<(), Refusal> {
-        let identity = &self.context.storage.identity;
-        let Some(successor) = identity.get_metadata().find_successor(sender) else {
-            return Ok(());
-        };
-        let client = &self.context.peers[&self.context.find_peer(&sender.name)?];
-        let has_leader = self.leadership.borrow().leader.is_some();
-        if client.target() == sender && !has_leader && client.connect().await.is_err() {
-            let metadata = self.plan_move(client, successor, sender.address.clone());
-            identity.learn_addresses(metadata).await;
-            tracing::warn!(%sender, "a replica has returned to its configured address");
-        }
-        Ok(())
-    }
-
-    /// Returns this replica's metadata with one more move of the peer of `client`.
-    fn plan_move(
-        &self,
-        client: &PeerClient,
-        old_address: String,
-        new_address: String,
-    ) -> ClusterMetadata {
-        let mut metadata = self.context.storage.identity.get_metadata();
-        metadata.apply(MetadataChange::MoveReplica {
-            name: client.target().name.clone(),
-            old_address,
-            new_address,
-        });
-        metadata
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
+use cep_core::recovery::History;
 use cep_messages::admin::PeerReplicaStatus;
 use cep_transport::{
     Connection, Endpoint, SchedulerAddress, Service, is_loopback_text, resolve_address,
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::exchange::send_request;
 use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
-use crate::raft::{metadata::ClusterMetadata, storage::IdentityFile};
+use crate::raft::{metadata::ClusterMetadata, storage::Storage};
 
 /// The timeout of the TCP connect, the TLS handshake and [`Hello`] together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -63,7 +64,7 @@ impl RpcConnection {
         endpoint: &Endpoint,
         address: &str,
         hello: Hello,
-    ) -> Result<(Self, ClusterMetadata), RpcError> {
+    ) -> Result<(Self, ClusterMetadata, History), RpcError> {
         // The resolver has timeouts of its own, and takes 5 s if its first server is down.
         let targets = resolve_address(address.to_owned())
             .await
@@ -77,7 +78,7 @@ impl RpcConnection {
         address: &str,
         targets: Vec<SocketAddr>,
         hello: Hello,
-    ) -> Result<(Self, ClusterMetadata), RpcError> {
+    ) -> Result<(Self, ClusterMetadata, History), RpcError> {
         apply_timeout(CONNECT_TIMEOUT, async {
             let mut connection = Self {
                 connection: endpoint
@@ -89,7 +90,7 @@ impl RpcConnection {
                 .call(&Request::Hello(hello), CONNECT_TIMEOUT)
                 .await?
             {
-                Response::Hello(metadata) => Ok((connection, metadata)),
+                Response::Hello(metadata, history) => Ok((connection, metadata, history)),
                 _ => Err(RpcError::UnexpectedResponse),
             }
         })
@@ -121,7 +122,7 @@ async fn apply_timeout<T>(
 /// former leader's clients are all connecting.
 pub(in crate::raft) struct PeerClient {
     endpoint: Endpoint,
-    identity: Arc<IdentityFile>,
+    storage: Arc<Storage>,
     sender: SchedulerAddress,
     /// The peer as the configuration names it.
     target: SchedulerAddress,
@@ -140,13 +141,13 @@ pub(in crate::raft) struct PeerClient {
 impl PeerClient {
     pub fn new(
         endpoint: Endpoint,
-        identity: Arc<IdentityFile>,
+        storage: Arc<Storage>,
         sender: SchedulerAddress,
         target: SchedulerAddress,
     ) -> Self {
         Self {
             endpoint,
-            identity,
+            storage,
             sender,
             target,
             idle_connections: Mutex::default(),
@@ -165,7 +166,7 @@ impl PeerClient {
 
     /// Returns the peer's current address, which differs from the configured one after a move.
     pub fn get_address(&self) -> String {
-        let metadata = self.identity.get_metadata();
+        let metadata = self.storage.identity.get_metadata();
         metadata
             .resolve_address(&self.target.name, &self.target.address)
             .to_owned()
@@ -198,16 +199,17 @@ impl PeerClient {
         let hello = Hello {
             sender: Some(self.sender.clone()),
             target_name: self.target.name.clone(),
-            replica_names: self.identity.owner().replica_names.clone(),
-            metadata: self.identity.get_metadata(),
+            replica_names: self.storage.identity.owner().replica_names.clone(),
+            history: self.storage.get_history(),
+            metadata: self.storage.identity.get_metadata(),
         };
         let result = self.open_connection(hello).await;
         let is_refused = result.as_ref().is_err_and(RpcError::is_connection_refused);
         self.is_stopped.store(is_refused, Ordering::Relaxed);
         self.log_change(result.as_ref().err().map(RpcError::to_string));
-        let (connection, metadata) = result?;
+        let (connection, metadata, history) = result?;
         *self.credential_name.lock() = Some(connection.connection.identity.name.clone());
-        self.identity.learn_addresses(metadata).await;
+        self.storage.learn_addresses(metadata, &history).await;
         Ok(connection)
     }
 
@@ -244,7 +246,7 @@ impl PeerClient {
     async fn open_connection(
         &self,
         hello: Hello,
-    ) -> Result<(RpcConnection, ClusterMetadata), RpcError> {
+    ) -> Result<(RpcConnection, ClusterMetadata, History), RpcError> {
         let (endpoint, address) = (&self.endpoint, self.get_address());
         let last_lookup = self.last_lookup.lock().clone();
         let open = RpcConnection::open(endpoint, &address, hello.clone());

@@ -29,6 +29,7 @@ pub(in crate::raft) struct Hello {
     /// The sorted names of all replicas.
     pub replica_names: Vec<String>,
     pub metadata: ClusterMetadata,
+    pub history: History,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +50,10 @@ pub(in crate::raft) enum Request {
     ExcludeReplicas(Vec<String>),
     /// The operator's replacement of a replica by one at this address.
     ReplaceReplica(SchedulerAddress),
+    /// Asks whether the replaced sender may return. Once that `is_unanimous`, it takes effect.
+    ReturnToAddress {
+        is_unanimous: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,7 +64,7 @@ pub(in crate::raft) enum Response {
     Done,
     /// Another part of the request has arrived. The actual response follows.
     Receiving,
-    Hello(ClusterMetadata),
+    Hello(ClusterMetadata, History),
     Probe(ProbeReply, History),
     Revocations(Revocations),
     Append(AppendResponse),

@@ -5,7 +5,8 @@ use cep_transport::{Connection, Service};
 use super::exchange::read_request;
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{
-    replica::Replica, revocations::enforce_revocation, snapshot_install::install_snapshot,
+    replacement::handle_return, replica::Replica, revocations::enforce_revocation,
+    snapshot_install::install_snapshot,
 };
 
 /// The maximum size of a snapshot.
@@ -24,6 +25,7 @@ pub(in crate::raft) async fn serve_connection(
     let mut handler = RequestHandler {
         replica,
         hello: None,
+        comparison: None,
         snapshot: Vec::new(),
     };
     while let Some(request) = read_request(&mut connection.reader, &mut connection.writer).await? {
@@ -36,6 +38,8 @@ pub(in crate::raft) async fn serve_connection(
 struct RequestHandler<'a> {
     replica: &'a Replica,
     hello: Option<Hello>,
+    /// The local marked term at the last comparison with the history in `hello`, and its result.
+    comparison: Option<(u64, Result<(), Refusal>)>,
     /// The snapshot chunks received so far.
     snapshot: Vec<u8>,
 }
@@ -47,19 +51,33 @@ impl RequestHandler<'_> {
             self.hello = Some(hello.clone());
         }
         // The sender may have been replaced since it connected.
-        self.check_sender(matches!(request, Request::Hello(_)))
-            .map_err(Refusal::Invalid)?;
+        self.check_sender(matches!(
+            request,
+            Request::Hello(_) | Request::ReturnToAddress { .. }
+        ))
+        .map_err(Refusal::Invalid)?;
+        if matches!(
+            request,
+            Request::Append(_) | Request::SnapshotChunk(_) | Request::InstallSnapshot(_)
+        ) {
+            // Until the recovery has a bound, it may still replace the log.
+            replica.wait_for_raft().await?;
+            self.check_history()?;
+        }
         Ok(match request {
             Request::Hello(hello) => {
-                context
-                    .storage
-                    .identity
-                    .learn_addresses(hello.metadata.clone())
+                let storage = &context.storage;
+                storage
+                    .learn_addresses(hello.metadata, &hello.history)
                     .await;
-                if let (Some(sender), None) = (&hello.sender, hello.metadata.cluster_id) {
-                    replica.admit_rebuilt_replica(sender).await?;
+                let history = storage.get_history();
+                Response::Hello(storage.identity.get_metadata(), history)
+            }
+            Request::ReturnToAddress { is_unanimous } => {
+                if let Some(sender) = self.hello.as_ref().and_then(|hello| hello.sender.as_ref()) {
+                    handle_return(context, sender, is_unanimous).await?;
                 }
-                Response::Hello(context.storage.identity.get_metadata())
+                Response::Done
             }
             Request::Ping => Response::Ping {
                 http_address: context.http_address.get().copied(),
@@ -111,7 +129,27 @@ impl RequestHandler<'_> {
         })
     }
 
-    fn check_sender(&self, is_hello: bool) -> Result<(), String> {
+    /// Refuses a leader whose log has diverged. One of the two has kept running through a restore.
+    fn check_history(&mut self) -> Result<(), Refusal> {
+        let storage = &self.replica.context.storage;
+        let term = storage.state_machine.get_marked_term();
+        self.comparison
+            .take_if(|(compared_term, _)| *compared_term != term);
+        let compare = || match &self.hello {
+            Some(hello) if hello.history.diverges_from(&storage.get_history()) => {
+                tracing::warn!(
+                    leader = hello.sender.as_ref().map(|sender| &sender.name),
+                    "the log of a leader has diverged from this one; restart the replica that has \
+                     missed the last restore"
+                );
+                (term, Err(Refusal::Diverged))
+            }
+            _ => (term, Ok(())),
+        };
+        self.comparison.get_or_insert_with(compare).1.clone()
+    }
+
+    fn check_sender(&self, allows_replaced: bool) -> Result<(), String> {
         let hello = self
             .hello
             .as_ref()
@@ -134,7 +172,7 @@ impl RequestHandler<'_> {
             ));
         }
         // A replaced replica may still say Hello, whose response tells it to stop.
-        if let Some(sender) = hello.sender.as_ref().filter(|_| !is_hello)
+        if let Some(sender) = hello.sender.as_ref().filter(|_| !allows_replaced)
             && let Some(address) = metadata.find_successor(sender)
         {
             return Err(format!(

@@ -3,7 +3,10 @@
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -52,6 +55,7 @@ pub(in crate::raft) struct IdentityFile {
     metadata: Mutex<ClusterMetadata>,
     /// Serializes updates, so that readers of `metadata` never wait for the disk.
     update_lock: Mutex<()>,
+    is_current: AtomicBool,
     pub(super) write_monitor: WriteMonitor,
 }
 
@@ -62,6 +66,7 @@ impl IdentityFile {
             owner,
             metadata: Mutex::new(metadata),
             update_lock: Mutex::new(()),
+            is_current: false.into(),
             write_monitor: WriteMonitor::default(),
         };
         file.write_metadata(&file.get_metadata())?;
@@ -89,10 +94,15 @@ impl IdentityFile {
         Ok(())
     }
 
+    /// While the replica `is_current`, [`Self::learn_addresses`] has no effect.
+    pub fn set_current(&self, is_current: bool) {
+        self.is_current.store(is_current, Relaxed);
+    }
+
     /// Adopts the moves in another replica's metadata. They are committed, and also reach this replica
     /// through the log, so a failed write is only logged.
     pub async fn learn_addresses(self: &Arc<Self>, other: ClusterMetadata) {
-        if other == self.get_metadata() {
+        if self.is_current.load(Relaxed) || other == self.get_metadata() {
             return;
         }
         let file = self.clone();

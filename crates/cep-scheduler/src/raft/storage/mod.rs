@@ -132,11 +132,20 @@ impl Storage {
         })
     }
 
+    /// Adopts the moves in a peer's `metadata`, unless its `history` has diverged.
+    pub async fn learn_addresses(&self, metadata: ClusterMetadata, history: &History) {
+        if !history.diverges_from(&self.get_history()) {
+            self.identity.learn_addresses(metadata).await;
+        }
+    }
+
     /// Moves the log and the snapshot into a new subdirectory, which it returns, and continues like
     /// an empty disk. openraft must not be running.
     pub async fn archive_history(&self) -> io::Result<PathBuf> {
         let path = &self.directory.path;
         let archive = path.join(format!("diverged.{:08x}", rand::random::<u32>()));
+        self.identity
+            .update_metadata(ClusterMetadata::clear_addresses)?;
         create_directories(&archive)?;
         for file in [LOG_FILE, SNAPSHOT_FILE] {
             ignore_not_found(fs::rename(path.join(file), archive.join(file)))?;
