@@ -98,10 +98,11 @@ fn derive_leadership(
 ) -> Leadership {
     let context = &replica.context;
     let term = encode_term(&metrics.vote.leader_id);
+    // The marker need not be committed yet, because every later entry commits it too.
     let is_serving = metrics.state.is_leader()
         && has_contact
         && context.check_disk().is_ok()
-        && context.storage.state_machine.get_marked_term() == term;
+        && context.storage.log.get_marked_term() == term;
     let leader = metrics.current_leader.filter(|&leader| {
         if leader == context.id {
             is_serving

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::log_file::{self, LogOperation, WriteRequest};
 use super::write_monitor::WriteMonitor;
 use crate::raft::types::{
-    Entry, LogId, TypeConfig, Vote, encode_term, estimate_entry_bytes, get_log_position,
+    Entry, LogId, TypeConfig, Vote, encode_term, estimate_entry_bytes, get_log_position, get_marker,
 };
 
 /// One replication request ends with the entry that reaches this size.
@@ -58,13 +58,18 @@ pub(super) struct LogContent {
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
+    marked_term: u64,
 }
 
 impl LogContent {
     pub fn apply(&mut self, operation: LogOperation) {
         match operation {
             LogOperation::SaveVote(vote) => self.vote = Some(vote),
-            LogOperation::Append(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            LogOperation::Append(entry) => {
+                self.marked_term =
+                    get_marker(&entry).map_or(self.marked_term, |marker| marker.term);
+                self.entries.insert(entry.log_id.index, entry);
+            }
             LogOperation::Truncate(index) => drop(self.entries.split_off(&index)),
             LogOperation::Purge(log_id) => {
                 self.entries = self.entries.split_off(&(log_id.index + 1));
@@ -122,6 +127,11 @@ impl LogStore {
             term: content.vote.map_or(0, |vote| encode_term(&vote.leader_id)),
             last_log: get_log_position(content.get_last_log_id().as_ref()),
         }
+    }
+
+    /// Returns the term of the last marker that was appended.
+    pub fn get_marked_term(&self) -> u64 {
+        self.content.lock().marked_term
     }
 
     /// Calls `visit` with each entry from index `start` on, committed or not.
