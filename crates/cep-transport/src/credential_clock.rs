@@ -4,7 +4,7 @@
 //! beside the authority's key therefore has the latest time that either operation has used.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use cep_messages::revocation::UnixMilliseconds;
@@ -30,12 +30,13 @@ impl CredentialClock {
         Ok(Self { path })
     }
 
-    /// Returns the wall clock, or the first time after all recorded ones if that is later.
+    /// Returns the wall clock, or the first time after all recorded ones if that is later. A damaged
+    /// record counts as none, so that it cannot prevent a revocation.
     pub fn get_time(&self) -> Result<UnixMilliseconds, ConfigError> {
         let recorded = self.access_file(|path| {
-            let parse = |text: String| text.trim().parse::<u64>().map_err(io::Error::other);
+            let parse = |text: String| text.trim().parse::<u64>().unwrap_or_default();
             fs::read_to_string(path)
-                .and_then(parse)
+                .map(parse)
                 .map_err(ConfigError::from_io(path))
         })?;
         Ok(get_unix_milliseconds().max(recorded.saturating_add(1)))

@@ -67,7 +67,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     let store = open_store(directory.clone()).await?;
     let (NodeIdentity { node, port }, listener) = establish_identity(&directory, &options.peer)?;
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
-    let _revocations = revocations::persist_revocations(&directory, &endpoint)?;
+    let _revocations = revocations::persist_revocations(&directory, &endpoint);
     let server = RangeServer::start(endpoint.clone(), listener, &options.peer);
     server.set_holder(node, store.clone());
     let _monitor = start_monitor(store.clone())?;

@@ -6,18 +6,19 @@ use cep_store::holder::NodeDirectory;
 use cep_transport::Endpoint;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Error;
-
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Adds the revocations in `directory` to `endpoint`, and stores later ones until the result is dropped.
 pub(super) fn persist_revocations(
     directory: &NodeDirectory,
     endpoint: &Endpoint,
-) -> Result<AbortOnDropHandle<()>, Error> {
-    endpoint.add_revocations(&directory.read_revocations()?);
+) -> AbortOnDropHandle<()> {
+    match directory.read_revocations() {
+        Ok(revocations) => endpoint.add_revocations(&revocations),
+        Err(error) => tracing::warn!("waiting for the schedulers' revoked credentials: {error}"),
+    }
     let (directory, mut changes) = (directory.clone(), endpoint.watch_revocations());
-    Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+    AbortOnDropHandle::new(tokio::spawn(async move {
         while changes.changed().await.is_ok() {
             let (directory, revocations) = (directory.clone(), changes.borrow_and_update().clone());
             let write = move || directory.write_revocations(&revocations);
@@ -27,5 +28,5 @@ pub(super) fn persist_revocations(
                 changes.mark_changed();
             }
         }
-    })))
+    }))
 }
