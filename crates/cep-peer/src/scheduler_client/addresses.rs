@@ -7,6 +7,7 @@
 //! A leader that accepts no TCP connection from this host is reached through a follower.
 
 use std::cmp::Reverse;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cep_messages::session::Leadership;
@@ -27,6 +28,11 @@ const TUNNEL_DELAY: Duration = Duration::from_secs(2);
 /// The limit for opening a tunnel, without TLS.
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A tunnel closes after this much silence. The leader's heartbeats are more frequent, and a lease is longer.
+pub(super) const TUNNEL_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The interval at which the user of a tunnel tests the direct path.
+const DIRECT_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// A session connection to a replica.
 pub(super) struct ReplicaConnection {
     pub connection: Connection,
@@ -40,7 +46,7 @@ pub(crate) struct ReplicaAddresses {
     configured: Vec<SchedulerAddress>,
     /// The latest announcement of each replica.
     announcements: watch::Sender<Vec<Leadership>>,
-    /// For each replica, the start of the first attempt since its last direct TCP connection.
+    /// For each replica, the start of the first attempt since its last direct connection.
     unreachable_since: Mutex<Vec<Option<Instant>>>,
 }
 
@@ -76,21 +82,40 @@ impl ReplicaAddresses {
     /// Connects to the replica `index`, through a tunnel if necessary.
     pub(super) async fn connect(&self, index: usize) -> Result<ReplicaConnection, Error> {
         self.unreachable_since.lock()[index].get_or_insert_with(Instant::now);
+        let has_socket = AtomicBool::new(false);
         let tunneled = async {
+            sleep(NEXT_ADDRESS_DELAY).await;
             loop {
-                sleep(TUNNEL_DELAY).await;
-                if let Some(connection) = self.connect_through_follower(index).await {
+                // A handshake that is only slow must not double the load of the leader.
+                if !has_socket.load(Ordering::Relaxed)
+                    && let Some(connection) = self.connect_through_follower(index).await
+                {
                     return connection;
                 }
+                sleep(TUNNEL_DELAY).await;
             }
         };
         tokio::select! {
             biased;
-            result = self.connect_directly(index) => match result {
+            result = self.connect_directly(index, &has_socket) => match result {
                 Ok(connection) => Ok(ReplicaConnection { connection, is_tunneled: false }),
                 Err(error) => self.connect_through_follower(index).await.ok_or(error),
             },
             connection = tunneled => Ok(connection),
+        }
+    }
+
+    /// Returns once the replica `index` needs no tunnel.
+    pub(super) async fn wait_for_direct_path(&self, index: usize) {
+        loop {
+            sleep(DIRECT_PROBE_INTERVAL).await;
+            if self
+                .connect_directly(index, &AtomicBool::new(false))
+                .await
+                .is_ok()
+            {
+                return;
+            }
         }
     }
 
@@ -116,18 +141,23 @@ impl ReplicaAddresses {
     }
 
     /// Connects to the replica `index` at whichever of its addresses answers first.
-    async fn connect_directly(&self, index: usize) -> Result<Connection, Error> {
+    async fn connect_directly(
+        &self,
+        index: usize,
+        has_socket: &AtomicBool,
+    ) -> Result<Connection, Error> {
         let addresses = list_addresses(&self.configured[index], &self.announcements.borrow());
         let attempts = (0..).zip(addresses).map(|(rank, address)| async move {
             if rank > 0 {
                 sleep(NEXT_ADDRESS_DELAY * rank).await;
             }
             let socket = open_socket(&address).await?;
-            self.unreachable_since.lock()[index] = None;
+            has_socket.store(true, Ordering::Relaxed);
             start_session_tls(&self.endpoint, socket).await
         });
-        let result = select_ok(attempts.map(FutureExt::boxed)).await;
-        result.map(|(connection, _)| connection)
+        let (connection, _) = select_ok(attempts.map(FutureExt::boxed)).await?;
+        self.unreachable_since.lock()[index] = None;
+        Ok(connection)
     }
 }
 

@@ -123,7 +123,14 @@ impl Discovery {
                 |link: &Arc<Link>, leadership| report(Observation::Open(link.clone(), leadership));
             let error = match addresses.connect(index).await {
                 Ok(connection) => {
-                    run_link(addresses.endpoint(), connection, report_leadership).await
+                    let direct_path = addresses.wait_for_direct_path(index);
+                    run_link(
+                        addresses.endpoint(),
+                        connection,
+                        direct_path,
+                        report_leadership,
+                    )
+                    .await
                 }
                 Err(error) => error,
             };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_messages::liveness::{LivenessReply, PATH_TIMEOUT};
+use cep_messages::liveness::LivenessReply;
 use cep_messages::session::{
     Call, CallError, CallId, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership,
     MAX_CALL_WEIGHT, MAX_FRAME_BYTES, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::addresses::ReplicaConnection;
+use super::addresses::{ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
 
 /// The ID of a call whose reply is dropped.
 pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
@@ -204,12 +204,15 @@ pub(super) async fn start_session_tls(
 }
 
 /// Runs a link on `connection` until it fails. The first message of a replica is its leadership.
+///
+/// A tunnel also ends when `direct_path` is ready.
 pub(super) async fn run_link(
     endpoint: &Endpoint,
     ReplicaConnection {
         mut connection,
         is_tunneled,
     }: ReplicaConnection,
+    direct_path: impl Future<Output = ()>,
     report_leadership: impl Fn(&Arc<Link>, Leadership),
 ) -> Error {
     let (queue, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
@@ -229,7 +232,10 @@ pub(super) async fn run_link(
     let result = tokio::select! {
         result = link.read_messages(endpoint, &mut connection.reader, report_leadership) => result,
         result = write_with_heartbeats(&mut connection.writer, &mut outgoing, heartbeat, get_interval) => result,
-        () = link.wait_for_silence(PATH_TIMEOUT), if is_tunneled => Err(Error::Idle(PATH_TIMEOUT)),
+        () = link.wait_for_silence(TUNNEL_SILENCE_TIMEOUT), if is_tunneled => {
+            Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT))
+        }
+        () = direct_path, if is_tunneled => Ok(()),
         () = link.overflow.notified() => {
             Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cep_messages::liveness::{
-    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat, PATH_TIMEOUT,
+    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
 };
 use cep_messages::session::{FromScheduler, ToScheduler};
 use cep_transport::{Connection, Error};
@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::SchedulerClient;
-use super::addresses::ReplicaAddresses;
+use super::addresses::{ReplicaAddresses, TUNNEL_SILENCE_TIMEOUT};
 use super::link::{Channel, Route};
 
 /// The lowest rate of a replica's clock relative to this one.
@@ -90,6 +90,7 @@ impl ReplicaAddresses {
     ) -> Result<Infallible, Error> {
         let mut replica = self.connect(index).await?;
         let Connection { reader, writer, .. } = &mut replica.connection;
+        let mut direct_path = std::pin::pin!(self.wait_for_direct_path(index));
         let mut ticks = interval(NODE_HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut clock: Option<(Duration, Instant)> = None;
@@ -97,14 +98,15 @@ impl ReplicaAddresses {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
-                    if replica.is_tunneled && clock.is_some_and(|(_, received_at)| received_at.elapsed() >= PATH_TIMEOUT) {
-                        return Err(Error::Idle(PATH_TIMEOUT));
+                    if replica.is_tunneled && clock.is_some_and(|(_, received_at)| received_at.elapsed() >= TUNNEL_SILENCE_TIMEOUT) {
+                        return Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT));
                     }
                     if let Some(mut heartbeat) = get_heartbeat() {
                         heartbeat.sent_at = clock.map(|(time, received_at)| time + received_at.elapsed());
                         writer.send(&ToScheduler::NodeHeartbeat(heartbeat)).await?;
                     }
                 }
+                () = &mut direct_path, if replica.is_tunneled => return Err(Error::Closed),
                 message = reader.read() => {
                     let message = message?;
                     if let FromScheduler::Revocations(revocations) = &message {
