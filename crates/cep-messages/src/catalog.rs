@@ -355,4 +355,6 @@ pub enum CatalogCommand {
         source: String,
         publication: PublicationId,
     },
+    /// Like [`Self::CancelDrain`], which earlier logs have. Its repetition spares a later drain.
+    CancelDrainById(NodeId, DrainId),
 }

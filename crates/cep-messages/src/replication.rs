@@ -26,8 +26,8 @@ pub const MAX_SUMMARY_RANGE_COUNT: usize = 20;
 pub enum ReplicationCall {
     /// Marks a node as draining, unless it has parts of an open version: `Draining`.
     StartDrain(NodeId),
-    /// Lets a node accept publications and pinned copies again: `Done`.
-    CancelDrain(NodeId),
+    /// Lets a node accept publications and pinned copies again, if this is its current drain: `Done`.
+    CancelDrain(NodeId, DrainId),
     /// Sums what the catalog places on `node` of the version `name`: `Holding`.
     GetHolding { node: NodeId, name: VersionName },
     /// Lists the segments from `start` on, or only those of `node`: `Batches`.

@@ -178,6 +178,11 @@ impl Catalog {
                     .map(CatalogReply::Draining);
             }
             CatalogCommand::CancelDrain(node) => self.end_drain(node),
+            CatalogCommand::CancelDrainById(node, drain) => {
+                if self.get_drain(node) == Some(drain) {
+                    self.end_drain(node);
+                }
+            }
         }
         Ok(CatalogReply::Done)
     }

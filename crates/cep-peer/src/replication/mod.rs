@@ -74,8 +74,15 @@ pub async fn drain_node(
 
 /// Ends the draining state of `node`. The copies that its drain has made stay.
 pub async fn cancel_drain(client: &SchedulerClient, node: NodeId) -> Result<(), Error> {
+    let Some(drain) = list_nodes(client)
+        .await?
+        .get(&node)
+        .and_then(|entry| entry.drain)
+    else {
+        return Ok(());
+    };
     client
-        .call_catalog(ReplicationCall::CancelDrain(node).into())
+        .call_catalog(ReplicationCall::CancelDrain(node, drain).into())
         .await
         .map(drop)
 }

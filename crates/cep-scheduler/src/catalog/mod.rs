@@ -241,7 +241,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
             | ReplicationCall::GetRecords { .. } => return Ok(()),
             ReplicationCall::RecordCopies { .. } => ("acting as a holder", Role::Node),
             _ if identity.role == Role::Scheduler => return Ok(()),
-            ReplicationCall::StartDrain(_) | ReplicationCall::CancelDrain(_) => {
+            ReplicationCall::StartDrain(_) | ReplicationCall::CancelDrain(..) => {
                 ("draining a node", Role::Publisher)
             }
             ReplicationCall::RunCopyTask { .. }

@@ -25,8 +25,9 @@ impl CatalogService {
             ReplicationCall::StartDrain(node) => {
                 self.propose(CatalogCommand::StartDrain(node)).await
             }
-            ReplicationCall::CancelDrain(node) => {
-                self.propose(CatalogCommand::CancelDrain(node)).await
+            ReplicationCall::CancelDrain(node, drain) => {
+                self.propose(CatalogCommand::CancelDrainById(node, drain))
+                    .await
             }
             ReplicationCall::GetHolding { node, name } => self
                 .get_holding(node, &name)
