@@ -11,6 +11,6 @@ canonical one. If either differs, it verifies every block against the root befor
 **Alternatives.** Refusing links would stop serving data that was moved and linked. Trusting a file after the monitor
 has hashed it races with a second swap.
 
-**Cost.** A replaced or linked file is read twice and hashed once for each block, until it is published again.
+**Cost.** A replaced or linked file is hashed again for each block, until it is published again.
 
 **Test.** `no_byte_of_a_link_target_is_sent_unless_it_has_the_sealed_content` in `cep-store`.

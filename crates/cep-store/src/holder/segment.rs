@@ -1,5 +1,7 @@
 //! A segment that the node serves: its blocks, and the record of its damaged groups.
 
+mod verified_source;
+
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -7,10 +9,11 @@ use std::sync::{Arc, OnceLock};
 
 use cep_layout::{Hash, RangeSet, SegmentId, intersect_ranges};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
-use cep_proof::{Anchors, Block, GROUP_LEVEL, Node, Tree, TreeSource, get_covering_leaves};
+use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource, get_covering_leaves};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::verified_source::VerifiedSource;
 use super::binding::BoundSegment;
 use super::check::FailedReads;
 use super::file_cache::FileCache;
@@ -170,21 +173,12 @@ impl HeldSegment {
             if mode == ReadMode::Nonblocking {
                 return Err(io::ErrorKind::WouldBlock.into());
             }
-            self.verify_leaves(&mut source, served)?;
+            let mut verified = VerifiedSource::load(source, &self.bound, served)?;
+            block.encode(&mut verified, payload)?;
+        } else {
+            block.encode(&mut source, payload)?;
         }
-        block.encode(&mut source, payload)?;
         Ok(outcome)
-    }
-
-    /// Fails unless `leaves` have the sealed content. Whoever can write to a published directory can
-    /// make a path lead to a file that only the node may read, so a receiver's check is too late.
-    fn verify_leaves(&self, source: &mut SegmentSource, leaves: &RangeSet) -> io::Result<()> {
-        let (anchors, mut payload) = (Anchors::root(), Vec::new());
-        let block = Block::new(Tree::new(&self.bound.extent), leaves, &anchors, leaves);
-        let block = block.map_err(io::Error::other)?;
-        block.encode(source, &mut payload)?;
-        let result = block.verify(&self.bound.root, &payload, |_| None);
-        result.map(drop).map_err(io::Error::other)
     }
 
     /// Describes what a read of `request` needs of the published file.
