@@ -6,8 +6,10 @@
 
 **Cause.** The node closed connections whose pulls were waiting, and each closure was a failed pull.
 
-**Fix.** A node closes only a connection that has been unused for 10 s. Further ones wait in the queue of its listener. All 300 complete without a report.
+**Fix.** A ping reply says that the node has closed a connection in use, and then cancels the failed pulls.
 
-**Cost.** A worker beyond the limit gets nothing until another is done, and can reach its stall timeout.
+The first fix stopped accepting until a connection was unused. A model tester (`check-detector`) showed that pings then waited in the listener's queue too, so new workers exited with 3 whenever heartbeats did not count.
 
-**Tests.** `core/node_connection_limit_causes_false_reports.py`.
+**Cost.** While a node is at its limit, a path to it that drops only large packets causes a stall and no report.
+
+**Tests.** `holder_that_closes_connections_at_its_limit_is_not_reported`, `core/node_connection_limit_causes_false_reports.py`.

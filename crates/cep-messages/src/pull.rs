@@ -177,6 +177,8 @@ pub enum FromSource {
 pub struct ProbeReply {
     /// The source's ID if it is a holder.
     pub node: Option<NodeId>,
+    /// Whether its connection limit has made it close a connection that was recently in use.
+    pub is_full: bool,
 }
 
 /// What a response has of one block.

@@ -46,7 +46,7 @@ impl Worker {
         result: Result<ProbeReply, PathError>,
     ) {
         match result {
-            Ok(reply) => self.availability.handle_ping(now, address, reply.node),
+            Ok(reply) => self.availability.handle_ping(now, address, Some(reply)),
             Err(PathError::Local) => {}
             Err(_) => self.availability.handle_ping(now, address, None),
         }

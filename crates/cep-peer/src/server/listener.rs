@@ -1,7 +1,4 @@
 //! Accepts connections, and closes the least recently used one when there are too many.
-//!
-//! A holder closes none that is in use: its receiver would take that for a failed path. Further
-//! receivers wait in the queue of the listener meanwhile.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,8 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
-use tokio::task::{AbortHandle, Id, JoinSet};
-use tokio::time::timeout;
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::{ServerState, connection};
 
@@ -18,8 +14,6 @@ use super::{ServerState, connection};
 const MAX_WORKER_CONNECTION_COUNT: usize = 128;
 /// The limit of the inbound connections of a holder. At most half its descriptors are used.
 const MAX_HOLDER_CONNECTION_COUNT: usize = 32_768;
-/// A holder keeps a connection for this long after its use. A receiver that waits probes more often.
-const MIN_HOLDER_IDLE_TIME: Duration = Duration::from_secs(10);
 /// The pause after a failed accept, such as for lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -33,34 +27,31 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
     let mut connections: FxHashMap<_, (Instant, LastUse, AbortHandle)> = FxHashMap::default();
     loop {
         let socket = tokio::select! {
-                    Some(id) = join_next(&mut tasks) => {
-        connections.remove(&id);
-                        continue;
-                    }
-                    result = listener.accept() => match result {
-                        Ok((socket, _)) => socket,
-                        Err(error) => {
-                            tracing::warn!("cannot accept a connection: {error}");
-                            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                            continue;
-                        }
-                    },
-                };
-        let (connection_limit, min_idle_time) = get_limits(&state);
-        while connections.len() >= connection_limit {
-            let uses = connections.iter().map(|(id, (accepted_at, last_use, _))| {
-                (last_use.lock().unwrap_or(*accepted_at), *id)
-            });
-            let Some((used_at, oldest)) = uses.min_by_key(|&(used_at, _)| used_at) else {
-                break;
-            };
-            let delay = min_idle_time.saturating_sub(used_at.elapsed());
-            if delay.is_zero() {
-                connections
-                    .remove(&oldest)
-                    .inspect(|(.., task)| task.abort());
-            } else if let Ok(Some(id)) = timeout(delay, join_next(&mut tasks)).await {
-                connections.remove(&id);
+            Some(result) = tasks.join_next_with_id() => {
+                connections.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+                continue;
+            }
+            result = listener.accept() => match result {
+                Ok((socket, _)) => socket,
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            },
+        };
+        if connections.len() >= get_connection_limit(&state) {
+            let oldest = connections
+                .iter()
+                .min_by_key(|(_, (accepted_at, last_use, _))| {
+                    last_use.lock().unwrap_or(*accepted_at)
+                });
+            if let Some((accepted_at, last_use, task)) = oldest
+                .map(|(&id, _)| id)
+                .and_then(|id| connections.remove(&id))
+            {
+                task.abort();
+                *state.evicted_use.lock() = Some(last_use.lock().unwrap_or(accepted_at));
             }
         }
         let last_use = LastUse::default();
@@ -73,16 +64,9 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
     }
 }
 
-async fn join_next(tasks: &mut JoinSet<()>) -> Option<Id> {
-    let result = tasks.join_next_with_id().await?;
-    Some(result.map_or_else(|error| error.id(), |(id, ())| id))
-}
-
-/// Returns the limit of the connections, and how long one must be unused to be closed at that limit.
-fn get_limits(state: &ServerState) -> (usize, Duration) {
+fn get_connection_limit(state: &ServerState) -> usize {
     if state.holder.get().is_none() {
-        return (MAX_WORKER_CONNECTION_COUNT, Duration::ZERO);
+        return MAX_WORKER_CONNECTION_COUNT;
     }
-    let limit = (cep_transport::get_descriptor_limit() / 2).min(MAX_HOLDER_CONNECTION_COUNT as u64);
-    (limit as usize, MIN_HOLDER_IDLE_TIME)
+    (cep_transport::get_descriptor_limit() / 2).min(MAX_HOLDER_CONNECTION_COUNT as u64) as usize
 }

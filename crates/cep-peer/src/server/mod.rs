@@ -15,8 +15,9 @@ mod socket;
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use cep_core::worker::UNAVAILABLE_THRESHOLD;
 use cep_layout::{NodeId, PeerId, VersionId};
 use cep_messages::cache::is_cache_peer;
 use cep_messages::dispatch::UploadLoad;
@@ -51,6 +52,8 @@ struct ServerState {
     send_queue: SendQueue,
     contention: Contention,
     memory: ServerMemory,
+    /// The last use of the connection that was last closed at the connection limit.
+    evicted_use: Mutex<Option<Instant>>,
 }
 
 /// Where the blocks of a pull come from.
@@ -85,6 +88,10 @@ impl ServerState {
     fn get_probe_reply(&self) -> ProbeReply {
         ProbeReply {
             node: self.holder.get().map(|&(node, _)| node),
+            is_full: self
+                .evicted_use
+                .lock()
+                .is_some_and(|time| time.elapsed() < UNAVAILABLE_THRESHOLD),
         }
     }
 }
@@ -99,6 +106,7 @@ impl RangeServer {
             relays: Mutex::default(),
             contention: Contention::default(),
             memory: ServerMemory::new(),
+            evicted_use: Mutex::default(),
             send_queue: SendQueue::new(options.upload_limit),
         });
         socket::select_congestion_control(&listener);

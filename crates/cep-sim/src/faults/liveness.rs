@@ -132,8 +132,14 @@ impl World {
     pub fn answer_ping(&mut self, process: ProcessId, connection: ConnectionId) {
         let host = self.network.get_host(process);
         let node = (host < self.holder_count).then_some(NodeId(host as u64));
-        self.network
-            .send(connection, process, Message::PingReply(ProbeReply { node }));
+        self.network.send(
+            connection,
+            process,
+            Message::PingReply(ProbeReply {
+                is_full: false,
+                node,
+            }),
+        );
     }
 
     /// Forgets `connection` if it is a link to a replica, or ends it with `result` if it is a ping.

@@ -194,7 +194,10 @@ impl World {
                 self.get_receiver(process).worker.handle_ping_result(
                     now,
                     address,
-                    Ok(ProbeReply { node }),
+                    Ok(ProbeReply {
+                        is_full: false,
+                        node,
+                    }),
                 );
             }
             Action::Ping(address) => self.start_ping(process, address),

@@ -114,9 +114,14 @@ impl Simulation<'_> {
                 // Heartbeats and pings use no link of the model.
                 Action::Ping(address) => {
                     let node = Some(NodeId(find_host(address) as u64));
-                    receiver
-                        .worker
-                        .handle_ping_result(now, address, Ok(ProbeReply { node }));
+                    receiver.worker.handle_ping_result(
+                        now,
+                        address,
+                        Ok(ProbeReply {
+                            is_full: false,
+                            node,
+                        }),
+                    );
                 }
                 Action::QueryLiveness(query) => {
                     let reply = LivenessReply {

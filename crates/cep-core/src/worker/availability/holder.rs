@@ -17,6 +17,8 @@ use super::{
 
 /// The consecutive failed probes that a report needs, and the errors that confirm it.
 const FAILURE_COUNT: u32 = 2;
+/// How long a slow ping reply shows congestion if nothing else arrives.
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Why a connection to a source has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +75,7 @@ pub(super) struct Holder {
     /// The time of the latest query whose replica would have had its heartbeats.
     pub observed_at: Duration,
     saturated_at: Option<Duration>,
-    /// The end of the last congestion of its path, which is the maximum until a fast ping reply.
+    /// The end of the last congestion of its path, which a response or a fast ping reply brings forward.
     congested_until: Option<Duration>,
     /// The probes and the connection errors since the last evidence.
     probe_count: u32,
@@ -153,14 +155,18 @@ impl Holder {
     }
 
     /// The replicas may be on another network, so only a ping measures the path of the data.
-    pub fn handle_ping_reply(&mut self, now: Duration) {
+    pub fn handle_ping_reply(&mut self, now: Duration, is_full: bool) {
         let is_slow = self
             .probed_at
             .is_some_and(|time| now >= time + CONGESTED_ROUND_TRIP);
         self.congested_until = match is_slow {
-            true => Some(Duration::MAX),
+            true => Some(now + CONGESTION_TIMEOUT),
             false => self.congested_until.min(Some(now)),
         };
+        // A holder at its connection limit fails pulls itself, which says nothing about the path.
+        if is_full {
+            self.path = PathState::Open;
+        }
         self.handle_activity(now);
         // A path that only drops large packets fails no ping, so the holder or its path has returned.
         if std::mem::take(&mut self.has_failed_ping) {
@@ -188,6 +194,7 @@ impl Holder {
     ) {
         self.response_period = pulled_at.max(now.saturating_sub(PROBE_INTERVAL))..now;
         (self.path, self.has_failed_proof) = (PathState::Open, false);
+        self.congested_until = self.congested_until.min(Some(now));
         self.add_evidence(now, now);
         for run in served {
             self.outage = None;

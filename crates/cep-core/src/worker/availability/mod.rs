@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
 use cep_messages::liveness::{HeartbeatAges, LivenessReply};
-use cep_messages::pull::Absence;
+use cep_messages::pull::{Absence, ProbeReply};
 
 use super::coverage::Coverage;
 use holder::Holder;
@@ -216,13 +216,13 @@ impl Availability {
             .for_each(|holder| holder.handle_probe_reply(now));
     }
 
-    /// Records a ping of `address` that `responder` has answered, or no node. It has failed for every
-    /// other holder with that address.
-    pub fn handle_ping(&mut self, now: Duration, address: SocketAddr, responder: Option<NodeId>) {
+    /// Records a ping of `address` and its `reply`, if any. It has failed for every holder with that
+    /// address that the reply does not name.
+    pub fn handle_ping(&mut self, now: Duration, address: SocketAddr, reply: Option<ProbeReply>) {
         let holders = self.holders.iter_mut();
         for (&node, holder) in holders.filter(|(_, holder)| holder.address == Some(address)) {
-            if responder == Some(node) {
-                holder.handle_ping_reply(now);
+            if let Some(reply) = reply.filter(|reply| reply.node == Some(node)) {
+                holder.handle_ping_reply(now, reply.is_full);
             } else {
                 holder.handle_ping_error(now);
             }

@@ -75,3 +75,31 @@ fn age_of_a_report_is_that_of_its_newest_range() {
     assert!((7..=13).contains(&run_with_fault(1, Some(Fault::Dead))));
     assert!((67..=73).contains(&run_with_fault(1, None)));
 }
+
+#[test]
+fn holder_that_closes_connections_at_its_limit_is_not_reported() {
+    for mut scenario in list_scenarios() {
+        scenario.set_fault(1, Fault::Full);
+        for sequence in 3..40 {
+            scenario.assign(sequence, SECOND_CELLS, &[1]);
+            scenario.run(Duration::from_secs(3), &serve_all);
+        }
+        assert_eq!(count_reports(&scenario), 0);
+    }
+}
+
+#[test]
+fn slow_ping_before_a_response_does_not_delay_the_confirmation_of_a_partition() {
+    let mut scenario = Scenario::new();
+    scenario.replica_round_trip = None;
+    scenario.set_fault(1, Fault::Slow(Duration::from_secs(1)));
+    scenario.run(Duration::from_secs(15), &serve_all);
+    scenario.replica_round_trip = Some(Duration::ZERO);
+    scenario.assign(1, 25..26, &[1]);
+    scenario.run(Duration::from_secs(10), &serve_all);
+
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    scenario.run(Duration::from_secs(30), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}

@@ -59,6 +59,8 @@ pub enum Fault {
     Slow(Duration),
     /// Its path delays pings, and starves the connections that carry responses.
     Congested,
+    /// It is at its connection limit, and closes every connection with pulls.
+    Full,
     /// It runs, but has not bound its parts.
     Unready,
     /// No read of its disk returns. Each segment is a file.
@@ -275,7 +277,7 @@ impl Scenario {
             Some(Fault::Paused) => return,
             Some(Fault::Dead) => (Duration::ZERO, fail(PathError::Rejection)),
             Some(Fault::Partitioned) => (PATH_TIMEOUT, fail(PathError::Timeout)),
-            Some(Fault::DropsLargePackets | Fault::Congested) if !is_ping => {
+            Some(Fault::DropsLargePackets | Fault::Congested | Fault::Full) if !is_ping => {
                 (PATH_TIMEOUT + MIN_STALL_TIMEOUT, fail(PathError::Rejection))
             }
             Some(Fault::Congested) => (Duration::from_millis(250), Exchange::Request(action)),
@@ -320,6 +322,7 @@ impl Scenario {
                 Exchange::Request(Action::Pull(pull)) => self.answer_pull(&pull, behavior),
                 Exchange::Request(Action::Ping(_)) => {
                     let reply = ProbeReply {
+                        is_full: fault == Some(Fault::Full),
                         node: Some(NodeId((address.port() - 1000).into())),
                     };
                     self.worker.handle_ping_result(now, address, Ok(reply));
