@@ -1,7 +1,7 @@
 """Opens one or several files, and arranges their variables as one dataset that loads on demand."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -63,7 +63,7 @@ class CombinedDataset(NamedTuple):
             variable = self.dataset.variables[name]
             if name in self.dataset.xindexes:
                 return variable
-            array = self._select_copies(name, self._rank_files(names, indexes))
+            array = self._select_copies(name, self._rank_files(names, indexes, [name]))
             return variable.copy(deep=False, data=array.load_values(list(map(range, array.shape))))
 
         return find_indexes(
@@ -77,7 +77,7 @@ class CombinedDataset(NamedTuple):
         dataset = self.select_variables(names)
         variables = {}
         requests: dict[Hashable, ArrayRequest] = {}
-        ranks = self._rank_files(names, indexes)
+        ranks = self._rank_files(names, indexes, dataset.coords.keys() - dataset.xindexes.keys())
         for name, variable in dataset.variables.items():
             key = _build_key(variable, indexes)
             variables[name] = _index_variable(variable, key)
@@ -93,12 +93,19 @@ class CombinedDataset(NamedTuple):
             )
         return subset, requests
 
-    def _rank_files(self, names: list[str] | None, indexes: DimensionIndexes) -> dict[str, int]:
-        """Returns 2 for each URL with selected data, and 1 for the others with such a variable."""
+    def _rank_files(
+        self, names: list[str] | None, indexes: DimensionIndexes, coordinates: Iterable[Hashable]
+    ) -> dict[str, int]:
+        """Returns 2 for each URL with selected data, and 1 for the others with such a variable.
+
+        Fails if the former lacks one of `coordinates` that another file of its variable has.
+        """
         requests = [
             (self.arrays[name], _build_key(self.dataset.variables[name], indexes))
             for name in self.select_variables(names).data_vars
         ]
+        for name in sorted(coordinates, key=str) if self.compares_copies else ():
+            _check_coordinate_files(self.arrays[name], requests)
         ranks = {tile.url: 1 for array, _ in requests for tile in array.tiles}
         return ranks | {tile.url: 2 for tile in list_selected_tiles(requests)}
 
@@ -131,6 +138,19 @@ def _build_dataset(
     }
     dataset = xr.Dataset({**variables, **expanded}, attrs=attributes)
     return dataset.isel({_SCALAR_DIMENSION: 0}) if expanded else dataset
+
+
+def _check_coordinate_files(coordinate: TiledArray, requests: Iterable[ArrayRequest]) -> None:
+    urls = {tile.url for tile in coordinate.tiles}
+    for array, key in requests:
+        if len({tile.url in urls for tile in array.tiles}) == 1:
+            continue
+        for tile in list_selected_tiles([(array, key)]):
+            if tile.url not in urls:
+                raise InvalidRequestError(
+                    f"{tile.url} lacks coordinate {coordinate.name!r}, which other files of "
+                    f"{array.name!r} have; pass it in drop_variables, or select fewer files"
+                )
 
 
 def _build_key(variable: xr.Variable, indexes: DimensionIndexes) -> list[Indexes | int]:
@@ -207,7 +227,10 @@ def _combine_files(
         variables[name] = xr.Variable(dimensions, values, *_combine_metadata(members, name))
     dataset = xr.Dataset({name: variables[name] for name in members_by_name}, attrs=attributes)
     dataset = dataset.set_coords(coordinate_names)
-    dataset.encoding = files[0].dataset.encoding
+    dataset.encoding = dict(files[0].dataset.encoding)
+    if concat_dim is not None and is_new_dimension:
+        # NetCDF-3 allows only the first dimension of a variable to be unlimited.
+        dataset.encoding.pop("unlimited_dims", None)
     return CombinedDataset(dataset, arrays, compares_copies)
 
 

@@ -75,6 +75,8 @@ class _Order:
         self._members: dict[int, list[int]] = defaultdict(list)
         # The files of overlapping series that follow a file.
         self._successors: dict[int, list[int]] = defaultdict(list)
+        # The series whose position an agreement with an earlier file has confirmed.
+        self._aligned: set[int] = set()
         self.extents: list[range] = []
         for index in range(len(files)):
             self._place_file(index)
@@ -89,8 +91,8 @@ class _Order:
         )
         start = max((self.extents[member].stop for member in last_members), default=0)
         overlapping = list(self._overlapping[series])
-        while (other := self._find_conflict(index, range(start, start + length))) is not None:
-            start = self.extents[other].stop
+        while (next_start := self._find_next_start(index, range(start, start + length))) > start:
+            start = next_start
         for other in overlapping:
             if count := self._count_members_before(other, start):
                 self._successors[self._members[other][count - 1]].append(index)
@@ -100,25 +102,27 @@ class _Order:
     def _count_members_before(self, series: int, start: int) -> int:
         return bisect.bisect(self._members[series], start, key=lambda i: self.extents[i].stop)
 
-    def _find_conflict(self, index: int, extent: range) -> int | None:
-        """Returns a placed file that has other values than file `index` would have at `extent`."""
-        series, agreeing = self._series[index], []
+    def _find_next_start(self, index: int, extent: range) -> int:
+        """Returns the start of `extent` if file `index` fits there, or else the next to try."""
+        series, agreeing, later_starts = self._series[index], [], []
         for other in sorted(self._overlapping[series]):
-            members = self._members[other]
             position = self._count_members_before(other, extent.start)
-            if (
-                position < len(members)
-                and self.extents[member := members[position]].start < extent.stop
-            ):
-                pair = self._move_file(index, extent), self._move_file(member, self.extents[member])
-                if not _are_copies_equal(*pair, self._dimension):
-                    return member
-                agreeing.append(other)
+            for member in self._members[other][position : position + 1]:
+                occupied = self.extents[member]
+                pair = self._move_file(index, extent), self._move_file(member, occupied)
+                if occupied.start >= extent.stop:
+                    later_starts.append(occupied.start)
+                elif _are_copies_equal(*pair, self._dimension):
+                    agreeing.append(other)
+                else:
+                    return occupied.stop
         # Series that agree once, such as in a halo, are compared again only by their reads.
         for other in agreeing:
             self._overlapping[series].remove(other)
             self._overlapping[other].remove(series)
-        return None
+            self._aligned.add(series)
+        # Without an agreement, nothing shows that the file precedes an earlier one.
+        return extent.start if series in self._aligned else min(later_starts, default=extent.start)
 
     def _move_file(self, index: int, extent: range) -> File:
         file = self._files[index]
@@ -190,11 +194,15 @@ def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
         stop = max(start, min(placement.extent.stop for placement in placements))
         for key, (origin, _) in zip(keys, placements, strict=True):
             key[name] = slice(start - origin, stop - origin)
-    names = _list_stacked_names(left, dimension) & _list_stacked_names(right, dimension)
+    left_names, right_names = (_list_stacked_names(file, dimension) for file in pair)
+    names = left_names & right_names
+    # Files for different variables may differ in a scalar, such as their height.
+    compares_scalars = names in (left_names, right_names)
     coordinates = [
         name
-        for name in left.dataset.coords
-        if name in right.dataset.coords and dimension in (name, *left.dataset.variables[name].dims)
+        for name, variable in left.dataset.coords.variables.items()
+        if name in right.dataset.coords
+        and (dimension in (name, *variable.dims) or (compares_scalars and not variable.dims))
     ]
     # A download replays these reads, so their order must not depend on the process.
     for name in (*coordinates, *sorted(names, key=str)):

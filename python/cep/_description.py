@@ -17,7 +17,7 @@ from cep._recording import Listing
 from cep.errors import InvalidRequestError
 
 SUFFIX = ".dataset.json"
-_FORMAT_KEY, _FORMAT_VERSION = "cep_dataset", 2
+_FORMAT_KEY, FORMAT_VERSION = "cep_dataset", 2
 _CODER_NAMES = ("CFDatetimeCoder", "CFTimedeltaCoder")
 
 
@@ -44,7 +44,7 @@ class Description:
     digest: str
     selection: DatasetSelection
     listing: Listing
-    format_version: int = _FORMAT_VERSION
+    format_version: int = FORMAT_VERSION
 
     def get_fields(self) -> dict[str, Any]:
         """Returns the content of the file."""
@@ -62,8 +62,8 @@ class Description:
     @classmethod
     def from_fields(cls, fields: dict[str, Any]) -> "Description":
         """Reverses `get_fields`, after the conversion to JSON and back."""
-        if (version := fields[_FORMAT_KEY]) not in range(1, _FORMAT_VERSION + 1):
-            raise ValueError(f"its format is {version}; expected 1 to {_FORMAT_VERSION}")
+        if (version := fields[_FORMAT_KEY]) not in range(1, FORMAT_VERSION + 1):
+            raise ValueError(f"its format is {version}; expected 1 to {FORMAT_VERSION}")
         selection = DatasetSelection(**fields["selection"])
         for dimension, indexes in selection.indexes.items():
             if isinstance(indexes, list):

@@ -58,11 +58,12 @@ class _ConfiguredType(type(AsyncFileSystem)):  # type: ignore[misc]
 
     def __call__(cls, config: PathArgument | None = None, **options: Any) -> Any:
         config = find_config(config or fsspec_settings.get("cep", {}).get("config"))
-        try:
-            options["_config_hash"] = hashlib.sha256(Path(config).read_bytes()).hexdigest()
-        except OSError:
-            # The client reports the error or, if it was unpickled, uses `CEP_CONFIG`.
-            options["_config_hash"] = None
+        options["_config_hash"] = None
+        # The client reports an error or, if it was unpickled, uses `CEP_CONFIG`.
+        with suppress(OSError):
+            # A pipe can be read only once.
+            if os.path.isfile(config):
+                options["_config_hash"] = hashlib.sha256(Path(config).read_bytes()).hexdigest()
         return super().__call__(config=config, **options)
 
 

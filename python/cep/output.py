@@ -20,7 +20,7 @@ from xarray.core import indexing
 
 from cep._arguments import PathArgument, convert_patterns, split_url
 from cep._combination import open_combined_dataset
-from cep._description import SUFFIX, DatasetSelection, Description
+from cep._description import FORMAT_VERSION, SUFFIX, DatasetSelection, Description
 from cep._download_plan import DownloadPlan, PlanFile
 from cep._indexes import Indexes, convert_to_array, convert_to_indexer
 from cep._packed import PackedOutput, read_index
@@ -73,17 +73,25 @@ def download_dataset(
     # A state directory would make a file of the user look like an earlier output.
     if overwrite or not os.path.lexists(path) or os.path.isdir(f"{path}.cep"):
         plan_file.save_plan(plan)
+    has_request = os.path.exists(f"{path}.cep/request")
     try:
         summary = _execute_plan(filesystem.client, plan, path, overwrite)
     except InvalidRequestError:
         plan_file.remove_plan()
-        raise
+        if overwrite or not has_request:
+            raise
+        # A download of format 1 has requested fewer bytes for the same selection.
+        plan = _plan_download(filesystem, selection, indexers, format_version=1)
+        summary = _execute_plan(filesystem.client, plan, path, overwrite)
     plan_file.remove_other_plans()
     return summary
 
 
 def _plan_download(
-    filesystem: CepFileSystem, selection: DatasetSelection, indexers: tuple[Any, Any, Any, Any]
+    filesystem: CepFileSystem,
+    selection: DatasetSelection,
+    indexers: tuple[Any, Any, Any, Any],
+    format_version: int = FORMAT_VERSION,
 ) -> DownloadPlan:
     """Resolves the globs of `selection`, and `indexers`: `sel`, `isel`, `method`, `tolerance`."""
     urls = expand_urls(filesystem, selection.urls)
@@ -94,7 +102,12 @@ def _plan_download(
         )
     storage = RecordingStorage(filesystem.client)
     with open_combined_dataset(
-        storage, urls, selection.group, selection.concat_dim, selection.decode_options
+        storage,
+        urls,
+        selection.group,
+        selection.concat_dim,
+        selection.decode_options,
+        compares_copies=format_version > 1,
     ) as combined:
         indexes = combined.find_indexes(selection.variables, *indexers)
         _, requests = combined.select_subset(selection.variables, indexes)
@@ -109,7 +122,7 @@ def _plan_download(
     if (digest := digests.get(version)) is None:
         raise VersionRemovedError(f"version {version} was removed")
     resolved = replace(selection, urls=urls, indexes=indexes)
-    return DownloadPlan(patterns, Description(digest, resolved, storage.listing))
+    return DownloadPlan(patterns, Description(digest, resolved, storage.listing, format_version))
 
 
 def _execute_plan(client: Client, plan: DownloadPlan, path: str, overwrite: bool) -> Download:

@@ -2,7 +2,9 @@
 
 import tarfile
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import h5py
 import numpy as np
@@ -12,6 +14,7 @@ from local_cluster import LocalCluster
 from sample_data import WRITERS, build_snapshot
 
 import cep
+from cep import output
 
 
 def publish_datasets(
@@ -261,3 +264,53 @@ def test_coordinate_with_a_second_dimension(cluster: LocalCluster, tmp_path: Pat
     url = publish_datasets(cluster, tmp_path, {"a.nc": original})
     result = cep.read_dataset(f"{url}/a.nc", isel={"node": 1})
     assert result.temp.values.tolist() == result.siglay.values.tolist() == [1, 4]
+
+
+def test_lagged_members_keep_their_order(cluster: LocalCluster, tmp_path: Path) -> None:
+    members = {
+        f"{i}": xr.Dataset({"v": ("day", [i] * 4)}, {"day": range(2 * i, 2 * i + 4)})
+        for i in range(4)
+    }
+    url = publish_datasets(cluster, tmp_path, members)
+    result = cep.read_dataset(f"{url}/*", concat_dim="member", sel={"day": 6, "member": [2, 3]})
+    assert result.v.values.tolist() == [2, 3]
+
+
+def test_scalar_coordinate_separates_equal_values(cluster: LocalCluster, tmp_path: Path) -> None:
+    months = {f"{i}": build_month(0, "vw"[: i + 1], False).assign_coords(date=i) for i in (0, 1)}
+    url = publish_datasets(cluster, tmp_path, months)
+    assert cep.read_dataset(f"{url}/*", "w", concat_dim="month", isel={"month": 1}).date == 1
+
+
+def test_coordinate_of_another_step_is_not_borrowed(cluster: LocalCluster, tmp_path: Path) -> None:
+    steps = {"0": build_step(0, valid_time=("x", [1, 2])), "1": build_step(1)}
+    url = publish_datasets(cluster, tmp_path, steps)
+    with pytest.raises(cep.InvalidRequestError, match="1 lacks coordinate 'valid_time'"):
+        cep.read_dataset(f"{url}/*", concat_dim="time", isel={"time": 1})
+
+
+def test_members_can_be_written_as_netcdf3(cluster: LocalCluster, tmp_path: Path) -> None:
+    build_step(0).to_netcdf(tmp_path / "a.nc", engine="scipy", unlimited_dims=["time"])
+    result = cep.read_dataset([f"{cluster.publish_path(tmp_path)}/a.nc"] * 2, concat_dim="member")
+    result.to_netcdf(tmp_path / "copy.nc", engine="scipy")
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "copy.nc"), result)
+
+
+def test_download_of_format_1_is_accepted_by_its_call(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    grid = "x", np.arange(20_000.0)
+    url = publish_datasets(
+        cluster,
+        tmp_path / "source",
+        dict.fromkeys("ab", xr.Dataset({"v": grid}, {"nav_lat": grid})),
+    )
+    download = partial(
+        cep.download_dataset, f"{url}/*", concat_dim="time", output=tmp_path / "output"
+    )
+    with patch.object(output, "_plan_download", partial(output._plan_download, format_version=1)):
+        earlier = download()
+    next(tmp_path.glob("output.cep/dataset-*.json")).unlink()
+    assert download() == (earlier.requested_bytes, 0, earlier.requested_bytes)
+    assert cep.open_output(tmp_path / "output").nav_lat.values[-1] == 19_999
+    assert download(overwrite=True).requested_bytes > earlier.requested_bytes

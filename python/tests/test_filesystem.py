@@ -182,6 +182,14 @@ def test_an_unpickled_filesystem_has_a_json_form(filesystem: cep.CepFileSystem, 
     assert fsspec.AbstractFileSystem.from_json(text).cat_file(f"{tree}/a.nc") == b"a.nc"
 
 
+def test_configuration_may_be_a_pipe(cluster: LocalCluster, tree: str) -> None:
+    reader, writer = os.pipe()
+    with open(reader), open(writer, "wb") as file:
+        file.write(cluster.config.read_bytes())
+        file.close()
+        assert cep.CepFileSystem(f"/dev/fd/{reader}").cat_file(f"{tree}/a.nc") == b"a.nc"
+
+
 def test_a_replaced_configuration_is_read_again(
     cluster: LocalCluster, own_cluster: LocalCluster, tmp_path: Path
 ) -> None:
