@@ -25,3 +25,6 @@ node is sealed if the log has its hashes.
 
 **Test.** The cluster tests in `failed_publications.rs`, and `last_run_that_was_not_withdrawn_decides_about_its_source`
 in `cep-core`.
+
+**Open.** `tests/faults/publishing/publisher_killed_with_node_is_sealed.py` is expected to fail. Refusing that seal would
+need a synced confirmation, and would also refuse acknowledged publications on an old disk.

@@ -12,3 +12,4 @@ only partial leaves and sibling hashes is small, but the planner, the loss repor
 to track availability by leaf.
 
 **Test.** `strided_replica_names_the_bytes_that_it_does_not_serve` in the cluster tests shows the limit.
+`tests/faults/publishing/strided_replica_is_partly_unserved.py` is expected to fail.
