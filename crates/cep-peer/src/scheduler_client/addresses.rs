@@ -48,6 +48,8 @@ pub(crate) struct ReplicaAddresses {
     announcements: watch::Sender<Vec<Leadership>>,
     /// For each replica, the start of the first attempt since its last direct connection.
     unreachable_since: Mutex<Vec<Option<Instant>>>,
+    /// For each replica, whether its last connection was a tunnel.
+    was_tunneled: Mutex<Vec<bool>>,
 }
 
 impl ReplicaAddresses {
@@ -56,6 +58,7 @@ impl ReplicaAddresses {
             endpoint,
             announcements: watch::Sender::new(vec![Leadership::default(); configured.len()]),
             unreachable_since: Mutex::new(vec![None; configured.len()]),
+            was_tunneled: Mutex::new(vec![false; configured.len()]),
             configured,
         }
     }
@@ -87,7 +90,8 @@ impl ReplicaAddresses {
             sleep(NEXT_ADDRESS_DELAY).await;
             loop {
                 // A handshake that is only slow must not double the load of the leader.
-                if !has_socket.load(Ordering::Relaxed)
+                let was_tunneled = self.was_tunneled.lock()[index];
+                if (was_tunneled || !has_socket.load(Ordering::Relaxed))
                     && let Some(connection) = self.connect_through_follower(index).await
                 {
                     return connection;
@@ -134,8 +138,10 @@ impl ReplicaAddresses {
             .await
             .ok()?
             .ok()?;
+        let connection = start_session_tls(&self.endpoint, socket).await.ok()?;
+        self.was_tunneled.lock()[index] = true;
         Some(ReplicaConnection {
-            connection: start_session_tls(&self.endpoint, socket).await.ok()?,
+            connection,
             is_tunneled: true,
         })
     }
@@ -157,6 +163,7 @@ impl ReplicaAddresses {
         });
         let (connection, _) = select_ok(attempts.map(FutureExt::boxed)).await?;
         self.unreachable_since.lock()[index] = None;
+        self.was_tunneled.lock()[index] = false;
         Ok(connection)
     }
 }
