@@ -45,9 +45,15 @@ impl ElectionTimer {
         }
     }
 
-    /// Uses the shorter of the last two syncs, because a single slow one is a stall that has ended.
+    /// A single sync that is too long for any election is a stall that has ended, and is ignored.
     fn record_vote_sync(&mut self, now: Instant, duration: Duration) {
-        let expected = duration.min(std::mem::replace(&mut self.last_sync_duration, duration));
+        let previous = std::mem::replace(&mut self.last_sync_duration, duration);
+        let is_stall = duration * VOTE_SYNCS_PER_ELECTION > MAX_ELECTION_DURATION;
+        let expected = if is_stall {
+            duration.min(previous)
+        } else {
+            duration
+        };
         self.pending_until = now + MAX_ELECTION_DURATION.min(expected * VOTE_SYNCS_PER_ELECTION);
     }
 }
@@ -301,7 +307,7 @@ mod tests {
     fn only_a_disk_that_stays_slow_delays_campaigns() {
         let now = Instant::now();
         let mut timer = ElectionTimer::new(now);
-        for (sync_s, expected_s) in [(60, 15), (0, 0), (60, 0), (0, 0), (2, 0), (2, 8)] {
+        for (sync_s, expected_s) in [(60, 15), (0, 0), (60, 0), (0, 0), (2, 8), (60, 8)] {
             timer.record_vote_sync(now, Duration::from_secs(sync_s));
             assert_eq!((timer.pending_until - now).as_secs(), expected_s);
         }
