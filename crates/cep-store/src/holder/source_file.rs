@@ -57,7 +57,8 @@ impl SourceFile {
     pub(super) fn get_positions(&self, offsets: Range<u64>) -> Range<u64> {
         let get_position = |offset| match &self.packed_extent {
             Some(extent) => self.offset + extent.count_bytes_before(offset),
-            None => offset - self.offset,
+            // The segment of a partial replica can start before its file.
+            None => offset.saturating_sub(self.offset),
         };
         get_position(offsets.start)..get_position(offsets.end)
     }
@@ -145,5 +146,21 @@ pub(super) fn append_subset(
             output.extend_from_slice(&data[start..][..(piece.end - piece.start) as usize]);
         }
         position += (run.end - run.start) as usize;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn positions_of_a_segment_that_starts_before_the_file_start_at_zero() {
+        let source = SourceFile {
+            path: PathBuf::new(),
+            offset: 1001,
+            fingerprint: (&tempfile::tempfile().unwrap().metadata().unwrap()).into(),
+            packed_extent: None,
+        };
+        assert_eq!(source.get_positions(0..5001), 0..4000);
     }
 }
