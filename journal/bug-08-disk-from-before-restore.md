@@ -7,7 +7,7 @@ of the abandoned history, won the election, and the versions were gone.
 
 **Cause.** A restore reuses terms and indexes, and Raft compares nothing else.
 
-**Fix.** Each leader appends a random marker after its first commit, and serves once that is applied. So even an
+**Fix.** Each leader appends a random marker after its first commit, and serves only after that. So even an
 uncommitted marker proves a commit in its term, and the log alone yields a summary of the history. Probe replies and
 vote requests carry the summary. A reply or candidate that violates log matching or leader completeness does not count.
 The replica moves its files aside if a leader commits without it, or if a majority shares a more recent history.
@@ -24,3 +24,9 @@ its log only at its next start.
 **Tests.** `recovery::history::tests`, `one_disk_from_before_a_restore_is_moved_aside_and_catches_up`,
 `majority_of_disks_from_before_a_restore_does_not_overwrite_the_survivor`,
 `old_disk_from_before_restore_overwrites_majority.py`.
+
+**Holes in the first fix.** Found by the model tester `check-raft`. An excluded leader that had kept running could still
+append (`excluded_leader_overwrites_restored_majority.py`), and the `identity` of a diverged disk spread an abandoned
+move (`diverged_disk_evicts_healthy_replica.py`). Each connection now starts with the histories, and an up-to-date
+replica takes addresses only from its log. If all replicas start together, a disk whose abandoned entries Raft can still
+truncate may spread such a move; the replica that exits can then return with an empty directory.

@@ -12,3 +12,6 @@ store theirs, and take them from every replica.
 **Cost.** A revocation that never commits can be in force on some servers. Its command has then failed.
 
 **Tests.** `revocation_survives_restarts_without_a_leader`, `restarted_schedulers_accept_revoked_credential.py`.
+
+**Regression.** At first, a read error on `revocations` prevented a node's start (`revocation_files_block_operation.py`,
+by the model tester `check-raft`).

@@ -6,9 +6,14 @@
 
 **Cause.** Recorded moves override the configuration, and a move needed a leader.
 
-**Fix.** A replica records the move back if the caller has an empty disk, the configuration names its address, the
-successor does not answer, and there is no leader. The caller recovers only through replicas that then refuse the
-successor.
+**Fix.** A replaced replica with an empty disk asks all others for consent. Each gives it only if its configuration
+names that address, the successor does not answer, and it has no recovery bound itself. The first leader commits the
+move before it serves.
+
+**Failed attempt.** At first, any one replica without a leader recorded the move. The model tester `check-raft` showed
+that the retired machine then formed a second majority and lost a sealed version
+(`retired_machine_forms_second_majority.py`), or ended its healthy successor (`retired_machine_evicts_successor.py`).
+The argument had assumed that all replicas hear of a move, but pooled connections exchange none.
 
 **Cost.** A backup at a former address is still refused, because it looks exactly like the replaced machine.
 

@@ -13,3 +13,6 @@
 **Tests.** `repeated_cancellation_spares_a_rerun`, `removal_of_a_node_can_be_repeated_but_an_unknown_node_is_an_error`,
 `forget_node_fails_when_repeated.py`. `repeated_cancel_ends_later_run.py` lost the reply of the read, so it now waits
 for the log entry before the partition. It still fails on e2b03d5.
+
+**The same elsewhere.** The model tester `check-raft` showed that a repeated `drain --cancel` ended a later drain. It
+now names the drain (`repeated_drain_cancel_ends_later_drain.py`).
