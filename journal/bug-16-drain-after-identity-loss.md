@@ -32,9 +32,14 @@ So do the parts of an open version, which the catalog lists under the node's for
 Two leads of that tester were fixed as well. Published files of a lost version fail the drain, as pinned copies do. A report
 leaves out the older copies that its check has skipped (`report_does_not_count_a_copy_that_its_check_has_skipped`).
 
+The model tester `check-repairs` broke the rule for a node that cannot be asked (J4): the only copies of a lost version
+make no version unavailable. Such a drain now always exits with 1, after it has copied what it can and retried for 15 s.
+That includes the drain of a dead node, which used to exit with 0. `drain_ignores_failed_listing.py` and
+`unrecorded_copies_of_a_dead_node_fail_its_drain_and_outlast_a_plain_removal` show it.
+
 Two cases stay open. Both keep the data and fail the drain with the path of the directory.
 
 - A node has missed a removal that is now only in a snapshot of format 2 (N12, `upgrade_forgets_missed_removal.py`). That
   snapshot has the name, but neither the ID nor the confirmation, so it looks exactly like the backup of bug 11.
 - An orphaned directory does not return while `versions/ID` has another binding of the same version. That needs a merge of
-  two directories, which was not tried.
+  two directories, which was not tried. See [its entry](bug-orphan-beside-same-version.md).

@@ -146,7 +146,7 @@ impl<'a> Job<'a> {
             let mut outcome = self.process_batches(&mut batches).await?;
             let drained_node = self.goal.get_drained_node();
             if let Some(node) = drained_node {
-                let error = record_stored_copies(self.client, node, versions).await?;
+                let error = record_stored_copies(self.client, node).await?;
                 outcome.error = outcome.error.or(error);
             } else if outcome.unavailable.is_empty() {
                 return Ok(outcome);

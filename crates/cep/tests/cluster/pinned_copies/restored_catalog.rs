@@ -151,15 +151,10 @@ fn unrecorded_copies_of_a_dead_node_fail_its_drain_and_outlast_a_plain_removal()
     cluster.cep("drain node-0").expect_success();
     drop(target);
     restore_backup(&cluster, "older");
-    cluster.cep("drain target").expect_success();
-    cluster.kill("node-0");
-    wait_until("the loss", || {
-        cluster.get_status()["versions"][0]["unavailable_bytes"] == content.len()
-    });
 
     cluster
         .cep("drain target")
-        .expect_failure(1, &["ocean@v1 has bytes without a copy", "is dead"]);
+        .expect_failure(1, &["cannot report", "is dead"]);
     cluster.cep("rm ocean@v1").expect_success();
     let _target = start_node(&cluster, "target", "");
 
