@@ -15,3 +15,4 @@ those that wait for a dead holder, and miss their 30 s.
 **Cost.** Child processes inherit the higher limit.
 
 **Test.** `core/concurrent_reads_exhaust_descriptors.py`.
+`core/concurrent_reads_exceed_hard_descriptor_limit.py` is expected to fail: 53 of its 64 reads did.

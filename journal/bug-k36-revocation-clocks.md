@@ -13,3 +13,5 @@ returns the time that it has committed.
 clocks.
 
 **Tests.** `issues_and_revocations_keep_their_order_after_a_clock_was_ahead`.
+`scheduler/credential_from_fast_clock_survives_revocation.py` and
+`scheduler/revocation_from_fast_clock_refuses_later_credential.py` show the open cases, and are expected to fail.
