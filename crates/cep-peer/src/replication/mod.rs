@@ -74,13 +74,9 @@ pub async fn drain_node(
 
 /// Ends the draining state of `node`. The copies that its drain has made stay.
 pub async fn cancel_drain(client: &SchedulerClient, node: NodeId) -> Result<(), Error> {
-    let Some(drain) = list_nodes(client)
-        .await?
-        .get(&node)
-        .and_then(|entry| entry.drain)
-    else {
-        return Ok(());
-    };
+    let nodes = list_nodes(client).await?;
+    // No drain has the ID 0, so that call only checks the caller's role.
+    let drain = nodes.get(&node).and_then(|entry| entry.drain).unwrap_or(0);
     client
         .call_catalog(ReplicationCall::CancelDrain(node, drain).into())
         .await
