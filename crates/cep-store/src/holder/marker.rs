@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use cep_messages::publication::{PublicationId, PublicationState};
+use parking_lot::Mutex;
 
 use super::directory::NodeDirectory;
 use super::error::HolderError;
@@ -96,10 +97,8 @@ impl Drop for PublicationMarker {
 pub(super) fn list_unconfirmed(
     directory: &NodeDirectory,
 ) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
-    let directory = directory.get_incoming_directory();
     let mut states = BTreeMap::new();
-    for entry in fs::read_dir(&directory).context("list", &directory)? {
-        let path = entry.context("list", &directory)?.path();
+    for path in list_incoming(directory)? {
         states.extend(read_unconfirmed(&path).context("read", &path)?);
     }
     Ok(states)
@@ -139,30 +138,48 @@ pub(super) fn read_unconfirmed(
     Ok(Some((id, state)))
 }
 
-/// Confirms the publications whose publishers have ended without an outcome. A starting node calls it.
-pub(super) fn confirm_undecided(directory: &NodeDirectory) -> Result<(), HolderError> {
-    update_undecided(directory, |path| fs::remove_file(path))
+/// The files that a node has found in `incoming` at its start, and has yet to examine.
+pub(super) struct InheritedMarkers(Mutex<Vec<PathBuf>>);
+
+impl InheritedMarkers {
+    pub(super) fn list(directory: &NodeDirectory) -> Result<Self, HolderError> {
+        Ok(Self(Mutex::new(list_incoming(directory)?)))
+    }
+
+    /// Confirms the publications whose publishers have ended without an outcome. Until this has
+    /// succeeded, such a marker does not show that its publisher was killed.
+    pub(super) fn confirm_undecided(&self) -> Result<(), HolderError> {
+        let mut paths = self.0.lock();
+        while let Some(path) = paths.last() {
+            if is_undecided(path)? {
+                fs::remove_file(path).context("remove", path)?;
+            }
+            paths.pop();
+        }
+        Ok(())
+    }
 }
 
 /// Durably records the interruption of the publishers that were killed since the node's start.
 pub(super) fn interrupt_undecided(directory: &NodeDirectory) -> Result<(), HolderError> {
-    update_undecided(directory, |path| write_atomically(path, &[INTERRUPTED]))
-}
-
-fn update_undecided(
-    directory: &NodeDirectory,
-    update: fn(&Path) -> io::Result<()>,
-) -> Result<(), HolderError> {
-    let directory = directory.get_incoming_directory();
-    for entry in fs::read_dir(&directory).context("list", &directory)? {
-        let path = entry.context("list", &directory)?.path();
-        if let Some((_, Some(content))) = read_marker(&path).context("read", &path)?
-            && content == [STARTED]
-        {
-            update(&path).context("update", &path)?;
+    for path in list_incoming(directory)? {
+        if is_undecided(&path)? {
+            write_atomically(&path, &[INTERRUPTED]).context("write", &path)?;
         }
     }
     Ok(())
+}
+
+fn is_undecided(path: &Path) -> Result<bool, HolderError> {
+    let marker = read_marker(path).context("read", path)?;
+    Ok(marker.is_some_and(|(_, content)| content == Some(vec![STARTED])))
+}
+
+fn list_incoming(directory: &NodeDirectory) -> Result<Vec<PathBuf>, HolderError> {
+    let directory = directory.get_incoming_directory();
+    let paths = fs::read_dir(&directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    Ok(paths.context("list", &directory)?)
 }
 
 /// Returns the publication of the marker at `path`, and its content unless it is locked.

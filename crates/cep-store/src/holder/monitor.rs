@@ -72,7 +72,8 @@ impl Monitor {
         };
         let update_directory = move || {
             store.save_health();
-            if let Err(error) = interrupt_undecided(&store.directory) {
+            let result = store.inherited_markers.confirm_undecided();
+            if let Err(error) = result.and_then(|()| interrupt_undecided(&store.directory)) {
                 tracing::debug!("cannot record a killed publisher: {error}");
             }
             if let Err(error) = store.directory.clean_incoming() {

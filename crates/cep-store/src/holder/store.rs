@@ -17,7 +17,7 @@ use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::file_cache::FileCache;
 use super::groups::get_covering_groups;
-use super::marker::confirm_undecided;
+use super::marker::InheritedMarkers;
 use super::open_file::ReadMode;
 use super::parts::has_publications;
 use super::segment::{CacheMiss, CopyKey, HeldSegment};
@@ -30,6 +30,7 @@ use crate::io_error::IoContext;
 pub struct HolderStore {
     pub(super) directory: NodeDirectory,
     pub(super) files: FileCache,
+    pub(super) inherited_markers: InheritedMarkers,
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
     /// The versions with publications that are not bound yet.
     pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
@@ -53,7 +54,8 @@ impl HolderStore {
     ) -> Result<Self, HolderError> {
         let lock = directory.lock()?;
         directory.remove_pinning_files();
-        if let Err(error) = confirm_undecided(&directory) {
+        let inherited_markers = InheritedMarkers::list(&directory)?;
+        if let Err(error) = inherited_markers.confirm_undecided() {
             tracing::warn!("{error}");
         }
         let (mut versions, mut unbound_versions) = (BTreeMap::new(), BTreeSet::new());
@@ -70,6 +72,7 @@ impl HolderStore {
         Ok(Self {
             directory,
             files: FileCache::new(open_file_limit),
+            inherited_markers,
             versions: RwLock::new(versions),
             unbound_versions: Mutex::new(unbound_versions),
             blocked_files: Mutex::default(),

@@ -84,6 +84,7 @@ impl HolderWriter {
         recorded: &[PublicationId],
     ) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
         let recorded: BTreeSet<_> = recorded.iter().copied().collect();
+        self.store.inherited_markers.confirm_undecided()?;
         let mut states = marker::wait_for_outcomes(&self.store.directory, &recorded)?;
         self.discard_publications(version, |id| {
             !recorded.contains(id) || states.get(id).is_some_and(|state| state.has_failed())
@@ -96,6 +97,7 @@ impl HolderWriter {
 
     /// Returns the publications whose markers record a failure.
     pub fn list_failed_publications(&self) -> Result<BTreeSet<PublicationId>, HolderError> {
+        self.store.inherited_markers.confirm_undecided()?;
         let mut states = marker::list_unconfirmed(&self.store.directory)?;
         states.retain(|_, state| state.has_failed());
         Ok(states.into_keys().collect())

@@ -369,3 +369,27 @@ fn index_is_loaded_once_it_is_readable() {
     assert!(!fixture.writer.reload_binding(VERSION, 1));
     assert_eq!(fixture.find_missing_bytes(&sealed), []);
 }
+
+#[test]
+fn marker_that_was_unreadable_at_the_start_is_not_taken_for_a_killed_publisher() {
+    let fixture = Fixture::new();
+    let path = fixture
+        .directory
+        .path()
+        .join("node/incoming/0000000000000001.marker");
+    fs::create_dir(&path).unwrap();
+    let mut fixture = fixture.restart();
+    assert_error(fixture.writer.retain_publications(VERSION, &[]), "1.marker");
+
+    fs::remove_dir(&path).unwrap();
+    fs::write(&path, "s").unwrap();
+    run_monitor(&fixture);
+
+    assert!(
+        fixture
+            .writer
+            .retain_publications(VERSION, &[])
+            .unwrap()
+            .is_empty()
+    );
+}
