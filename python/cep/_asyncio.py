@@ -3,11 +3,12 @@
 import asyncio
 import inspect
 import itertools
+import threading
 import weakref
 from collections.abc import Generator
 from typing import Any, TypeVar
 
-from fsspec.asyn import get_loop
+from fsspec import asyn
 
 from cep import _native
 
@@ -65,6 +66,21 @@ async def run_operation(operation: "_native.Operation[_Value]") -> _Value:
     finally:
         dispatcher.queue.cancel(token)
         del dispatcher.futures[token]
+
+
+def get_loop() -> asyncio.AbstractEventLoop:
+    """Returns fsspec's event loop, or raises if its thread cannot start.
+
+    fsspec keeps a loop whose thread has failed to start, and never tries again.
+    """
+    loop: asyncio.AbstractEventLoop = asyn.get_loop()
+    if not loop.is_running():
+        with asyn.get_lock():
+            if asyn.iothread[0] is None:
+                thread = threading.Thread(target=loop.run_forever, name="fsspecIO", daemon=True)
+                thread.start()
+                asyn.iothread[0] = thread
+    return loop
 
 
 def log_warnings_during(generator: Generator[Any, None, None]) -> None:

@@ -14,11 +14,9 @@ from contextlib import contextmanager
 from itertools import accumulate
 from typing import TypeAlias
 
-from fsspec.asyn import get_loop
-
 from cep import _native
 from cep._arguments import convert_patterns, join_url, split_url
-from cep._asyncio import run_operation
+from cep._asyncio import get_loop, run_operation
 from cep._formats import open_encoded_dataset
 from cep._storage import ClusterStorage, Read
 from cep._tiles import TileSelection

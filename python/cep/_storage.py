@@ -11,10 +11,8 @@ from contextlib import closing, contextmanager
 from functools import partial
 from typing import NamedTuple, Protocol, TypeAlias
 
-from fsspec.asyn import get_loop
-
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
-from cep._asyncio import run_operation
+from cep._asyncio import get_loop, run_operation
 from cep._file import SmallReadCache
 from cep._strided import MAX_REQUEST_PATTERN_COUNT
 from cep.client import Client, get_cached_size, iter_stream, try_read

@@ -16,7 +16,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
-from fsspec.asyn import AsyncFileSystem, get_loop
+from fsspec.asyn import AsyncFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.config import conf as fsspec_settings
 from fsspec.spec import make_instance
@@ -29,7 +29,7 @@ from cep._arguments import (
     join_url,
     split_url,
 )
-from cep._asyncio import run_operation
+from cep._asyncio import get_loop, run_operation
 from cep._file import CepFile, SmallReadCache, prevent_zarr_2_fill_values
 from cep.client import Client
 from cep.errors import (
@@ -84,6 +84,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         _client_state: dict[str, object] | None = None,
         **options: Any,
     ) -> None:
+        if not options.get("asynchronous"):
+            options["loop"] = options.get("loop") or get_loop()
         super().__init__(**options)
         if _client_state is None:
             names = options.keys() & inspect.signature(Client).parameters

@@ -142,6 +142,24 @@ def test_keyboard_interrupt_ends_a_blocked_read(own_cluster: LocalCluster) -> No
     assert (result.returncode, result.stdout) == (0, b"None 1\n"), result.stderr
 
 
+@pytest.mark.parametrize(
+    "call", ["cep.read_dataset(url)", "cep.CepFileSystem().cat_ranges([url], 0, 1)"]
+)
+def test_reads_work_after_a_failed_thread_start(cluster: LocalCluster, call: str) -> None:
+    content = xr.Dataset({"a": ("x", np.ones(9))}).to_netcdf(engine="scipy")
+    script = textwrap.dedent(f"""
+        import cep, pytest
+        from unittest.mock import patch
+        url = "{cluster.publish_files({"a.nc": bytes(content)})}/a.nc"
+        with patch("threading.Thread.start", side_effect=RuntimeError("thread limit")):
+            for _ in range(2):
+                with pytest.raises(Exception, match="thread limit"):
+                    {call}
+        {call}
+    """)
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=90)
+
+
 def test_cancelling_a_task_leaves_other_reads_intact(own_cluster: LocalCluster) -> None:
     blocked, other = (own_cluster.publish_files({"a": b"1"}, [node]) for node in (0, 1))
     own_cluster.send_signal("node-0", signal.SIGSTOP)

@@ -363,9 +363,7 @@ def _read_group(storage: Storage, url: str, handle: _Handle, group_path: str) ->
         dataset = datasets[name] = group[prefixed_name if prefixed_name in group else name]
         # h5netcdf takes the length of an unlimited dimension from a coordinate with several
         # axes, which may lack the last records.
-        for dimension, *lengths in zip(
-            variable.dims, variable.shape, dataset.shape, strict=True
-        ):
+        for dimension, *lengths in zip(variable.dims, variable.shape, dataset.shape, strict=True):
             sizes[dimension] = max(sizes[dimension], *lengths)
     arrays: dict[Hashable, EncodedArray] = {}
     for name, variable in variables.items():
