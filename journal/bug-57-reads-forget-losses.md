@@ -21,5 +21,7 @@ error within `read_dataset`: an error at each of the 74 offsets that opening a f
 **Cost.** Within those 8 s, bytes whose only source is a relay or cache that needs more than 0.4 s are reported. An
 unconfirmed loss is not remembered, so without a leader each read of an fsspec file still takes 20 s to fail.
 
+**Later.** The 0.4 s caused [bug V3](bug-v3-remembered-loss-hides-relay.md), and an answer of the leader replaced them.
+
 **Test.** `test_confirmed_loss_lasts_until_the_holder_returns` and `test_small_reads_do_not_wait_for_lost_neighbors`.
 `test_confirmed_loss_ends_with_a_new_replica` guards against false reports.

@@ -3,6 +3,8 @@
 import asyncio
 import pickle
 import signal
+import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -17,6 +19,7 @@ import cep
 from cep import _monitor
 from cep._arguments import build_pattern_read
 from cep._asyncio import run_operation
+from cep._storage import ClusterStorage
 
 # A report of its own takes a read at least 20 s.
 REPORT_DELAY_S = 20
@@ -55,6 +58,48 @@ def test_confirmed_loss_ends_with_a_new_replica(own_cluster: LocalCluster) -> No
         client.read(f"{version}/a")
     client.publish(version, own_cluster.write_files(files), own_cluster.get_node_directory(1))
     assert {name: client.read(f"{version}/{name}") for name in files} == files
+
+
+def test_confirmed_loss_does_not_hide_a_paused_relay(
+    own_cluster: LocalCluster, content: bytes, tmp_path: Path
+) -> None:
+    client, output = own_cluster.client, tmp_path / "output"
+    version = own_cluster.publish_files({"lost": content[::-1], "relayed": content})
+    command = [sys.executable, "-m", "cep", "get", version, "relayed", "-o", str(output)]
+    with subprocess.Popen([*command, "--linger", "1h", "--config", own_cluster.config]) as relay:
+        try:
+            wait_for_text("True", lambda: str(output.exists()))
+            own_cluster.send_signal("node-0", signal.SIGKILL)
+            with pytest.raises(cep.UnavailableError):
+                client.read(f"{version}/lost", 0, 100)
+            relay.send_signal(signal.SIGSTOP)
+            threading.Timer(3, relay.send_signal, [signal.SIGCONT]).start()
+            assert client.read(f"{version}/relayed") == content
+        finally:
+            relay.kill()
+
+
+@pytest.mark.parametrize("has_failed_read", [False, True])
+def test_cached_reads_do_not_wait_for_a_paused_leader(
+    own_cluster: LocalCluster, has_failed_read: bool
+) -> None:
+    version, filesystem = own_cluster.publish_files({"a": b"1"}), own_cluster.create_filesystem()
+    url, read_count = f"{version}/a", 10
+    assert filesystem.exists(url)
+    if has_failed_read:
+        own_cluster.send_signal("node-0", signal.SIGKILL)
+        assert ClusterStorage(filesystem.client).try_read_range(url, 0, 1) is None
+        run_command("cluster", "up", own_cluster.directory)
+        assert own_cluster.client.read(url) == b"1"
+        # The client avoids a holder for 0.5 s after its failure.
+        time.sleep(0.5)
+    own_cluster.send_signal("scheduler-0", signal.SIGSTOP)
+    assert filesystem.exists(url)
+    started_at = time.monotonic()
+    assert [filesystem.cat_file(url) for _ in range(read_count)] == [b"1"] * read_count
+    # Each wait for the leader would take 2 s.
+    assert time.monotonic() - started_at < read_count
+    own_cluster.send_signal("scheduler-0", signal.SIGCONT)
 
 
 def test_read_does_not_wait_for_the_loss_of_a_concurrent_one(own_cluster: LocalCluster) -> None:

@@ -76,6 +76,9 @@ pub enum WorkerCommand {
     /// A stage that has not failed is to carry cells whose holders the receiver cannot reach. It is
     /// sent periodically while that is so.
     Rerouting,
+    /// Answers a session's first snapshot if some missing cells have no attached holder, and no relay
+    /// or cache offers any missing byte. A lack of assignments may only mean that a relay is busy.
+    Unrelayed,
 }
 
 /// Removes cells from an assignment. Blocks in flight still arrive.

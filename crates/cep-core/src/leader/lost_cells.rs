@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use cep_messages::dispatch::WorkerCommand;
+use cep_messages::admin::ATTACHMENT_PERIOD;
+use cep_messages::dispatch::{Snapshot, WorkerCommand};
 use cep_messages::session::{HEARTBEAT_INTERVAL, Notice};
 
 use super::{Leader, Output, SessionId, SessionKind};
@@ -14,6 +15,22 @@ const TIMER_RESOLUTION_MS: u64 = 50;
 const MAX_TIMERS_PER_STEP: usize = 128;
 
 impl Leader {
+    /// Sends [`WorkerCommand::Unrelayed`] if it holds, unless relays may have yet to attach.
+    pub(super) fn answer_snapshot(
+        &mut self,
+        now: Duration,
+        session_id: SessionId,
+        snapshot: &Snapshot,
+    ) {
+        let peer = self.sessions[&session_id].peer;
+        if now >= self.started_at + ATTACHMENT_PERIOD
+            && self.planner.is_unrelayed(peer, &snapshot.missing_cells)
+        {
+            let notice = Notice::Worker(WorkerCommand::Unrelayed);
+            self.outputs.push_back(Output::Notice(session_id, notice));
+        }
+    }
+
     /// Schedules the next list for the receiver `session_id`.
     pub(super) fn schedule_lost_cells(&mut self, now: Duration, session_id: SessionId) {
         let time_ms = (now + HEARTBEAT_INTERVAL).as_millis() as u64;

@@ -92,6 +92,7 @@ pub struct Leader {
     by_peer: FxHashMap<PeerId, SessionId>,
     /// When each receiver gets its next list of lost cells, in ascending order of time.
     timers: VecDeque<(Duration, SessionId)>,
+    started_at: Duration,
     last_step: Duration,
     detached: DetachedRequests,
     /// The versions that the planner has. Every receiver's session refers to one.
@@ -120,6 +121,7 @@ impl Leader {
             by_subject: BTreeMap::new(),
             by_peer: FxHashMap::default(),
             timers: VecDeque::new(),
+            started_at: now,
             last_step: now,
             detached: DetachedRequests::new(now),
             versions: BTreeMap::new(),
@@ -155,9 +157,13 @@ impl Leader {
         };
         match (report, &mut session.kind) {
             (Report::Worker(report), SessionKind::Receiver { has_snapshot, .. }) => {
+                let is_first = !*has_snapshot;
                 *has_snapshot |= matches!(report, WorkerReport::Snapshot(_));
                 if *has_snapshot {
                     self.planner.handle_report(now, session.peer, &report);
+                }
+                if is_first && let WorkerReport::Snapshot(snapshot) = &report {
+                    self.answer_snapshot(now, session_id, snapshot);
                 }
             }
             (Report::ChecksumFailures(count), SessionKind::Receiver { .. }) => {

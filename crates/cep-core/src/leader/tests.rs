@@ -170,6 +170,29 @@ fn cells_are_lost_when_their_holders_have_no_session() {
 }
 
 #[test]
+fn request_is_unrelayed_only_without_holders_and_after_the_attachment_period() {
+    for (leader_age_s, has_holders, expected) in
+        [(7, false, true), (1, false, false), (7, true, false)]
+    {
+        let mut scenario = Scenario::new();
+        scenario.run_for(Duration::from_secs(leader_age_s));
+        if !has_holders {
+            for node in [1, 2] {
+                scenario
+                    .leader
+                    .handle_disconnect(scenario.now, SessionId(node));
+            }
+        }
+        scenario.attach_worker(SessionId(8)).unwrap();
+        scenario.run_for(STEP);
+        let mut notices = scenario.notices.iter();
+        let is_unrelayed =
+            notices.any(|(_, notice)| matches!(notice, Notice::Worker(WorkerCommand::Unrelayed)));
+        assert_eq!(is_unrelayed, expected, "{leader_age_s} s, {has_holders}");
+    }
+}
+
+#[test]
 fn disconnect_revokes_assignments_and_keeps_the_checksum_failures() {
     let mut scenario = Scenario::new();
     scenario.run_for(STEP);

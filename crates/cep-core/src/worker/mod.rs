@@ -236,6 +236,7 @@ impl Worker {
                 let lost = self.coverage.positions.expand_cells(&cells);
                 self.availability.handle_lost_cells(now, lost);
             }
+            WorkerCommand::Unrelayed => {}
             WorkerCommand::Rerouting => {
                 if self.get_idle_time() < REROUTING_TIMEOUT {
                     self.availability.handle_rerouting(now);

@@ -86,6 +86,18 @@ impl Locations {
         self.find_all(version, &[path]).await?.swap_remove(0)
     }
 
+    /// Like [`Self::find_one`], but first replaces a cached location if a leader answers soon.
+    pub async fn find_current(
+        &self,
+        version: &VersionName,
+        path: &str,
+    ) -> Result<Arc<Location>, ClientError> {
+        if self.cache.lock().contains(&build_key(version, path)) {
+            self.refresh(version, &[path]).await?;
+        }
+        self.find_one(version, path).await
+    }
+
     /// Returns the location of each of `paths`, with one lookup for all that are not cached.
     pub async fn find_all(
         &self,
@@ -125,8 +137,12 @@ impl Locations {
 
     /// Makes the next lookup of `path` ask the leader, if there is one.
     pub fn mark_stale(&self, version: &VersionName, path: &str) {
+        self.set_stale(version, path, true);
+    }
+
+    fn set_stale(&self, version: &VersionName, path: &str, is_stale: bool) {
         if let Some(entry) = self.cache.lock().peek_mut(&build_key(version, path)) {
-            entry.is_stale = true;
+            entry.is_stale = is_stale;
         }
     }
 
@@ -141,7 +157,8 @@ impl Locations {
         pairs.all(|(new, old)| new.is_some_and(|new| new.is_equivalent(old)))
     }
 
-    /// Like [`Self::update`], but returns `None` unless a leader answers soon.
+    /// Like [`Self::update`], but returns `None` unless a leader answers soon. After a timeout
+    /// `paths` are no longer stale, so that only another failed read causes another wait.
     async fn refresh(
         &self,
         version: &VersionName,
@@ -151,8 +168,14 @@ impl Locations {
             return Ok(None);
         }
         match tokio::time::timeout(REFRESH_TIMEOUT, self.update(version, paths)).await {
-            Ok(Err(error)) if error.kind() == ErrorKind::Retry => Ok(None),
-            result => result.ok().transpose(),
+            Ok(Ok(lookups)) => Ok(Some(lookups)),
+            Ok(Err(error)) if error.kind() != ErrorKind::Retry => Err(error),
+            _ => {
+                for path in paths {
+                    self.set_stale(version, path, false);
+                }
+                Ok(None)
+            }
         }
     }
 

@@ -164,8 +164,8 @@ impl Client {
     /// Returns the name and length of the file or directory `path`. If there is a leader, it tells
     /// whether the version still exists.
     pub async fn stat(&self, version: &VersionName, path: &str) -> Result<PathEntry, ClientError> {
-        self.0.locations.mark_stale(version, path);
-        self.stat_cached(version, path).await
+        let location = self.0.locations.find_current(version, path).await?;
+        Ok(location.entry.clone())
     }
 
     /// Like [`Self::stat`], but relies on a cached location, as a read does.

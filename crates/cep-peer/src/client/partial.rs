@@ -18,7 +18,7 @@ pub(super) struct PartialDelivery {
     pub is_confirmed: bool,
     /// Whether complete reads are copied from `store`, instead of waiting for the whole request.
     pub delivers_early: bool,
-    /// Whether the leader has had time to assign relays and caches, and none has sent a byte.
+    /// Whether the leader has found no relay or cache, and none has sent a byte since then.
     pub is_unrelayed: bool,
 }
 

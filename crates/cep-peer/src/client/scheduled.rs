@@ -34,8 +34,6 @@ const MAX_START_DIFFERENCE: Duration = Duration::from_secs(3);
 /// How long a request goes on after its first unavailable range, to learn of the others, before
 /// its reads fail. It ends with the first progress event after that.
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long relays and caches get for their first byte after the acknowledgement.
-const RELAY_TIMEOUT: Duration = Duration::from_millis(400);
 /// The limit of the patterns of a shared request. So many always fit into one selection.
 const MAX_SHARED_PATTERN_COUNT: usize = 1 << 14;
 
@@ -109,7 +107,7 @@ impl ScheduledReader {
     /// Returns the results of `reads` in the same order. Only a read that selects an unavailable
     /// byte fails for that reason. All results come from one request, so its deadlines are theirs.
     ///
-    /// Sends the request's layout to `unrelayed` if no relay or cache has served it in time.
+    /// Sends the request's layout to `unrelayed` if the leader has no relay or cache for it.
     pub async fn read(
         &self,
         version: &VersionName,
@@ -332,12 +330,8 @@ impl Submitter {
         partial: &watch::Sender<Option<PartialDelivery>>,
     ) -> Summary {
         let (mut previous, mut unavailable_at) = (Summary::default(), None);
-        let mut acknowledged_at = None;
         loop {
             let event = transfer.next_event().await;
-            if matches!(event, TransferEvent::Acknowledged(_)) {
-                acknowledged_at = Some(Instant::now());
-            }
             let is_finished = matches!(event, TransferEvent::Finished(_));
             let summary = event.log_warning(&previous);
             self.record_traffic(&previous, &summary);
@@ -355,8 +349,7 @@ impl Submitter {
                     },
                     is_confirmed: summary.report_state == ReportState::Confirmed,
                     delivers_early: is_shared || has_loss || summary.error.is_some(),
-                    is_unrelayed: summary.relayed_bytes == 0
-                        && acknowledged_at.is_some_and(|time| time.elapsed() >= RELAY_TIMEOUT),
+                    is_unrelayed: summary.is_unrelayed && summary.relayed_bytes == 0,
                 });
                 state.is_some()
             });

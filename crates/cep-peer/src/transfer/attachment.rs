@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cep_layout::{PeerId, SegmentRecord, Selection};
 use cep_messages::catalog::RecordPage;
+use cep_messages::dispatch::WorkerCommand;
 use cep_messages::session::{Registration, Report};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -33,6 +34,8 @@ pub(crate) struct Attachment {
     pub session: Session,
     pub holders: Holders,
     pub held_segments: HeldSegments,
+    /// Whether a leader has sent [`WorkerCommand::Unrelayed`].
+    pub is_unrelayed: bool,
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
     client: SchedulerClient,
     server: Option<RangeServer>,
@@ -61,6 +64,7 @@ impl Attachment {
             refresh: JoinSet::new(),
             liveness,
             held_segments: HeldSegments::default(),
+            is_unrelayed: false,
         };
         attachment.add_holders(query.layout.segments());
         attachment
@@ -124,6 +128,7 @@ impl Attachment {
                 return Some(AttachmentEvent::Attached(peer));
             }
             SessionEvent::Detached => self.receiver.update(|worker, _| worker.handle_detached()),
+            SessionEvent::Worker(WorkerCommand::Unrelayed) => self.is_unrelayed = true,
             SessionEvent::Worker(command) => self
                 .receiver
                 .update(|worker, now| worker.handle_command(now, command)),

@@ -612,6 +612,7 @@ impl Driver {
 
     fn emit(&mut self, create_event: impl FnOnce(Summary) -> TransferEvent) {
         self.summary.report_state = self.get_report_state();
+        self.summary.is_unrelayed = self.attachment.is_unrelayed;
         (self.summary.received_bytes, self.summary.relayed_bytes) =
             self.attachment.receiver.get_received_bytes();
         // A caller that has dropped the transfer also aborts this task.

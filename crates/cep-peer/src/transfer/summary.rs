@@ -74,6 +74,8 @@ pub struct Summary {
     pub unavailable: UnavailableRanges,
     /// What `unavailable` means for a reader of those ranges.
     pub report_state: ReportState,
+    /// Whether a leader has found bytes without a holder, and no relay or cache of any missing byte.
+    pub is_unrelayed: bool,
     /// Why the transfer has ended without a complete output.
     pub error: Option<Error>,
 }

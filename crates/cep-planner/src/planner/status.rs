@@ -9,6 +9,9 @@ use super::{Planner, RegionDemand};
 use crate::cells;
 use crate::peers::PeerKey;
 
+/// The limit of the regions, and that of the relays, that [`Planner::is_unrelayed`] examines.
+const MAX_EXAMINED_COUNT: usize = 1024;
+
 fn count_distinct(keys: impl Iterator<Item = PeerKey>) -> u32 {
     let mut keys: Vec<_> = keys.collect();
     keys.sort_unstable();
@@ -33,6 +36,40 @@ impl Planner {
                 entry.missing & !version.get_stored_cells(entry.region),
             )
         }))
+    }
+
+    /// Returns whether some of the `missing` cells of a receiver have no attached holder, and no relay
+    /// or cache offers a selected byte of any of them. Returns false if there are too many to tell.
+    pub fn is_unrelayed(&self, peer: PeerId, missing: &RangeSet) -> bool {
+        let Some(key) = self.find_receiver(peer) else {
+            return false;
+        };
+        let (index, version) = (&self.state.index, self.state.get_version(key));
+        let (request, missing) = (&index[key], missing.clip(version.layout.get_cells()));
+        let iter_masks = || cells::iter_masks(missing.iter());
+        if iter_masks().nth(MAX_EXAMINED_COUNT).is_some()
+            || iter_masks().all(|(id, cells)| cells & !version.get_stored_cells(id) == 0)
+        {
+            return false;
+        }
+        let mut relay_count = 0;
+        for (id, cells) in iter_masks() {
+            let Some(region) = index.find_region(request.version, id) else {
+                continue;
+            };
+            let relays = region.relays.workers.iter().chain(&region.relays.stages);
+            for relay in relays.filter(|relay| relay.key != key) {
+                let selection = &index[relay.key].selection;
+                let mut runs = version.layout.iter_runs(id, cells & relay.cells);
+                relay_count += 1;
+                if relay_count > MAX_EXAMINED_COUNT
+                    || runs.any(|run| run.count_overlap(&request.selection, selection) > 0)
+                {
+                    return false;
+                }
+            }
+        }
+        true
     }
 
     /// Returns the bytes that a receiver holds, and those that it receives per second.

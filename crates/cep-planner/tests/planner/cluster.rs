@@ -331,7 +331,9 @@ impl Cluster {
                 self.assignment_count += assignments.len();
                 receiver.assignments.extend(assignments);
             }
-            Output::Worker(WorkerCommand::LostCells(_) | WorkerCommand::Rerouting) => {
+            Output::Worker(
+                WorkerCommand::LostCells(_) | WorkerCommand::Rerouting | WorkerCommand::Unrelayed,
+            ) => {
                 panic!("the leader sends these")
             }
             Output::Holder(StageCommand::Start {
