@@ -34,8 +34,13 @@ impl CredentialClock {
     /// record counts as none, so that it cannot prevent a revocation.
     pub fn get_time(&self) -> Result<UnixMilliseconds, ConfigError> {
         let recorded = self.access_file(|path| {
-            let parse = |text: String| text.trim().parse::<u64>().unwrap_or_default();
-            fs::read_to_string(path)
+            let parse = |bytes: Vec<u8>| {
+                String::from_utf8_lossy(&bytes)
+                    .trim()
+                    .parse::<u64>()
+                    .unwrap_or_default()
+            };
+            fs::read(path)
                 .map(parse)
                 .map_err(ConfigError::from_io(path))
         })?;
