@@ -18,8 +18,7 @@ snapshot in place. The majority alone lets two restored backups overwrite the on
 lag behind the log of a backup.
 
 **Cost.** Format 3, and one more commit per election. Two logs without markers are compared only by their snapshots. A
-summary has 1,024 terms. A replica that `cep recover` has excluded while it kept running is refused votes, but compares
-its log only at its next start.
+summary has 1,024 terms.
 
 **Tests.** `recovery::history::tests`, `one_disk_from_before_a_restore_is_moved_aside_and_catches_up`,
 `majority_of_disks_from_before_a_restore_does_not_overwrite_the_survivor`,
@@ -30,3 +29,11 @@ append (`excluded_leader_overwrites_restored_majority.py`), and the `identity` o
 move (`diverged_disk_evicts_healthy_replica.py`). Each connection now starts with the histories, and an up-to-date
 replica takes addresses only from its log. If all replicas start together, a disk whose abandoned entries Raft can still
 truncate may spread such a move; the replica that exits can then return with an empty directory.
+
+**A second hole.** The model tester `check-repairs` showed that an emptied follower could elect the excluded replica
+(`excluded_leader_recruits_empty_replica.py`). A running replica without a leader now compares histories too, and exits
+if its own is superseded. A recovering replica counts neither of two peers that diverge from each other.
+
+**Open.** A diverged disk dials a moved replica at its abandoned address, and then may never see the leader or a
+majority (`diverged_disk_never_reaches_leader.py`). It waits until the operator empties it. Dialing the configured
+address too needs care, since a retired machine may answer there.

@@ -18,3 +18,6 @@ The argument had assumed that all replicas hear of a move, but pooled connection
 **Cost.** A backup at a former address is still refused, because it looks exactly like the replaced machine.
 
 **Tests.** `replaced_leader_returns_to_its_former_address_in_a_rebuild`, `rebuild_at_former_address_is_refused.py`.
+
+**Open.** Two replicas cannot return in one rebuild, because each dials the other at its successor's address
+(`two_replicas_cannot_return.py`). Addresses that they have never had are not affected.

@@ -20,3 +20,6 @@ follower's word for the caller's identity.
 **Failed attempt.** The first tunnels lasted beyond the partition, and took 10 s to be replaced, so a paused follower
 failed a seal (`tunnel_outlasts_partition.py` and `tunnel_load.py`, by the model tester `check-raft`). A client now
 tests the direct path every 2 s, reopens a tunnel at once, and also tries one after a failed handshake.
+
+**Open.** If the handshake passes and only larger packets are dropped, no tunnel is tried, and commands hang
+(`large_packets_dropped_after_handshake.py`).

@@ -104,6 +104,11 @@ impl Recovery {
             .filter(|&peer| self.is_awaited(peer))
     }
 
+    /// Returns whether an override has excluded `peer`.
+    pub fn is_excluded(&self, peer: ReplicaId) -> bool {
+        !self.peers.contains(&peer)
+    }
+
     /// Returns whether this replica may vote for `candidate`, which may be itself.
     pub fn allows_vote(&self, candidate: ReplicaPosition) -> bool {
         self.bound.is_some_and(|bound| {

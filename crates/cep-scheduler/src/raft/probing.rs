@@ -1,16 +1,18 @@
 //! Drives the recovery rule: probes every other replica until this one has caught up.
 
-use std::{io, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use cep_core::recovery::History;
 use cep_messages::raft::{Probe, ProbeReply, ReplicaId};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 
 use super::{
     context::ReplicaContext,
     network::{PeerClient, Request, Response},
+    replica::Replica,
 };
+use crate::Error;
 
 /// The interval between probes of one replica while there is no bound.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -20,10 +22,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns when the durable local log has reached the recovery bound, or cannot be written.
 pub(super) async fn probe_until_caught_up(context: &ReplicaContext) -> io::Result<()> {
-    // No reply may yield a bound, and so start openraft, while another replaces the log.
-    let reply_lock = Mutex::new(());
+    // Its lock also keeps a reply from yielding a bound while another replaces the log.
+    let histories = Mutex::default();
     let peers = context.peers.iter();
-    let probes = peers.map(|(&peer, client)| probe_peer(context, peer, client, &reply_lock));
+    let probes = peers.map(|(&peer, client)| probe_peer(context, peer, client, &histories));
     tokio::try_join!(try_join_all(probes), track_local_log(context)).map(drop)
 }
 
@@ -35,6 +37,41 @@ pub(super) async fn fetch_revocations(context: &ReplicaContext, client: &PeerCli
             return context.endpoint.add_revocations(&revocations);
         }
         tokio::time::sleep(CATCH_UP_PROBE_INTERVAL).await;
+    }
+}
+
+/// Returns once the other replicas have continued from a restore that this running one has missed.
+pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
+    let context = &replica.context;
+    let mut requests_commit = false;
+    loop {
+        tokio::time::sleep(CATCH_UP_PROBE_INTERVAL).await;
+        if replica.leadership.borrow().leader.is_some() {
+            continue;
+        }
+        let request = Request::Probe(Probe {
+            incarnation: context.incarnation,
+            round: 0,
+            requests_commit,
+        });
+        let peers = context.peers.values();
+        let responses = join_all(peers.map(|peer| peer.call(&request, PROBE_TIMEOUT))).await;
+        let own_history = context.storage.get_history();
+        let (mut diverged, mut has_commit) = (Vec::new(), false);
+        for response in &responses {
+            if let Ok(Response::Probe(reply, history)) = response
+                && history.diverges_from(&own_history)
+            {
+                diverged.push(history);
+                has_commit |= reply.committed.is_some();
+            }
+        }
+        if has_commit || own_history.is_superseded(&diverged, context.peers.len() + 1) {
+            return Error::from_raft(
+                "its log has diverged from that of the other replicas, which were restored; start it again to catch up",
+            );
+        }
+        requests_commit = !diverged.is_empty();
     }
 }
 
@@ -57,13 +94,12 @@ async fn probe_peer(
     context: &ReplicaContext,
     peer: ReplicaId,
     client: &PeerClient,
-    reply_lock: &Mutex<()>,
+    histories: &Mutex<BTreeMap<ReplicaId, History>>,
 ) -> io::Result<()> {
     while let Some(probe) = get_probe(context) {
         let result = client.call(&Request::Probe(probe), PROBE_TIMEOUT).await;
         if let Ok(Response::Probe(reply, history)) = result {
-            let _guard = reply_lock.lock().await;
-            handle_reply(context, peer, reply, history).await?;
+            handle_reply(context, peer, reply, history, &mut *histories.lock().await).await?;
         } else {
             context.diverged_peers.lock().remove(&peer);
         }
@@ -79,13 +115,20 @@ async fn handle_reply(
     peer: ReplicaId,
     reply: ProbeReply,
     history: History,
+    peer_histories: &mut BTreeMap<ReplicaId, History>,
 ) -> io::Result<()> {
+    peer_histories.insert(peer, history.clone());
     let own_history = context.storage.get_history();
     if !history.diverges_from(&own_history) {
         context.diverged_peers.lock().remove(&peer);
-        context
-            .recovery
-            .send_modify(|recovery| recovery.handle_reply(peer, reply));
+        context.recovery.send_modify(|recovery| {
+            // An empty or old log agrees with both of two diverged peers, and must not elect either.
+            let is_contested = (peer_histories.iter())
+                .any(|(&id, other)| !recovery.is_excluded(id) && other.diverges_from(&history));
+            if !is_contested || reply.committed.is_some() {
+                recovery.handle_reply(peer, reply);
+            }
+        });
         return Ok(());
     }
     let is_superseded = {

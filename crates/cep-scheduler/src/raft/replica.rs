@@ -16,7 +16,7 @@ use super::{
     metadata::MetadataChange,
     monitor,
     network::{NetworkFactory, PeerClient, Refusal},
-    probing::{fetch_revocations, probe_until_caught_up},
+    probing::{fetch_revocations, probe_until_caught_up, wait_until_superseded},
     replacement::{follow_committed_addresses, plan_move, wait_for_replacement},
     types::{LogCommand, Raft, decode_term, get_log_position},
 };
@@ -74,6 +74,7 @@ impl Replica {
                 error = monitor::publish_changes(self, &raft) => Err(error),
                 never = monitor::commit_identifiers(self, &raft) => Ok(never),
                 never = monitor::commit_credential_names(self, &raft) => Ok(never),
+                error = wait_until_superseded(self) => Err(error),
                 never = follow_committed_addresses(self) => Ok(never),
                 never = monitor::schedule_snapshots(self, &raft, snapshot_threshold_bytes) => Ok(never),
             }
