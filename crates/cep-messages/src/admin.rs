@@ -443,10 +443,6 @@ pub enum Bottleneck {
     FailingSources,
     NoSource,
     Consumer,
-    /// Both look saturated. The leader estimates capacities from rates, so it cannot tell which is.
-    DownloadLinkOrLocation {
-        labels: String,
-    },
 }
 
 impl fmt::Display for Bottleneck {
@@ -469,13 +465,6 @@ impl fmt::Display for Bottleneck {
             }
             Self::Location { labels } => {
                 return write!(formatter, "limited by the link of location {labels:?}");
-            }
-            Self::DownloadLinkOrLocation { labels } => {
-                return write!(
-                    formatter,
-                    "{}, or by the link of location {labels:?}",
-                    Self::DownloadLink
-                );
             }
             Self::Relays => "limited by the links of the workers that relay to it",
             Self::Path => "its sources have free capacity; the worker or its network path is slow",

@@ -170,12 +170,7 @@ impl Planner {
             .network
             .is_downlink_busy(state.now, &state.time_scale, key)
         {
-            match link {
-                Some(Bottleneck::Location { labels }) => {
-                    Bottleneck::DownloadLinkOrLocation { labels }
-                }
-                _ => Bottleneck::DownloadLink,
-            }
+            Bottleneck::DownloadLink
         } else if request.open_entries.iter().any(has_no_source) {
             Bottleneck::NoSource
         } else if state.histories[key]

@@ -99,6 +99,9 @@ async fn batch_with_an_unavailable_read_needs_no_scheduler_after_its_acknowledge
     let results = batch.await.unwrap().unwrap();
 
     // Only a leader can rule out a further holder.
+    assert!(
+        matches!(&results[0], Err(ClientError::Failed(error)) if error.kind() == cep_peer::ErrorKind::Retry)
+    );
     let message = results[0].as_ref().unwrap_err().to_string();
     assert!(
         message.contains(&format!("{LOST_BYTES} bytes of ocean@v1 are unavailable")),

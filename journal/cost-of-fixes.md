@@ -1,0 +1,22 @@
+# What the fixes of the `bug-*.md` files cost together
+
+e2b03d5 and 5aab6fc ran alternately, three times each, on an idle machine with 32 AMD EPYC cores. Later fixes were not timed,
+nor were `publish`, `seal` and `scrub`. The fixes were not timed separately.
+
+```sh
+bench/datapath/run.py holders-4 dense-core files 1kB --gibibytes 2 --file-count 30000 --repeats 1
+python bench/testbed/generate_extended.py mixed --scale small --seed 9101 > mixed.json
+python bench/testbed/run.py mixed.json --adapter cep
+```
+
+| Case | e2b03d5: median (range) | 5aab6fc |
+|---|---|---|
+| `mixed`, makespan | 14.78 s (14.73 to 14.93) | 14.84 s (14.79 to 14.99) |
+| `mixed`, CPU time of the workers | 187 s (186 to 226) | 266 s (253 to 269) |
+| 2 GiB from four holders | 700 ms (686 to 1,134) | 875 ms (824 to 883) |
+| 2 GiB on one core | 2,864 ms (2,561 to 3,045) | 2,777 ms (2,708 to 3,091) |
+| 30,000 small files | 816 ms (743 to 821) | 996 ms (903 to 1,089) |
+| 1 kB | 12.6 ms (11.2 to 13.1) | 15.0 ms (13.6 to 15.6) |
+
+All outputs were correct. The probable cause of the workers' CPU time is that output writes and relay reads now run on
+another thread (bug 51).
