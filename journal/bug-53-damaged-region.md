@@ -6,9 +6,9 @@
 
 **Cause.** Each failed proof cost a connection and the planner's backoff, and retired one small pull.
 
-**Fix.** For 30 s after a block has failed its proof on the holder too, the holder verifies each block of that version before sending it, and checks the surrounding 8 MiB if it fails. 16 MiB end after 13.6 s and 100 MB after 14.0 s, with 2 failed proofs each.
+**Fix.** For 30 s after a block has failed its proof on the holder too, the holder verifies each block of that version before sending it, and checks the surrounding 8 MiB if it fails. 16 MiB end after 13.6 s and 100 MB after 14.0 s.
 
-The first draft ran the ordinary check before each read. That reads all stored hashes of the segment, 4 MB for 1 GiB, so it was replaced by a proof before it was run.
+The first draft ran the ordinary check before each read. That reads all stored hashes of the segment, 4 MB for 1 GiB, so it was replaced by a proof before it was run. That proof first preceded the read and bypassed the device's queue, and a model tester (`check-detector`) showed false status 3 for intact files on a slow disk. It now follows the read, one block at a time.
 
 **Cost.** Each block of that version is read twice and hashed during those 30 s.
 

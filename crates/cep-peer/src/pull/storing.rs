@@ -27,13 +27,23 @@ pub(super) type StoreTasks = JoinSet<Result<(), SourceError>>;
 
 /// Returns one permit per response that may be stored on another thread at a time.
 pub(super) fn create_offload_permits(runtime: &Handle) -> Arc<Semaphore> {
-    let thread_count = runtime.metrics().num_workers();
-    Arc::new(Semaphore::new(
-        thread_count.min(MAX_OFFLOADED_RESPONSE_COUNT),
-    ))
+    Arc::new(Semaphore::new(count_offload_permits(runtime)))
+}
+
+fn count_offload_permits(runtime: &Handle) -> usize {
+    runtime
+        .metrics()
+        .num_workers()
+        .min(MAX_OFFLOADED_RESPONSE_COUNT)
 }
 
 impl Receiver {
+    /// Waits for the responses that other threads are storing.
+    pub async fn wait_for_writes(&self) {
+        let permit_count = count_offload_permits(&self.runtime) as u32;
+        drop(self.offload_permits.acquire_many(permit_count).await);
+    }
+
     /// Runs `operation`, which may block on the disk of the store, on one of a few other threads.
     pub async fn access_disk<T: Send + 'static>(
         self: Arc<Self>,
@@ -91,6 +101,10 @@ impl Response {
     }
 
     fn deliver(self, receiver: &Arc<Receiver>) -> Result<(), SourceError> {
+        // The last sync follows the stop, and would miss this write.
+        if receiver.state.lock().is_stopped {
+            return Err(SourceError::Stopped);
+        }
         let delivery = Delivery {
             id: self.sent.pull.id,
             selected_bytes: store_blocks(receiver, &self.sent, &self.headers, &self.payload)?,

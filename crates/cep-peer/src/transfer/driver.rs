@@ -481,7 +481,9 @@ impl Driver {
         step: fn(&WorkerStore) -> T,
     ) -> Result<T, Error> {
         let (mut tasks, store) = (std::mem::take(&mut self.disk_tasks), self.store.clone());
+        let receiver = self.attachment.receiver.clone();
         let steps = async move {
+            receiver.wait_for_writes().await;
             let mut results = Vec::new();
             while let Some(result) = tasks.join_next().await {
                 results.push(resume_panic(result).await?);

@@ -59,6 +59,11 @@ pub(super) struct Holder {
     pub unsampled: RangeSet,
     pub sampled: RangeSet,
     pub sampled_at: Duration,
+    /// The blocked positions that have caused samples, and since when it has had any blocked ones.
+    pub sample_causes: RangeSet,
+    pub blocked_since: Duration,
+    /// When a blocked file last recovered, which shows that its disk is only slow.
+    pub recovered_at: Option<Duration>,
     /// The end of its current or last period as a source of direct transfers.
     pub direct_until: Duration,
     /// When it was last asked for its absences.
@@ -198,6 +203,9 @@ impl Holder {
         self.add_evidence(now, now);
         for run in served {
             self.outage = None;
+            if self.negative_replies.has_blocked(&run) {
+                self.recovered_at = Some(now);
+            }
             self.negative_replies
                 .withdraw(run, segment, &self.listed_absent);
         }
@@ -216,18 +224,34 @@ impl Holder {
         let outage_limit = self
             .get_outage_start(now)
             .map(|time| time + UNAVAILABLE_THRESHOLD);
-        let final_at = outage_limit
+        let mut final_at = outage_limit
             .unwrap_or(Duration::MAX)
             .min(now + CONFIRMATION_DELAY);
         // An assignment's fallbacks are also asked for each other's segments.
         let lacking = positions.intersect(&self.positions);
-        self.negative_replies.add(now, &lacking, reason, final_at);
+        let is_slow = self
+            .recovered_at
+            .is_some_and(|time| now < time + UNAVAILABLE_THRESHOLD);
+        // The wait for a sample counts from its read, since it follows the wait that has caused it.
+        let is_sampled =
+            now < self.sampled_at + PROBE_INTERVAL && lacking.subtract(&self.sampled).is_empty();
+        if reason == Absence::Blocked && is_sampled && !is_slow {
+            final_at = final_at.min(self.sampled_at + CONFIRMATION_DELAY);
+        }
+        self.negative_replies
+            .add(now, &lacking, reason, final_at, !is_slow);
     }
 
     /// Replaces the last list of absences by one with the positions `absent`.
     pub fn set_listed_absent(&mut self, now: Duration, absent: RangeSet) {
-        self.negative_replies
-            .remove(&self.listed_absent.subtract(&absent));
+        let recovered = self.listed_absent.subtract(&absent);
+        if recovered
+            .iter()
+            .any(|run| self.negative_replies.has_blocked(&run))
+        {
+            self.recovered_at = Some(now);
+        }
+        self.negative_replies.remove(&recovered);
         (self.listed_absent, self.listed_at) = (absent, now);
     }
 

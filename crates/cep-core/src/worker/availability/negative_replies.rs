@@ -27,16 +27,20 @@ impl NegativeReplies {
     }
 
     /// Records a reply for `positions`. Those without an earlier one can be final from `final_at`,
-    /// or together with the current replies of the same reason. Otherwise each range of one failed
-    /// disk would add its own wait.
+    /// or with the current replies of the same reason if it `shares_deadline`. Otherwise each range
+    /// of one failed disk would add its own wait.
     pub fn add(
         &mut self,
         now: Duration,
         positions: &RangeSet,
         reason: Absence,
         final_at: Duration,
+        shares_deadline: bool,
     ) {
-        let earlier = self.0.iter().filter(|(_, reply)| reply.reason == reason);
+        let earlier = self
+            .0
+            .iter()
+            .filter(|(_, reply)| shares_deadline && reply.reason == reason);
         let final_at_s = earlier
             .filter_map(|(_, reply)| reply.final_at_s)
             .filter(|&time_s| now.as_secs() < time_s + PROBE_INTERVAL.as_secs())
@@ -72,6 +76,12 @@ impl NegativeReplies {
         positions.iter().for_each(|range| self.0.remove(range));
     }
 
+    pub fn has_blocked(&self, positions: &Range<u64>) -> bool {
+        self.0
+            .overlapping(positions)
+            .any(|(_, reply)| reply.reason == Absence::Blocked)
+    }
+
     pub fn select_all(&self) -> RangeSet {
         self.select(|_| true)
     }
@@ -96,7 +106,13 @@ fn a_further_range_with_the_same_reason_needs_only_one_repetition() {
     let mut replies = NegativeReplies::default();
     let mut add_reply = |time_s, range: Range<u64>, reason| {
         let now = Duration::from_secs(time_s);
-        replies.add(now, &range.into(), reason, now + super::CONFIRMATION_DELAY);
+        replies.add(
+            now,
+            &range.into(),
+            reason,
+            now + super::CONFIRMATION_DELAY,
+            true,
+        );
         replies.select_final(None)
     };
     assert!(add_reply(0, 0..1, Absence::Blocked).is_empty());

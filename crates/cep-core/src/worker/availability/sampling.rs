@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
+use cep_messages::pull::Absence;
 
 use super::{Availability, PROBE_INTERVAL};
 use crate::worker::coverage::Coverage;
@@ -15,6 +16,9 @@ use crate::worker::coverage::Coverage;
 /// The segments of a holder that are sampled for each one that has blocked. Three rounds thus cover
 /// 32,768 of a blocked disk, while a single blocked file costs a healthy disk few seeks.
 const SAMPLES_PER_BLOCKED_SEGMENT: usize = 32;
+/// A holder's own segments are sampled once it has had blocked ones for this long without any
+/// recovery. Samples would only lengthen the queue of a disk that is slow.
+const SAMPLING_DELAY: Duration = Duration::from_secs(6);
 
 impl Availability {
     /// Queues the samples for the reply of `node` that `positions` are blocked, unless it repeats one.
@@ -25,13 +29,26 @@ impl Availability {
         positions: &RangeSet,
         coverage: &Coverage,
     ) {
-        let Some(holder) = self.holders.get(&node) else {
+        let Some(holder) = self.holders.get_mut(&node) else {
             return;
         };
-        let blocked = positions
-            .intersect(&holder.positions)
-            .subtract(&holder.negative_replies.select_all());
-        let Some(bounds) = blocked.bounds() else {
+        let known = holder.negative_replies.select_by_reason(Absence::Blocked);
+        if known.is_empty() {
+            (holder.blocked_since, holder.sample_causes) = (now, RangeSet::new());
+        }
+        let positions = positions.intersect(&holder.positions);
+        let blocked = positions.subtract(&known);
+        let mut causes = RangeSet::new();
+        if now
+            >= holder
+                .blocked_since
+                .max(holder.recovered_at.unwrap_or_default())
+                + SAMPLING_DELAY
+        {
+            causes = positions.subtract(&holder.sample_causes);
+            holder.sample_causes = holder.sample_causes.union(&causes);
+        }
+        let Some(bounds) = blocked.union(&causes).bounds() else {
             return;
         };
         let split = |range| {
@@ -40,8 +57,12 @@ impl Availability {
                 .split(range)
                 .map(|(segment, _)| segment.get_range())
         };
-        for (&id, holder) in &mut self.holders {
-            if id != node && !holder.positions.overlaps(&bounds) {
+        // The other holders of the sampled segments are sampled at the same time.
+        let mut suspected = blocked;
+        let mut holders = Vec::from_iter(&mut self.holders);
+        holders.sort_by_key(|&(&id, _)| id != node);
+        for (&id, holder) in holders {
+            if id != node && holder.positions.intersect(&suspected).is_empty() {
                 continue;
             }
             if now >= holder.sampled_at + PROBE_INTERVAL {
@@ -51,15 +72,16 @@ impl Availability {
             let unknown = coverage.intersect_missing(&holder.positions.subtract(&known));
             let unknown: RangeSet = unknown.iter().flat_map(split).collect();
             let added = if id == node {
-                let others = unknown.subtract(&blocked);
+                let others = unknown.subtract(&positions);
                 let following = others.iter_within(bounds.start..u64::MAX);
                 let ranges = following.chain(others.iter_within(0..bounds.start));
-                let count = blocked.iter().flat_map(split).count() * SAMPLES_PER_BLOCKED_SEGMENT;
+                let count = causes.iter().flat_map(split).count() * SAMPLES_PER_BLOCKED_SEGMENT;
                 ranges.flat_map(split).take(count).collect()
             } else {
-                unknown.intersect(&blocked)
+                unknown.intersect(&suspected)
             };
             if !added.is_empty() {
+                suspected = suspected.union(&added);
                 holder.unsampled = holder.unsampled.union(&added);
                 (holder.sampled, holder.sampled_at) = (holder.sampled.union(&added), now);
             }

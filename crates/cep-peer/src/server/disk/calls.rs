@@ -66,8 +66,9 @@ struct Call {
     slots: Option<OwnedSemaphorePermit>,
     /// Set once a thread has started it.
     thread: Arc<OnceLock<Pid>>,
-    /// When that thread was last seen to wait only for a core, and last seen to wait for more.
-    runnable_at: Instant,
+    registered_at: Instant,
+    /// When it was last seen to wait only for a core or in a queue, and last seen to wait for more.
+    excused_at: Instant,
     waiting_at: Instant,
 }
 
@@ -79,10 +80,10 @@ impl Call {
     /// Returns whether the system call has waited for [`BLOCKED_READ_THRESHOLD`]. On a starved host a
     /// call takes that long without any fault, so a thread that only lacks a core starts anew.
     fn is_blocked(&mut self, now: Instant) -> bool {
-        let due_at = self.clock.get_start_time().max(self.runnable_at) + BLOCKED_READ_THRESHOLD;
+        let due_at = self.clock.get_start_time().max(self.excused_at) + BLOCKED_READ_THRESHOLD;
         if now >= due_at && self.waiting_at < due_at {
             if self.thread.get().is_some_and(|&thread| is_runnable(thread)) {
-                self.runnable_at = now;
+                self.excused_at = now;
             } else if self.thread.get().is_some() || now >= due_at + THREAD_START_TIMEOUT {
                 self.waiting_at = now;
             }
@@ -132,8 +133,20 @@ impl CallGuard {
 
 impl Drop for CallGuard {
     fn drop(&mut self) {
-        if let Some(call) = self.calls.0.lock().calls.remove(&self.id) {
-            *call.lane.returned_at.lock() = Instant::now();
+        let (calls, now) = (&mut self.calls.0.lock().calls, Instant::now());
+        let Some(call) = calls.remove(&self.id) else {
+            return;
+        };
+        *call.lane.returned_at.lock() = now;
+        // A call that returns this late among many shows a long queue that advances. Those that began
+        // with or after it may only be waiting for their turn, so their time starts anew.
+        if now >= call.registered_at + BLOCKED_READ_THRESHOLD && calls.len() >= SLOT_COUNT as usize
+        {
+            for other in calls.values_mut() {
+                if other.registered_at + BLOCKED_READ_THRESHOLD >= call.registered_at {
+                    other.excused_at = now;
+                }
+            }
         }
     }
 }
@@ -185,7 +198,8 @@ impl Calls {
             clock: clock.clone(),
             slots,
             thread: thread.clone(),
-            runnable_at: clock.get_start_time(),
+            registered_at: clock.get_start_time(),
+            excused_at: clock.get_start_time(),
             waiting_at: clock.get_start_time(),
         };
         let mut table = self.0.lock();
@@ -302,6 +316,23 @@ mod tests {
         let call = calls.register_call(&Arc::default(), &path, None);
         assert!(!is_blocked());
         assert!(!call.observe_reads(is_blocked));
+    }
+
+    #[test]
+    fn late_return_restarts_the_calls_that_are_queued_behind_it() {
+        let (calls, path) = (Calls::default(), Arc::from(Path::new("a")));
+        let register = |_| calls.register_call(&Arc::default(), &path, None);
+        let mut guards = Vec::from_iter((0..2 * SLOT_COUNT).map(register));
+        for (&id, call) in &mut calls.0.lock().calls {
+            call.registered_at -= BLOCKED_READ_THRESHOLD * if id == 1 { 4 } else { 2 };
+            call.excused_at = call.registered_at;
+        }
+
+        drop(guards.remove(1));
+
+        for (&id, call) in &calls.0.lock().calls {
+            assert_eq!(call.excused_at > call.registered_at, id != 1, "call {id}");
+        }
     }
 
     #[tokio::test]

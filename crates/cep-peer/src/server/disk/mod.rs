@@ -78,18 +78,32 @@ impl DiskSource {
     /// Reads the blocks of `pull` concurrently, however long that takes. The time that they wait for
     /// a disk is busy time of `queue`.
     pub async fn read(&self, pull: Arc<Pull>, queue: &SendQueue) -> Response {
-        // Damage is seldom alone, and each failed proof would cost the receiver its connection.
+        let mut results = self.read_blocks(&pull, queue).await;
+        // Damage is seldom alone, and each failed proof would cost the receiver its connection. The
+        // blocks are now in the page cache, so their proofs put no read beside the device's queue.
         let damaged_at = self.damaged_at.lock().get(&pull.version).copied();
         if damaged_at.is_some_and(|time| time.elapsed() < DAMAGE_SUSPICION_DURATION) {
-            let blocks = pull.blocks.iter().cloned();
-            join_all(
-                blocks.map(|block| self.retire_damage(pull.version, block, READ_AHEAD_LEAF_COUNT)),
-            )
-            .await;
+            for (index, result) in results.iter_mut().enumerate() {
+                let block = pull.blocks[index].clone();
+                if !result.1.is_empty()
+                    && self
+                        .retire_damage(pull.version, block, READ_AHEAD_LEAF_COUNT)
+                        .await
+                {
+                    *result = self
+                        .read_block(&pull, index, queue)
+                        .await
+                        .unwrap_or_else(describe_blocked);
+                }
+            }
         }
-        let mut cached = self.read_cached_blocks(&pull).await.into_iter();
+        results.into_iter().collect()
+    }
+
+    async fn read_blocks(&self, pull: &Arc<Pull>, queue: &SendQueue) -> Vec<BlockResult> {
+        let mut cached = self.read_cached_blocks(pull).await.into_iter();
         let reads = (0..pull.blocks.len()).map(|index| {
-            let (cached, pull) = (cached.next().flatten(), &pull);
+            let cached = cached.next().flatten();
             async move {
                 match cached {
                     Some(result) => Ok(result),
@@ -97,10 +111,10 @@ impl DiskSource {
                 }
             }
         });
-        let results = join_all(reads).await.into_iter().map(|result| {
-            result.unwrap_or_else(|Blocked| (BlockOutcome::absent(Absence::Blocked), Vec::new()))
-        });
-        results.collect()
+        let results = join_all(reads).await.into_iter();
+        results
+            .map(|result| result.unwrap_or_else(describe_blocked))
+            .collect()
     }
 
     pub fn update_blocked_files(&self) {
@@ -121,7 +135,13 @@ impl DiskSource {
     }
 
     /// If `block` fails its proof, checks its leaves, extended to multiples of `alignment` leaves.
-    async fn retire_damage(&self, version: VersionId, mut block: BlockRequest, alignment: u64) {
+    /// Returns whether it has failed.
+    async fn retire_damage(
+        &self,
+        version: VersionId,
+        mut block: BlockRequest,
+        alignment: u64,
+    ) -> bool {
         if let Ok(path) = self.store.get_block_path(version, &block) {
             let (store, lane) = (self.store.clone(), self.get_lane(version, &path));
             let find_damage = move || {
@@ -138,8 +158,10 @@ impl DiskSource {
             };
             if self.calls.run_call(&lane, &path, find_damage).await == Ok(true) {
                 self.damaged_at.lock().insert(version, Instant::now());
+                return true;
             }
         }
+        false
     }
 
     /// Reads the first blocks of a pull of many small files on one thread, which is much cheaper
@@ -237,6 +259,10 @@ impl DiskSource {
             .or_insert_with(start_device)
             .clone()
     }
+}
+
+fn describe_blocked(_: Blocked) -> BlockResult {
+    (BlockOutcome::absent(Absence::Blocked), Vec::new())
 }
 
 /// Reads block `index` of `pull`, unless it is known to be outside the page cache.
