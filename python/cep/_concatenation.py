@@ -9,6 +9,7 @@ import numpy as np
 import xarray as xr
 
 from cep._formats import EncodedArray
+from cep.errors import InvalidRequestError
 
 
 class Placement(NamedTuple):
@@ -114,6 +115,11 @@ class _Order:
                     later_starts.append(occupied.start)
                 elif _are_copies_equal(*pair, self._dimension):
                     agreeing.append(other)
+                elif member < max(self._members[series][-1:], default=0):
+                    raise InvalidRequestError(
+                        f"the order of {pair[0].url} and {pair[1].url} along {self._dimension!r} "
+                        "is ambiguous; name the variables that are constant in drop_variables"
+                    )
                 else:
                     return occupied.stop
         # Series that agree once, such as in a halo, are compared again only by their reads.
@@ -196,13 +202,10 @@ def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
             key[name] = slice(start - origin, stop - origin)
     left_names, right_names = (_list_stacked_names(file, dimension) for file in pair)
     names = left_names & right_names
-    # Files for different variables may differ in a scalar, such as their height.
-    compares_scalars = names in (left_names, right_names)
     coordinates = [
         name
         for name, variable in left.dataset.coords.variables.items()
-        if name in right.dataset.coords
-        and (dimension in (name, *variable.dims) or (compares_scalars and not variable.dims))
+        if name in right.dataset.coords and dimension in (name, *variable.dims)
     ]
     # A download replays these reads, so their order must not depend on the process.
     for name in (*coordinates, *sorted(names, key=str)):
@@ -216,4 +219,16 @@ def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
         for plane in np.ndindex(first.shape[:-2]):
             if not xr.DataArray(first[plane]).equals(xr.DataArray(second[plane])):
                 return False
+    # Files for different variables may differ in a scalar, such as their height.
+    for name in left.dataset.coords if names in (left_names, right_names) else ():
+        scalar, other = left.dataset.variables[name], right.dataset.variables.get(name)
+        if (
+            not scalar.dims
+            and other is not None
+            and not xr.DataArray(scalar).equals(xr.DataArray(other))
+        ):
+            raise InvalidRequestError(
+                f"{left.url} and {right.url} differ only in the scalar {name!r}, so they may share "
+                f"an index of {dimension!r}; pass that scalar as concat_dim or in drop_variables"
+            )
     return True

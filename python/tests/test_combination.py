@@ -279,7 +279,21 @@ def test_lagged_members_keep_their_order(cluster: LocalCluster, tmp_path: Path) 
 def test_scalar_coordinate_separates_equal_values(cluster: LocalCluster, tmp_path: Path) -> None:
     months = {f"{i}": build_month(0, "vw"[: i + 1], False).assign_coords(date=i) for i in (0, 1)}
     url = publish_datasets(cluster, tmp_path, months)
-    assert cep.read_dataset(f"{url}/*", "w", concat_dim="month", isel={"month": 1}).date == 1
+    assert cep.read_dataset(f"{url}/*", "w", concat_dim="date", isel={"date": 1}).date == 1
+    with pytest.raises(cep.InvalidRequestError, match="differ only in the scalar 'date'"):
+        cep.read_dataset(f"{url}/*", "w", concat_dim="month", isel={"month": 1})
+
+
+def test_constant_variable_does_not_reorder_files(cluster: LocalCluster, tmp_path: Path) -> None:
+    months = {
+        f"{index}": build_month(index, names, False).merge(build_month(0, "m", False))
+        for index, names in enumerate(["v", "vw", "w", "w"])
+    }
+    url = publish_datasets(cluster, tmp_path, months)
+    options = {"concat_dim": "time", "isel": {"time": 2}}
+    assert cep.read_dataset(f"{url}/*", "w", drop_variables="m", **options).w[0] == 2
+    with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
+        cep.read_dataset(f"{url}/*", "w", **options)
 
 
 def test_coordinate_of_another_step_is_not_borrowed(cluster: LocalCluster, tmp_path: Path) -> None:

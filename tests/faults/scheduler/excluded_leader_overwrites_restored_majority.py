@@ -9,16 +9,9 @@ Failure: Append and InstallSnapshot carry no history, and the former leader has 
 
 import time
 
-from raft_harness import (
-    IS_CONTROL,
-    SchedulerCluster,
-    enter_namespaces,
-    exit_with_verdict,
-    generate_bytes,
-    get_parameter,
-    set_input_rules,
-    wait_until,
-)
+from raft_harness import set_input_rules
+from recorder import enter_namespaces, generate_bytes, get_parameter, wait_until
+from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict
 
 enter_namespaces()
 threshold = get_parameter("SNAPSHOT_THRESHOLD", "8MiB")

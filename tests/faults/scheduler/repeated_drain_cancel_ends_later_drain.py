@@ -9,16 +9,9 @@ Failure: `CancelDrain` names no drain, and its repetition ends the later one. Th
 import subprocess
 import time
 
-from raft_harness import (
-    IS_CONTROL,
-    Host,
-    SchedulerCluster,
-    enter_namespaces,
-    exit_with_verdict,
-    generate_bytes,
-    set_input_rules,
-    wait_until,
-)
+from raft_harness import set_input_rules
+from recorder import Host, enter_namespaces, generate_bytes, wait_until
+from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict
 
 enter_namespaces()
 cluster, operator_host = SchedulerCluster(), Host()

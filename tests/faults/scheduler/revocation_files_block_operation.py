@@ -8,7 +8,8 @@ Failure: status 1.
 
 import time
 
-from raft_harness import IS_CONTROL, SchedulerCluster, enter_namespaces, exit_with_verdict, generate_bytes, get_parameter
+from recorder import enter_namespaces, generate_bytes, get_parameter
+from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict
 
 enter_namespaces()
 cluster = SchedulerCluster(1)

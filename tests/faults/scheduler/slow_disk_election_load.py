@@ -3,7 +3,8 @@
 import subprocess
 import time
 
-from raft_harness import SchedulerCluster, enter_namespaces, exit_with_verdict, get_parameter, wait_until
+from recorder import enter_namespaces, get_parameter, wait_until
+from scheduler_harness import SchedulerCluster, exit_with_verdict
 
 enter_namespaces()
 cluster = SchedulerCluster(get_parameter("SCHEDULER_COUNT", 3))

@@ -6,16 +6,9 @@ MODE=drop, reject, or mtu (only packets above 600 bytes are dropped). Every comm
 import signal
 import time
 
-from raft_harness import (
-    IS_CONTROL,
-    Host,
-    SchedulerCluster,
-    enter_namespaces,
-    exit_with_verdict,
-    generate_bytes,
-    get_parameter,
-    set_input_rules,
-)
+from raft_harness import set_input_rules
+from recorder import Host, enter_namespaces, generate_bytes, get_parameter
+from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict
 
 enter_namespaces()
 cluster, host, data = SchedulerCluster(has_hosts=True), Host(), generate_bytes(4 << 20)

@@ -9,16 +9,9 @@ Failure: the tunnel's timeout of 8 s exceeds the lease of 6 s.
 import signal
 import time
 
-from raft_harness import (
-    IS_CONTROL,
-    Host,
-    SchedulerCluster,
-    enter_namespaces,
-    exit_with_verdict,
-    generate_bytes,
-    get_parameter,
-    set_input_rules,
-)
+from raft_harness import set_input_rules
+from recorder import Host, enter_namespaces, generate_bytes, get_parameter
+from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict
 
 enter_namespaces()
 cluster, host = SchedulerCluster(has_hosts=True), Host()

@@ -172,7 +172,7 @@ impl Link {
         loop {
             let previous_bytes = reader.get_partial_frame_bytes();
             let result = timeout(SILENCE_CHECK_INTERVAL, reader.read()).await;
-            if result.is_ok() || reader.get_partial_frame_bytes() != previous_bytes {
+            if matches!(result, Ok(Ok(_))) || reader.get_partial_frame_bytes() != previous_bytes {
                 *self.last_received.lock() = Instant::now();
             }
             if let Ok(message) = result {

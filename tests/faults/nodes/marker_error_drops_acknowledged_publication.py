@@ -1,0 +1,48 @@
+"""The seal omits an acknowledged publication after one I/O error at the node's start.
+
+Trigger: that of old_disk_seals_replaced_publication.py,
+and the removal of the stale marker fails once with EIO. CONTROL=1 omits the error.
+Expected: the seal exits with 2, "has lost the publication of".
+Failure: status 0 without the acknowledged file. The error of `confirm_undecided` is only logged, and the
+monitor then records the marker as interrupted.
+"""
+
+import shutil
+import signal
+import time
+
+from node_harness import IS_CONTROL, exit_with_verdict, run_logged, start_cluster
+
+cluster = start_cluster("holder")
+source, node_directory, backup = (cluster.directory / x for x in ("run", "holder", "holder.backup"))
+source.mkdir()
+(source / "a").write_bytes(b"a" * 1000)
+arguments = ["publish", "ocean@v1", source, "--node", node_directory, "--part", "0/1"]
+cluster.run_command(*arguments)
+with open(source / "b", "wb") as file:
+    file.truncate(1 << 30)
+publisher = cluster.start_command(*arguments)
+while not list(node_directory.glob("incoming/*.hashes")):
+    assert publisher.poll() is None, "the publisher has ended before the copy"
+publisher.send_signal(signal.SIGSTOP)  # Makes the copy atomic, like a snapshot.
+shutil.copytree(node_directory, backup)
+publisher.send_signal(signal.SIGCONT)
+assert publisher.wait() == 0, "the second publication failed"
+cluster.stop_node("holder")
+shutil.rmtree(node_directory)
+backup.rename(node_directory)
+[marker] = node_directory.glob("incoming/*.marker")
+if not IS_CONTROL:
+    cluster.commands["holder"][:0] = [
+        "strace",
+        "-f",
+        "-qq",
+        "-o/dev/null",
+        f"-P{marker}",
+        "-einject=unlink,unlinkat:error=EIO:when=1",
+    ]
+cluster.start_node("holder")
+time.sleep(2)
+status = run_logged(cluster, "seal", "ocean@v1").returncode
+has_file = run_logged(cluster, "get", "ocean@v1", "b", "--dry-run").returncode == 0
+exit_with_verdict(status == 0 and not has_file, "sealed without the acknowledged file `b`")
