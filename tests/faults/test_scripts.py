@@ -32,7 +32,12 @@ def list_parameters() -> list[object]:
         return list(map(build_parameter, csv.DictReader(file, delimiter="\t")))
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for namespaces and mounts")
+def has_privileges() -> bool:
+    has_devices = all(os.access(path, os.W_OK) for path in ("/dev/fuse", "/dev/loop-control"))
+    return has_devices and subprocess.run(["unshare", "--net", "--mount", "true"], capture_output=True).returncode == 0
+
+
+@pytest.mark.skipif(not has_privileges(), reason="needs root, with namespaces, FUSE and loop devices")
 @pytest.mark.timeout(TIMEOUT_S + 60)
 @pytest.mark.parametrize("script", list_parameters())
 def test_script(script: Path) -> None:

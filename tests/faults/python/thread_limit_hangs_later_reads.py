@@ -32,7 +32,7 @@ cep.read_dataset(url)
 def find_violations():
     with start_cluster() as cluster:
         directory, library = cluster.create_directory(), cluster.directory / "limit.so"
-        source, marker = Path(__file__).with_name("thread_limit.c"), cluster.directory / "marker"
+        source, marker = Path(__file__).parents[3] / "crates/cep/tests/cluster/thread_limit.c", cluster.directory / "marker"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
         xr.Dataset({"sst": ("x", [1.0, 2.0])}).to_netcdf(directory / "a.nc")
         url = f"{cluster.create_version(directory)}/a.nc"
