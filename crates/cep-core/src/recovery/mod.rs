@@ -109,6 +109,12 @@ impl Recovery {
         !self.peers.contains(&peer)
     }
 
+    /// Returns whether `peer` may lead this replica. A log that has not caught up cannot show that
+    /// the log of an excluded peer has diverged.
+    pub fn allows_leader(&self, peer: ReplicaId) -> bool {
+        self.has_caught_up || !self.is_excluded(peer)
+    }
+
     /// Returns whether this replica may vote for `candidate`, which may be itself.
     pub fn allows_vote(&self, candidate: ReplicaPosition) -> bool {
         self.bound.is_some_and(|bound| {

@@ -112,3 +112,15 @@ fn a_later_override_can_wait_for_a_peer_that_an_earlier_one_excluded() {
     recovery.exclude_peers(&BTreeSet::from([1])).unwrap();
     assert_eq!(Vec::from_iter(recovery.get_awaited_peers()), [2]);
 }
+
+#[test]
+fn an_excluded_peer_cannot_lead_before_the_log_has_caught_up() {
+    let mut recovery = create_recovery();
+    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
+    let position = create_position(4, 4, 4);
+    run_round(&mut recovery, &[position]);
+    run_round(&mut recovery, &[position]);
+    assert!(recovery.allows_leader(1) && !recovery.allows_leader(2));
+    recovery.handle_local_log(position.last_log);
+    assert!(recovery.allows_leader(2));
+}

@@ -128,7 +128,14 @@ impl ReplicaContext {
         if history.diverges_from(&self.storage.get_history()) {
             return Err(Refusal::Diverged);
         }
+        self.check_not_excluded(request.vote.leader_id.node_id)?;
         self.check_vote(request)
+    }
+
+    /// Refuses `peer` as a candidate or leader while the operator's override excludes it.
+    pub fn check_not_excluded(&self, peer: ReplicaId) -> Result<(), Refusal> {
+        let is_allowed = self.recovery.borrow().allows_leader(peer);
+        is_allowed.then_some(()).ok_or(Refusal::Recovering)
     }
 
     /// Refuses to send or accept entries and heartbeats while the disk is blocked. Followers then

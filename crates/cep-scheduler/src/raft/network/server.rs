@@ -131,7 +131,11 @@ impl RequestHandler<'_> {
 
     /// Refuses a leader whose log has diverged. One of the two has kept running through a restore.
     fn check_history(&mut self) -> Result<(), Refusal> {
-        let storage = &self.replica.context.storage;
+        let context = &self.replica.context;
+        if let Some(sender) = self.hello.as_ref().and_then(|hello| hello.sender.as_ref()) {
+            context.check_not_excluded(context.find_peer(&sender.name)?)?;
+        }
+        let storage = &context.storage;
         let term = storage.state_machine.get_marked_term();
         self.comparison
             .take_if(|(compared_term, _)| *compared_term != term);
