@@ -28,7 +28,7 @@ mod open_file;
 mod part_tree;
 mod parts;
 mod pinned;
-mod progress;
+pub(crate) mod progress;
 mod recent_change;
 mod replica;
 mod revocations;

@@ -59,7 +59,7 @@ pub fn record_progress() {
 }
 
 /// Like [`run_in_parallel`], and counts each item as a step of this thread.
-pub(super) fn run_steps_in_parallel<T: Sync, E: Send>(
+pub(crate) fn run_steps_in_parallel<T: Sync, E: Send>(
     items: &[T],
     operation: impl Fn(&T) -> Result<(), E> + Sync,
 ) -> Result<(), E> {
