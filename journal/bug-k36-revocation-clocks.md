@@ -9,9 +9,20 @@
 **Fix.** `authority.times/NAME` has the latest time that either command has used, and each takes a later one. The leader
 returns the time that it has committed.
 
-**Cost.** Still open if the commands use different directories. Issuing needs no cluster, so they then share nothing but
-clocks.
+**The remainder.** Commands in different directories, or in a read-only one, still fell back to wall clocks. Issuing needs no
+cluster, so they share nothing else: a credential that is dated 12:02 and first used at 12:03 may have been issued before or
+after a revocation of 12:00. The fallback is gone. `revoke` exits with 2 without the key, and both commands exit with 1 if they
+cannot update the record. `revoke --permanent` covers all times, so it needs no record, and a lost or offline key does not
+prevent a revocation. The record is now updated under a lock and never lowered, which a slow `revoke` could do.
 
-**Tests.** `issues_and_revocations_keep_their_order_after_a_clock_was_ahead`.
-`scheduler/credential_from_fast_clock_survives_revocation.py` and
-`scheduler/revocation_from_fast_clock_refuses_later_credential.py` show the open cases, and are expected to fail.
+**Alternatives.** Considered, not built. If `issue` used the last revocation's time plus one, `revoke` would be complete
+from anywhere, but an offline issuer would silently write revoked credentials. A best-effort revocation that then fails
+leaves the operator without an exact way to finish.
+
+**Cost.** Scripts that revoke on a scheduler's machine, or issue from a read-only directory, must change. Wall clocks still decide
+for a credential without a record: one of e2b03d5, one from a second copy of the key, or after damage to the record.
+
+**Tests.** `issues_and_revocations_keep_their_order_after_a_clock_was_ahead`, `revocation_without_the_authority_key_must_be_permanent`,
+`late_reply_to_a_revocation_does_not_erase_the_time_of_a_later_issue`. `scheduler/credential_from_fast_clock_survives_revocation.py` and
+`scheduler/revocation_from_fast_clock_refuses_later_credential.py` asserted status 0 of the command that is now refused. They follow the
+error's remedy after status 2, and their verdicts are unchanged.

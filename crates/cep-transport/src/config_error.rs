@@ -41,6 +41,19 @@ pub enum ConfigError {
     },
     #[error("validity of {0:?} is outside the range 1 second to 100 years")]
     InvalidValidity(std::time::Duration),
+    #[error(
+        "{0:?} does not exist, and only the directory of that key records which credentials were \
+         issued; nothing was revoked. Pass the scheduler configuration of that directory, or pass \
+         --permanent to also revoke all future credentials of the name"
+    )]
+    MissingAuthorityKey(PathBuf),
+    #[error(
+        "cannot update {path:?}, which orders issues and revocations: {cause}; make its directory \
+         readable and writable"
+    )]
+    ClockAccess { path: PathBuf, cause: io::Error },
+    #[error("the name {0:?} has been revoked permanently; choose another")]
+    PermanentlyRevoked(String),
     #[error("cannot create a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
 }

@@ -1,10 +1,11 @@
 //! Orders the issues and revocations of one name, however wrong the clocks are.
 //!
 //! A revocation covers the credentials up to a time of issue, and issuing needs no cluster. A file
-//! beside the authority's key therefore has the latest time that either operation has used.
+//! beside the authority's key therefore has the latest time that either operation has used, and
+//! neither operation runs without that file.
 
-use std::fs;
-use std::io::ErrorKind;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use cep_messages::revocation::UnixMilliseconds;
@@ -15,61 +16,101 @@ use crate::{ConfigError, get_unix_milliseconds, validate_name};
 
 const DIRECTORY_NAME: &str = "authority.times";
 
-/// A clock that never runs backwards. Without the key or the permission to store its time, it is
-/// the wall clock.
+/// A durable clock that never runs backwards.
 pub struct CredentialClock {
-    path: Option<PathBuf>,
+    name: String,
+    path: PathBuf,
 }
 
 impl CredentialClock {
-    /// Returns the clock of `name` in the directory of the file `config_path`.
+    /// The time of a revocation that also covers all future credentials of its name.
+    pub const MAX_TIME: UnixMilliseconds = UnixMilliseconds::MAX;
+
+    /// Returns the clock of `name`. The authority's key must be beside the file `config_path`.
     pub fn new(config_path: &Path, name: &str) -> Result<Self, ConfigError> {
         validate_name(name)?;
-        let has_key = config_path.with_file_name(AUTHORITY_KEY_FILE).exists();
-        let path = has_key.then(|| config_path.with_file_name(DIRECTORY_NAME).join(name));
-        Ok(Self { path })
-    }
-
-    /// Returns the wall clock, or the first time after all recorded ones if that is later. A damaged
-    /// record counts as none, so that it cannot prevent a revocation.
-    pub fn get_time(&self) -> Result<UnixMilliseconds, ConfigError> {
-        let recorded = self.access_file(|path| {
-            let parse = |bytes: Vec<u8>| {
-                String::from_utf8_lossy(&bytes)
-                    .trim()
-                    .parse::<u64>()
-                    .unwrap_or_default()
-            };
-            fs::read(path)
-                .map(parse)
-                .map_err(ConfigError::from_io(path))
-        })?;
-        Ok(get_unix_milliseconds().max(recorded.saturating_add(1)))
-    }
-
-    /// Durably records `time`, which is at least the result of [`Self::get_time`].
-    pub fn record_time(&self, time: UnixMilliseconds) -> Result<(), ConfigError> {
-        self.access_file(|path| {
-            fs::create_dir_all(path.with_file_name("")).map_err(ConfigError::from_io(path))?;
-            write_private_file(path, &format!("{time}\n"))
+        let key_path = config_path.with_file_name(AUTHORITY_KEY_FILE);
+        if !key_path.exists() {
+            return Err(ConfigError::MissingAuthorityKey(key_path));
+        }
+        Ok(Self {
+            name: name.to_owned(),
+            path: config_path.with_file_name(DIRECTORY_NAME).join(name),
         })
     }
 
-    fn access_file<T: Default>(
-        &self,
-        access: impl FnOnce(&Path) -> Result<T, ConfigError>,
-    ) -> Result<T, ConfigError> {
-        use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
-        match self.path.as_deref().map(access).transpose() {
-            Err(ConfigError::Io { cause, .. })
-                if matches!(
-                    cause.kind(),
-                    NotFound | PermissionDenied | ReadOnlyFilesystem
-                ) =>
-            {
-                Ok(T::default())
-            }
-            result => result.map(Option::unwrap_or_default),
+    /// Records and returns the wall clock, or the first time after all recorded ones if that is later.
+    pub fn allocate_time(&self) -> Result<UnixMilliseconds, ConfigError> {
+        self.update_time(|recorded| get_unix_milliseconds().max(recorded.saturating_add(1)))
+    }
+
+    /// Like [`Self::allocate_time`], but fails if a credential of that time would be revoked.
+    pub(crate) fn allocate_issue_time(&self) -> Result<UnixMilliseconds, ConfigError> {
+        match self.allocate_time()? {
+            Self::MAX_TIME => Err(ConfigError::PermanentlyRevoked(self.name.clone())),
+            time => Ok(time),
         }
+    }
+
+    /// Records `time`, unless a later one is recorded.
+    pub fn record_time(&self, time: UnixMilliseconds) -> Result<(), ConfigError> {
+        self.update_time(|recorded| recorded.max(time)).map(drop)
+    }
+
+    fn update_time(
+        &self,
+        compute_time: impl FnOnce(UnixMilliseconds) -> UnixMilliseconds,
+    ) -> Result<UnixMilliseconds, ConfigError> {
+        let create_error = |cause| ConfigError::ClockAccess {
+            path: self.path.clone(),
+            cause,
+        };
+        let _lock = self.lock_directory().map_err(create_error)?;
+        let time = compute_time(self.read_time().map_err(create_error)?);
+        match write_private_file(&self.path, &format!("{time}\n")) {
+            Err(ConfigError::Io { cause, .. }) => Err(create_error(cause)),
+            result => result.map(|()| time),
+        }
+    }
+
+    fn lock_directory(&self) -> io::Result<File> {
+        let path = self.path.with_file_name("");
+        fs::create_dir_all(&path)?;
+        File::open(path.join(".."))?.sync_all()?;
+        let directory = File::open(path)?;
+        // Some file systems cannot lock a directory. Only concurrent commands need the lock.
+        let _ = directory.lock();
+        Ok(directory)
+    }
+
+    /// A damaged record counts as none, so that it cannot prevent a revocation.
+    fn read_time(&self) -> io::Result<UnixMilliseconds> {
+        let content = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
+        let text = String::from_utf8_lossy(&content);
+        Ok(text.trim().parse().unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_clock(directory: &Path) -> CredentialClock {
+        fs::write(directory.join(AUTHORITY_KEY_FILE), "").unwrap();
+        CredentialClock::new(&directory.join("scheduler.toml"), "alice").unwrap()
+    }
+
+    #[test]
+    fn late_reply_to_a_revocation_does_not_erase_the_time_of_a_later_issue() {
+        let directory = tempfile::tempdir().unwrap();
+        let clock = create_clock(directory.path());
+        let revocation_time = get_unix_milliseconds() + 3_600_000;
+        clock.record_time(revocation_time).unwrap();
+        let issue_times = [(); 2].map(|()| clock.allocate_issue_time().unwrap());
+        clock.record_time(revocation_time).unwrap();
+        assert!(clock.allocate_time().unwrap() > issue_times[1]);
     }
 }

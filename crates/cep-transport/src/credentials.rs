@@ -120,11 +120,9 @@ impl Authority {
         name: &str,
         validity: Duration,
     ) -> Result<Config, ConfigError> {
-        let clock = CredentialClock::new(config_path, name)?;
-        let issued_at = clock.get_time()?;
-        let config = self.sign_credential(role, name, issued_at, compute_expiry(validity)?)?;
-        clock.record_time(issued_at)?;
-        Ok(config)
+        let expiry = compute_expiry(validity)?;
+        let issued_at = CredentialClock::new(config_path, name)?.allocate_issue_time()?;
+        self.sign_credential(role, name, issued_at, expiry)
     }
 
     /// Issues a credential that expires at `expiry`.

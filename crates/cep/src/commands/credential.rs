@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cep_messages::admin::{AdminCall, AdminReply};
 use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
-use cep_transport::{CredentialClock, Role};
+use cep_transport::{CredentialClock, Role, validate_name};
 
 use crate::arguments::{ConfigArguments, parse_duration};
 use crate::exit::build_invalid_error;
@@ -22,11 +22,14 @@ pub enum Arguments {
     Issue(IssueArguments),
     /// Make the cluster refuse every existing credential of a name
     ///
-    /// Needs a scheduler's configuration. Open connections end within 10 s. A credential that is
-    /// issued afterwards is valid.
+    /// Needs a scheduler's configuration, in the directory that contains authority.key. Open
+    /// connections end within 10 s. A credential that is issued afterwards is valid.
     Revoke {
         /// The name given to `cep credential issue`
         name: String,
+        /// Also revoke all future credentials of the name; this needs no authority.key
+        #[arg(long)]
+        permanent: bool,
     },
 }
 
@@ -52,19 +55,36 @@ pub struct IssueArguments {
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     match arguments {
         Arguments::Issue(arguments) => write_credential(arguments, config),
-        Arguments::Revoke { name } => {
-            let clock = CredentialClock::new(config.get_path()?, &name)?;
-            let call = AdminCall::RevokeCredentials {
-                name: name.clone(),
-                time: clock.get_time()?,
-            };
-            if let AdminReply::Revoked(time) = config.create_client()?.call_admin(call).await? {
-                clock.record_time(time)?;
-            }
-            print_line(format_args!("Revoked the credentials of {name}"));
-            Ok(())
+        Arguments::Revoke { name, permanent } => revoke_credentials(name, permanent, config).await,
+    }
+}
+
+async fn revoke_credentials(
+    name: String,
+    is_permanent: bool,
+    config: &ConfigArguments,
+) -> Result<()> {
+    validate_name(&name)?;
+    let client = config.create_client()?;
+    let open_clock = || anyhow::Ok(CredentialClock::new(config.get_path()?, &name)?);
+    let time = if is_permanent {
+        CredentialClock::MAX_TIME
+    } else {
+        open_clock()?.allocate_time()?
+    };
+    let call = AdminCall::RevokeCredentials {
+        name: name.clone(),
+        time,
+    };
+    if let AdminReply::Revoked(time) = client.call_admin(call).await? {
+        let result = open_clock().and_then(|clock| Ok(clock.record_time(time)?));
+        // The record of a permanent revocation only lets `issue` refuse the name.
+        if !is_permanent {
+            result?;
         }
     }
+    print_line(format_args!("Revoked the credentials of {name}"));
+    Ok(())
 }
 
 fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -> Result<()> {

@@ -197,6 +197,33 @@ fn issues_and_revocations_keep_their_order_after_a_clock_was_ahead() {
 }
 
 #[test]
+fn revocation_without_the_authority_key_must_be_permanent() {
+    let cluster = Cluster::start(0);
+    let config_path = cluster.get_path("cluster/scheduler.toml");
+    std::fs::copy(config_path, cluster.get_path("copy.toml")).unwrap();
+    let future_time = (get_unix_milliseconds() + 3_600_000).to_string();
+    let record_path = cluster.get_path("cluster/authority.times/leaver");
+    std::fs::write(record_path, future_time).unwrap();
+    issue_reader(&cluster, "leaver", "old", "");
+
+    cluster
+        .cep("credential revoke leaver --config copy.toml")
+        .expect_failure(2, &["authority.key", "nothing was revoked", "--permanent"]);
+    cluster.cep("ls --config old.toml").expect_success();
+
+    cluster
+        .cep("credential revoke leaver --permanent --config copy.toml")
+        .expect_success();
+    wait_until("the refusal", || {
+        (cluster.cep("ls --config old.toml").run().stderr).contains(REVOKED_MESSAGE)
+    });
+    revoke_name(&cluster, "leaver");
+    cluster
+        .cep("credential issue --role reader --name leaver")
+        .expect_failure(2, &["revoked permanently"]);
+}
+
+#[test]
 fn revoked_node_exits() {
     let cluster = Cluster::start(1);
     revoke_name(&cluster, "node");
