@@ -1,10 +1,28 @@
-# K6 (open): two hosts can use one data directory
+# K6: two hosts could use one data directory
 
-**Found by.** A documented limit. On two FUSE mounts of one directory, a second node starts with the identity of the
-first. Schedulers take the same lock, but were not tried.
+**Found by.** A documented limit, which a model developer reproduced on FUSE mounts of one directory.
 
-**Cause.** With `localflock`, `nolock` or sshfs, a lock succeeds but excludes only its own host.
+**How it showed.** A second node started with the identity of the first. A second scheduler replaced the log, so the
+first one appended to a deleted file, and lost an acknowledged seal at its restart.
 
-**Fix.** None was attempted. It needs a lease or an owner token in the directory, which each write checks.
+**Cause.** With `localflock`, `nolock` or sshfs, a lock succeeds but excludes only its own mount.
 
-**Test.** `tests/faults/worker/two_hosts_use_one_data_directory.py`, which is expected to fail.
+**Fix.** Nodes and schedulers share `DirectoryLock`. A process creates an empty file that is named after its mount, and
+owns the directory once it has removed all others. It first gives a running owner 3 s to remove the new file, which
+refuses it. A scheduler checks its file after each sync of the log and before each rename, and a node around each disk
+operation of a task. A process whose file is gone exits with 1. Safety therefore does not depend on the delay.
+
+**Alternatives.** The token of outputs lets the latest process win, which would let a mistaken start stop a healthy
+server, and two service managers displace each other forever. It also needs a data block, and a node must start on a
+full disk. A lease would write to every idle disk each second, and delay each restart after a crash. A host name in
+the directory would need a manual step for a moved disk.
+
+**Cost.** One thread, and two listings of the directory per second. One `open` and one `stat` for each group commit,
+not timed. A start waits 3 s if the last owner used another mount, unless both are ext4, XFS, Btrfs, F2FS, ZFS or tmpfs.
+
+**Limits.** If the disk is too full for an empty file, the later process wins, and two can run until there is space. A node
+that is paused within a disk operation finishes that operation, but never confirms it. Not run on real NFS or Lustre.
+
+**Test.** The tests of `directory_lock.rs`, `replica_that_has_lost_its_directory_neither_confirms_nor_replaces_anything`,
+and in `tests/faults/worker`: `two_hosts_use_one_data_directory.py`, `two_hosts_use_one_scheduler_directory.py` and
+`paused_host_keeps_data_directory.py`.

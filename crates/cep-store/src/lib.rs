@@ -2,6 +2,7 @@
 
 pub mod cache;
 pub mod checksummed_record;
+pub mod directory_lock;
 pub mod file_lock;
 pub mod files;
 mod fork_guard;

@@ -57,7 +57,8 @@ pub struct CacheOptions {
     pub memory_bytes: u64,
 }
 
-/// Runs a holder until the future is dropped, or until the schedulers reject it.
+/// Runs a holder until the future is dropped, the schedulers reject it, or another process takes its
+/// data directory over.
 pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     config
         .require_role(Role::Node, "running a node")
@@ -65,6 +66,19 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let directory = NodeDirectory::new(&options.data_directory);
     let store = open_store(directory.clone()).await?;
+    tokio::select! {
+        error = store.wait_for_takeover() => Err(error.into()),
+        result = serve_store(config, options, endpoint, directory, store.clone()) => result,
+    }
+}
+
+async fn serve_store(
+    config: &Config,
+    options: NodeOptions,
+    endpoint: Endpoint,
+    directory: NodeDirectory,
+    store: Arc<HolderStore>,
+) -> Result<(), Error> {
     let (NodeIdentity { node, port }, listener) = establish_identity(&directory, &options.peer)?;
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
     let _revocations = revocations::persist_revocations(&directory, &endpoint);

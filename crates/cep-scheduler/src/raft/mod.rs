@@ -104,9 +104,13 @@ impl RaftNode {
     pub async fn run(&self, snapshot_threshold_bytes: u64) -> Error {
         let replica = self.replica.clone();
         let task = async move { replica.run(snapshot_threshold_bytes).await };
-        match self.get_runtime().spawn(task).await {
-            Ok(Err(error)) => error,
-            Err(panic) => Error::from_raft(panic),
+        let directory_lock = &self.replica.context.storage.directory_lock;
+        tokio::select! {
+            error = directory_lock.wait_for_takeover() => Error::from_raft(error),
+            result = self.get_runtime().spawn(task) => match result {
+                Ok(Err(error)) => error,
+                Err(panic) => Error::from_raft(panic),
+            },
         }
     }
 

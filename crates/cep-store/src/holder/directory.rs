@@ -2,7 +2,7 @@
 //!
 //! | Path | Writer | Content |
 //! |---|---|---|
-//! | `lock` | node | locked while a node runs |
+//! | `lock`, `lock.owner-MOUNT` | node | the [`DirectoryLock`] |
 //! | `incoming.lock` | node | shared by publishers, and exclusive while `incoming` is cleaned |
 //! | `authority` | node | the certificate of the cluster's authority |
 //! | `identity` | node | the node ID and the last port |
@@ -17,9 +17,7 @@
 //! | `versions/VERSION/missing` | node | the segments whose files are inaccessible |
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use cep_layout::{NodeId, VersionId};
 use cep_messages::publication::PublicationId;
@@ -30,13 +28,11 @@ use super::error::HolderError;
 use super::file_sync::is_current_sync_record;
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use super::marker::read_unconfirmed;
+use crate::directory_lock::DirectoryLock;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
-use crate::files::{create_directories, ignore_not_found};
+use crate::files::create_directories;
 use crate::io_error::IoContext;
 
-/// A publisher's probe, or a killed node's exit, holds the lock briefly, so a node retries.
-const LOCK_ATTEMPT_COUNT: u32 = 50;
-const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The entries that a node writes to, except `incoming.lock`, which shows that it has done so.
 const RESERVED_NAMES: [&str; 9] = [
     "authority",
@@ -108,40 +104,18 @@ impl NodeDirectory {
 
     /// Returns whether a node process has locked the directory.
     pub fn is_node_running(&self) -> bool {
-        File::open(self.root.join("lock"))
-            .is_ok_and(|file| matches!(try_lock_file(&file, LockMode::Shared), Ok(false)))
+        DirectoryLock::is_locked(&self.root)
     }
 
-    /// Creates the directory if necessary, and locks it for as long as the result is open.
-    pub(super) fn lock(&self) -> Result<File, HolderError> {
+    /// Creates the directory if necessary, and locks it for as long as the result exists.
+    pub(super) fn lock(&self) -> Result<DirectoryLock, HolderError> {
         self.check_reserved_names()?;
         for directory in [self.get_incoming_directory(), self.root.join("versions")] {
             create_directories(&directory).context("create", &directory)?;
         }
         let path = self.get_incoming_lock_path();
         File::create(&path).context("create", &path)?;
-        let path = self.root.join("lock");
-        let file = File::create(&path).context("create", &path)?;
-        for _ in 0..LOCK_ATTEMPT_COUNT {
-            if try_lock_file(&file, LockMode::Exclusive).context("lock", &path)? {
-                return Ok(file);
-            }
-            std::thread::sleep(LOCK_RETRY_DELAY);
-        }
-        Err(HolderError::Locked(self.root.clone()))
-    }
-
-    /// Fails unless `lock`, the result of [`Self::lock`], is still in the directory.
-    pub(super) fn check_lock(&self, lock: &File) -> Result<(), HolderError> {
-        let path = self.root.join("lock");
-        let expected = lock.metadata().context("access", &path)?;
-        let actual = ignore_not_found(path.metadata()).context("access", &path)?;
-        if actual
-            .is_some_and(|actual| (actual.dev(), actual.ino()) == (expected.dev(), expected.ino()))
-        {
-            return Ok(());
-        }
-        Err(HolderError::DirectoryReplaced(self.root.clone()))
+        Ok(DirectoryLock::acquire(&self.root)?)
     }
 
     /// Refuses a directory that no node has used, if it has content under a name that a node needs.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use cep_layout::LayoutError;
 
 use crate::IoError;
+use crate::directory_lock::LockError;
 
 /// Why an operation on a node's data directory or on a published file failed.
 #[derive(Debug, thiserror::Error)]
@@ -19,13 +20,8 @@ pub enum HolderError {
         actual: u8,
         expected: u8,
     },
-    #[error("data directory {0:?} is in use by another node process")]
-    Locked(PathBuf),
-    #[error(
-        "data directory {0:?} no longer has the node's lock file; if it was unmounted or moved, put \
-         it back, and restart the node"
-    )]
-    DirectoryReplaced(PathBuf),
+    #[error(transparent)]
+    Lock(#[from] LockError),
     #[error("{path:?} has changed since its publication, in {ranges}; publish it again")]
     Changed { path: PathBuf, ranges: String },
     #[error(

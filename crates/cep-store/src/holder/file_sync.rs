@@ -21,6 +21,7 @@ use super::parts::Part;
 use super::progress::run_steps_in_parallel;
 use super::scan::ScannedFile;
 use super::scrub::direct_file::DirectFile;
+use crate::directory_lock::BOOT_ID;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{get_parent_directory, sync_directory, sync_file, sync_filesystem};
 use crate::io_error::IoContext;
@@ -28,10 +29,8 @@ use crate::io_error::IoContext;
 /// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
 const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;
 
-static RECORD_EXTENSION: LazyLock<String> = LazyLock::new(|| {
-    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
-    format!("unsynced-{}", boot_id.unwrap_or_default().trim())
-});
+static RECORD_EXTENSION: LazyLock<String> =
+    LazyLock::new(|| format!("unsynced-{}", BOOT_ID.as_deref().unwrap_or_default()));
 
 /// Makes `files` durable, or leaves a record of their inodes beside `staged_path`.
 pub(super) fn sync_with_record(

@@ -1,7 +1,6 @@
 //! The serving side of a holder: blocks, checks, and what it announces.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io::ErrorKind;
 use std::num::NonZeroUsize;
 use std::path::Path;
@@ -23,6 +22,7 @@ use super::parts::has_publications;
 use super::segment::{CacheMiss, CopyKey, HeldSegment};
 use super::version::HeldVersion;
 use crate::BlockSource;
+use crate::directory_lock::DirectoryLock;
 use crate::files::{get_parent_directory, sync_directory};
 use crate::io_error::IoContext;
 
@@ -42,7 +42,7 @@ pub struct HolderStore {
     failed_saves: Mutex<BTreeSet<VersionId>>,
     /// The segments that a check has left damaged since the monitor last took them.
     pub(super) newly_damaged: Mutex<BTreeSet<(VersionId, CopyKey)>>,
-    lock: File,
+    lock: DirectoryLock,
 }
 
 impl HolderStore {
@@ -84,9 +84,14 @@ impl HolderStore {
         })
     }
 
-    /// Fails if the path of the data directory no longer leads to the one that the node has locked.
+    /// Fails if the path of the data directory no longer leads to the one that the node owns.
     pub fn check_directory(&self) -> Result<(), HolderError> {
-        self.directory.check_lock(&self.lock)
+        Ok(self.lock.check_ownership()?)
+    }
+
+    /// Returns once another process has taken the data directory over.
+    pub async fn wait_for_takeover(&self) -> HolderError {
+        self.lock.wait_for_takeover().await.into()
     }
 
     /// Makes the next [`Self::take_announcements`] include `version`, or every version.

@@ -9,6 +9,7 @@ use std::{
     },
 };
 
+use cep_store::directory_lock::DirectoryLock;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,7 @@ pub(super) fn parse_identity(content: &[u8]) -> Result<(Owner, ClusterMetadata),
 
 /// The owner and the latest known [`ClusterMetadata`], kept on disk.
 pub(in crate::raft) struct IdentityFile {
+    directory_lock: Arc<DirectoryLock>,
     path: PathBuf,
     owner: Owner,
     metadata: Mutex<ClusterMetadata>,
@@ -60,8 +62,14 @@ pub(in crate::raft) struct IdentityFile {
 }
 
 impl IdentityFile {
-    pub(super) fn create(path: &Path, owner: Owner, metadata: ClusterMetadata) -> io::Result<Self> {
+    pub(super) fn create(
+        directory_lock: Arc<DirectoryLock>,
+        path: &Path,
+        owner: Owner,
+        metadata: ClusterMetadata,
+    ) -> io::Result<Self> {
         let file = Self {
+            directory_lock,
             path: path.to_owned(),
             owner,
             metadata: Mutex::new(metadata),
@@ -114,6 +122,7 @@ impl IdentityFile {
 
     fn write_metadata(&self, metadata: &ClusterMetadata) -> io::Result<()> {
         record::replace_file(
+            &self.directory_lock,
             &self.path,
             &[record::encode_record(&(&self.owner, metadata))],
         )

@@ -11,6 +11,7 @@ use std::{
 };
 
 use cep_messages::raft::ReplicaPosition;
+use cep_store::directory_lock::DirectoryLock;
 use openraft::{
     LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -111,10 +112,16 @@ pub(in crate::raft) struct LogStore {
 
 impl LogStore {
     /// Writes `content` to `path` and opens it for appending.
-    pub(super) fn create(path: &Path, content: LogContent, is_only_copy: bool) -> io::Result<Self> {
+    pub(super) fn create(
+        directory_lock: &Arc<DirectoryLock>,
+        path: &Path,
+        content: LogContent,
+        is_only_copy: bool,
+    ) -> io::Result<Self> {
         let write_monitor = Arc::<WriteMonitor>::default();
         Ok(Self {
             writer: log_file::start_writer(
+                directory_lock,
                 path,
                 &content.to_operations(),
                 is_only_copy,

@@ -13,11 +13,13 @@ use std::{
     io::{self, Seek, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{Arc, Weak, mpsc},
     thread,
 };
 
-use cep_store::{checksummed_record::RECORD_HEADER_BYTES, files::sync_file};
+use cep_store::{
+    checksummed_record::RECORD_HEADER_BYTES, directory_lock::DirectoryLock, files::sync_file,
+};
 use openraft::storage::IOFlushed;
 use serde::{Deserialize, Serialize};
 
@@ -114,13 +116,15 @@ pub(super) struct WriteRequest {
 /// The rewrite also makes durable whatever was read from the page cache, which openraft assumes.
 /// The thread ends when the sender is dropped. openraft bounds the number of queued requests.
 pub(super) fn start_writer(
+    directory_lock: &Arc<DirectoryLock>,
     path: &Path,
     operations: &[LogOperation],
     is_only_copy: bool,
     monitor: Arc<WriteMonitor>,
 ) -> io::Result<mpsc::Sender<WriteRequest>> {
     let writer = LogWriter {
-        file: rewrite_log(path, operations)?,
+        directory_lock: Arc::downgrade(directory_lock),
+        file: rewrite_log(directory_lock, path, operations)?,
         path: path.to_owned(),
         next_length_slot: is_only_copy.then_some(0),
         failure: None,
@@ -132,6 +136,8 @@ pub(super) fn start_writer(
 }
 
 struct LogWriter {
+    /// Weak, so that the directory is free as soon as its storage is dropped.
+    directory_lock: Weak<DirectoryLock>,
     file: File,
     path: PathBuf,
     /// `None` if appending does not update the header.
@@ -170,16 +176,19 @@ impl LogWriter {
         operations: &[LogOperation],
         is_rewrite: bool,
     ) -> io::Result<()> {
+        let lock = self.directory_lock.upgrade();
+        let lock = lock.ok_or_else(|| io::Error::other("the data directory is closed"))?;
         if is_rewrite {
-            self.file = rewrite_log(&self.path, operations)?;
-            return Ok(());
+            self.file = rewrite_log(&lock, &self.path, operations)?;
+        } else {
+            for record in encode_records(operations) {
+                self.file.write_all(&record)?;
+                sync_file(&self.file)?;
+                self.save_synced_length()?;
+            }
         }
-        for record in encode_records(operations) {
-            self.file.write_all(&record)?;
-            sync_file(&self.file)?;
-            self.save_synced_length()?;
-        }
-        Ok(())
+        // A process that has taken the directory over has a new file, without these records.
+        Ok(lock.check_ownership()?)
     }
 
     /// Needs a sync of its own: with a shared one, a power loss could keep it and tear the record.
@@ -195,13 +204,13 @@ impl LogWriter {
     }
 }
 
-fn rewrite_log(path: &Path, operations: &[LogOperation]) -> io::Result<File> {
+fn rewrite_log(lock: &DirectoryLock, path: &Path, operations: &[LogOperation]) -> io::Result<File> {
     let records = encode_records(operations);
     let record_bytes: usize = records.iter().map(Vec::len).sum();
     let length = get_length_slot_offset(LENGTH_SLOT_COUNT) + record_bytes as u64;
     let mut parts = vec![encode_length_slot(length); LENGTH_SLOT_COUNT];
     parts.extend(records);
-    record::replace_file(path, &parts)
+    record::replace_file(lock, path, &parts)
 }
 
 fn encode_records(operations: &[LogOperation]) -> Vec<Vec<u8>> {

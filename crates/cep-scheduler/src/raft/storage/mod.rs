@@ -24,8 +24,10 @@ use std::{
 };
 
 use cep_core::recovery::History;
-use cep_store::file_lock::{LockMode, try_lock_file};
-use cep_store::files::{create_directories, ignore_not_found, sync_directory, sync_file};
+use cep_store::directory_lock::{DirectoryLock, LockError};
+use cep_store::files::{
+    append_suffix, create_directories, ignore_not_found, sync_directory, sync_file,
+};
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 
 pub use self::record::FormatError;
@@ -74,7 +76,7 @@ pub(super) struct Storage {
     pub log: LogStore,
     pub state_machine: StateMachine,
     directory: Directory,
-    _lock: File,
+    pub directory_lock: Arc<DirectoryLock>,
 }
 
 impl Storage {
@@ -84,7 +86,7 @@ impl Storage {
             path: path.to_owned(),
             replica_count: owner.replica_names.len(),
         };
-        let lock = directory.lock()?;
+        let lock = Arc::new(directory.lock()?);
         let mut metadata = directory.load_metadata(&owner)?;
         let (state, snapshot_bytes) = directory.load_snapshot()?;
         // The entries that a lost identity file was derived from may have been compacted.
@@ -93,14 +95,21 @@ impl Storage {
         directory.align_log(&mut content, state.meta.last_log_id)?;
 
         let identity = Arc::new(IdentityFile::create(
+            lock.clone(),
             &path.join(IDENTITY_FILE),
             owner,
             metadata,
         )?);
         let snapshot_meta = state.meta.last_log_id.map(|_| state.meta.clone());
-        let snapshot_file = SnapshotFile::new(&path.join(SNAPSHOT_FILE), snapshot_meta);
+        let snapshot_file =
+            SnapshotFile::new(lock.clone(), &path.join(SNAPSHOT_FILE), snapshot_meta);
         Ok(Self {
-            log: LogStore::create(&path.join(LOG_FILE), content, directory.replica_count == 1)?,
+            log: LogStore::create(
+                &lock,
+                &path.join(LOG_FILE),
+                content,
+                directory.replica_count == 1,
+            )?,
             state_machine: StateMachine::new(
                 state,
                 snapshot_file,
@@ -109,7 +118,7 @@ impl Storage {
             ),
             identity,
             directory,
-            _lock: lock,
+            directory_lock: lock,
         })
     }
 
@@ -164,14 +173,22 @@ struct Directory {
 }
 
 impl Directory {
-    fn lock(&self) -> Result<File, StorageError> {
+    fn lock(&self) -> Result<DirectoryLock, StorageError> {
         create_directories(&self.path)?;
         // An earlier process, or the operator, may have created the directory without an fsync.
         sync_directory(&self.path.join(".."))?;
-        let lock = File::create(self.path.join("lock"))?;
-        try_lock_file(&lock, LockMode::Exclusive)?
-            .then_some(lock)
-            .ok_or(StorageError::Locked)
+        let lock = DirectoryLock::acquire(&self.path).map_err(|error| match error {
+            LockError::InUse(_) => StorageError::Locked,
+            error => StorageError::Io(error.into()),
+        })?;
+        // A former owner may be paused before the rename of such a file.
+        for file in [IDENTITY_FILE, LOG_FILE, SNAPSHOT_FILE] {
+            ignore_not_found(fs::remove_file(append_suffix(
+                &self.path.join(file),
+                ".tmp",
+            )))?;
+        }
+        Ok(lock)
     }
 
     fn load_metadata(&self, expected_owner: &Owner) -> Result<ClusterMetadata, StorageError> {

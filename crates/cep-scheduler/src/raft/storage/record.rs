@@ -10,7 +10,7 @@ use std::{
 };
 
 use cep_store::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
-use cep_store::files;
+use cep_store::{directory_lock::DirectoryLock, files};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of the identity, log and snapshot formats, including the commands and the state.
@@ -70,10 +70,16 @@ pub(super) fn skip_version(file_content: &[u8]) -> Result<&[u8], FormatError> {
     Ok(split_version(file_content)?.1)
 }
 
-/// Atomically and durably replaces `path` with the version record and `parts`.
+/// Atomically and durably replaces `path` with the version record and `parts`, unless `lock` has
+/// lost the directory.
 ///
 /// Returns the new file, positioned at its end.
-pub(super) fn replace_file(path: &Path, parts: &[impl AsRef<[u8]>]) -> io::Result<File> {
+pub(super) fn replace_file(
+    lock: &DirectoryLock,
+    path: &Path,
+    parts: &[impl AsRef<[u8]>],
+) -> io::Result<File> {
+    lock.check_ownership()?;
     files::replace_file(path, |file| {
         file.write_all(&encode_record(&FORMAT_VERSION))?;
         for chunk in parts
@@ -85,6 +91,6 @@ pub(super) fn replace_file(path: &Path, parts: &[impl AsRef<[u8]>]) -> io::Resul
                 file.sync_data()?;
             }
         }
-        Ok(())
+        Ok(lock.check_ownership()?)
     })
 }

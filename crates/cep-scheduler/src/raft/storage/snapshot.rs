@@ -8,10 +8,12 @@ use std::{
     io::{self, Read},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use cep_core::state::{ClusterStateV1, ClusterStateV2};
+use cep_store::directory_lock::DirectoryLock;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +84,7 @@ impl SnapshotData {
 
 /// The one snapshot file of a replica. Its methods block.
 pub(super) struct SnapshotFile {
+    directory_lock: Arc<DirectoryLock>,
     path: PathBuf,
     /// Held while the file is replaced or opened.
     meta: Mutex<Option<SnapshotMeta>>,
@@ -89,8 +92,13 @@ pub(super) struct SnapshotFile {
 
 impl SnapshotFile {
     /// `meta` describes the existing file at `path`, if there is one.
-    pub fn new(path: &Path, meta: Option<SnapshotMeta>) -> Self {
+    pub fn new(
+        directory_lock: Arc<DirectoryLock>,
+        path: &Path,
+        meta: Option<SnapshotMeta>,
+    ) -> Self {
         Self {
+            directory_lock,
             path: path.to_owned(),
             meta: Mutex::new(meta),
         }
@@ -107,7 +115,7 @@ impl SnapshotFile {
             .as_ref()
             .is_none_or(|current| current.last_log_id <= meta.last_log_id)
         {
-            record::replace_file(&self.path, &[&summary[..], state])?;
+            record::replace_file(&self.directory_lock, &self.path, &[&summary[..], state])?;
             *current = Some(meta.clone());
         }
         Ok(())

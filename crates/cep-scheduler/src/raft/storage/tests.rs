@@ -105,6 +105,7 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for EmptyStoreBui
         let directory = tempfile::tempdir().unwrap();
         let storage = Storage::open(directory.path(), create_owner(1)).unwrap();
         let log = LogStore::create(
+            &storage.directory_lock,
             &directory.path().join("empty-log"),
             LogContent::default(),
             true,
@@ -313,4 +314,20 @@ async fn a_lost_identity_file_gets_the_cluster_id_of_the_snapshot() {
         fixture.open().unwrap().identity.get_metadata().cluster_id,
         Some(7)
     );
+}
+
+#[tokio::test]
+async fn replica_that_has_lost_its_directory_neither_confirms_nor_replaces_anything() {
+    let fixture = Fixture::new(1).await;
+    let mut storage = fixture.open().unwrap();
+    for entry in fs::read_dir(fixture.directory.path()).unwrap().flatten() {
+        if entry.file_name().to_string_lossy().starts_with("lock.") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+
+    assert!(storage.log.save_vote(&Vote::new(2, 0)).await.is_err());
+    assert!(storage.state_machine.build_snapshot().await.is_err());
+
+    assert!(!fixture.get_path(SNAPSHOT_FILE).exists());
 }
