@@ -37,9 +37,4 @@ make no version unavailable. Such a drain now always exits with 1, after it has 
 That includes the drain of a dead node, which used to exit with 0. `drain_ignores_failed_listing.py` and
 `unrecorded_copies_of_a_dead_node_fail_its_drain_and_outlast_a_plain_removal` show it.
 
-Two cases stay open. Both keep the data and fail the drain with the path of the directory.
-
-- A node has missed a removal that is now only in a snapshot of format 2 (N12, `upgrade_forgets_missed_removal.py`). That
-  snapshot has the name, but neither the ID nor the confirmation, so it looks exactly like the backup of bug 11.
-- An orphaned directory does not return while `versions/ID` has another binding of the same version. That needs a merge of
-  two directories, which was not tried. See [its entry](bug-orphan-beside-same-version.md).
+One case stays open: [a removal that a node has missed before the upgrade](bug-n12-missed-removal-before-upgrade.md).

@@ -48,7 +48,7 @@ def test_script(script: Path) -> None:
     # Its own PID and mount namespaces keep a script from leaving processes or mounts.
     command += ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
     # The shell is process 1, which ignores signals and reaps orphans.
-    command += ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-B", str(script)]
+    command += ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-B", str(DIRECTORY / "run_script.py"), str(script)]
     with tempfile.TemporaryDirectory(prefix="cep-fault-") as directory:
         os.chmod(directory, 0o755)
         variables = {"CEP_BINARY": str(BINARY), "CEP_PYTHON": sys.executable, "PYTHONPATH": PYTHON_PATH, "TMPDIR": directory}

@@ -219,8 +219,8 @@ impl HeldVersion {
         copies.map(|(_, copy)| copy)
     }
 
-    /// A copy displaces the earlier ones that have no other groups, unless it failed its
-    /// verification. A published file, which its owner may delete, displaces only copies that are
+    /// A copy displaces the earlier ones that have no other groups, unless it is not
+    /// verified. A published file, which its owner may delete, displaces only copies that are
     /// read from the same file.
     fn add_binding(&mut self, number: u64, binding: Binding) {
         self.binding_numbers.insert(number);
@@ -240,17 +240,17 @@ impl HeldVersion {
             };
             let displaced = self.iter_copies(bound.id).filter(is_displaced);
             let displaced: Vec<_> = displaced.map(|copy| copy.get_key()).collect();
-            if bound.is_verified || displaced.is_empty() {
+            if bound.is_verified {
                 for key in displaced {
                     self.segments.remove(&key);
                 }
-                let segment = HeldSegment::new(bound, number, trees_path.clone());
-                self.segments.insert(segment.get_key(), Arc::new(segment));
             }
+            let segment = HeldSegment::new(bound, number, trees_path.clone());
+            self.segments.insert(segment.get_key(), Arc::new(segment));
         }
     }
 
-    fn get_binding_path(&self, number: u64, extension: &str) -> PathBuf {
+    pub(super) fn get_binding_path(&self, number: u64, extension: &str) -> PathBuf {
         self.directory.join(format!("{number}.{extension}"))
     }
 
@@ -283,6 +283,6 @@ pub(super) fn list_bindings(directory: &Path) -> Result<BTreeSet<u64>, HolderErr
     Ok(indexes.into_iter().map(|(number, _)| number).collect())
 }
 
-fn is_stored_as_pinned(bound: &BoundSegment) -> bool {
+pub(super) fn is_stored_as_pinned(bound: &BoundSegment) -> bool {
     bound.source.path.as_os_str().is_empty()
 }

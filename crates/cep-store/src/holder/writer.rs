@@ -1,6 +1,7 @@
 //! The changes that publication, seal and removal make to a holder's files, one at a time.
 
 mod index_check;
+mod merge;
 mod reload;
 mod removal;
 

@@ -70,11 +70,6 @@ impl TaskRunner {
         id: VersionId,
         expected: Option<&VersionInfo>,
     ) -> Result<(), Error> {
-        if expected.is_some() && self.store.get_version_info(id).is_none() {
-            // A new binding would keep an orphaned directory of this version from returning.
-            let _exclusive = self.reconciliation_lock.lock().await;
-            self.restore_orphans().await?;
-        }
         let find_other = || {
             self.store
                 .get_version_info(id)
@@ -103,9 +98,7 @@ impl TaskRunner {
             .collect();
         for ((path, info), state) in orphans.into_iter().zip(self.fetch_states(&versions).await?) {
             let id = info.id;
-            if self.store.get_version_info(id).as_ref() != Some(&info)
-                && state == NodeVersion::Sealed(info)
-            {
+            if state == NodeVersion::Sealed(info) {
                 self.write(move |writer| writer.restore_orphan(&path, id))
                     .await?;
                 self.placement_changed.notify_one();

@@ -4,6 +4,7 @@
 mod copies;
 mod damage;
 mod fragments;
+mod orphans;
 mod publication;
 mod requests;
 

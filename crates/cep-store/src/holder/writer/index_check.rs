@@ -65,6 +65,13 @@ fn repair_binding(held: &HeldVersion, copy: &HeldSegment) -> Result<(), HolderEr
 }
 
 fn write_binding(held: &HeldVersion, number: u64, path: &Path) -> Result<(), HolderError> {
+    let directory = get_parent_directory(path);
+    create_directories(directory).context("create", directory)?;
+    write_index(path, &rebuild_binding(held, number))
+}
+
+/// Returns the index of the binding `number`, with the copies that `held` still has of it.
+pub(super) fn rebuild_binding(held: &HeldVersion, number: u64) -> Binding {
     let copies = held.segments.values();
     let segments = copies
         .filter(|copy| copy.binding_number == number)
@@ -80,11 +87,8 @@ fn write_binding(held: &HeldVersion, number: u64, path: &Path) -> Result<(), Hol
                 ..*bound
             }
         });
-    let binding = Binding {
+    Binding {
         version: held.info.clone(),
         segments: segments.collect(),
-    };
-    let directory = get_parent_directory(path);
-    create_directories(directory).context("create", directory)?;
-    write_index(path, &binding)
+    }
 }

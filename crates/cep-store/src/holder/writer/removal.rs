@@ -105,8 +105,17 @@ impl HolderWriter {
         Ok(orphans)
     }
 
-    /// Serves the directory `orphan` as `version` again, in place of any other files with its ID.
+    /// Serves the directory `orphan` as `version` again: beside the node's other copies of that
+    /// version, or in place of any other files with its ID.
     pub fn restore_orphan(&mut self, orphan: &Path, version: VersionId) -> Result<(), HolderError> {
+        if let Some(info) = self.store.get_version_info(version) {
+            self.orphans.remove(orphan);
+            match HeldVersion::load(orphan)? {
+                None => return Ok(()),
+                Some(held) if held.info == info => return self.merge_orphan(orphan, &held),
+                Some(_) => {}
+            }
+        }
         let directory = self.get_version_directory(version);
         if fs::exists(&directory).context("access", &directory)? {
             self.release_version(version)?;
@@ -151,7 +160,7 @@ fn has_pinned_copies(directory: &Path) -> Result<bool, HolderError> {
 }
 
 /// Returns the paths in `directory`, which need not exist.
-fn list_entries(directory: &Path) -> Result<Vec<PathBuf>, HolderError> {
+pub(super) fn list_entries(directory: &Path) -> Result<Vec<PathBuf>, HolderError> {
     let entries = ignore_not_found(fs::read_dir(directory)).context("list", directory)?;
     let entries = entries.into_iter().flatten();
     entries

@@ -1,0 +1,72 @@
+//! The return of an orphaned directory to a node that serves other copies of its version.
+//!
+//! Each binding gets a new number, and leaves the orphan only after its new index is durable. Its
+//! copies count as unverified, so they displace no other, and the monitor checks them.
+
+use std::fs;
+use std::path::Path;
+
+use super::HolderWriter;
+use super::index_check::rebuild_binding;
+use super::removal::list_entries;
+use crate::files::{copy_file, ignore_not_found, sync_file};
+use crate::holder::binding::{DATA_EXTENSION, TREES_EXTENSION};
+use crate::holder::error::HolderError;
+use crate::holder::version::{HeldVersion, is_stored_as_pinned};
+use crate::io_error::IoContext;
+
+impl HolderWriter {
+    /// Moves the readable bindings of `orphan`, and removes its `directory` if it has nothing else.
+    pub(super) fn merge_orphan(
+        &self,
+        directory: &Path,
+        orphan: &HeldVersion,
+    ) -> Result<(), HolderError> {
+        let mut result = Ok(());
+        for &number in &orphan.binding_numbers {
+            let added = self.add_orphaned_binding(orphan, number);
+            result = result.and(added.map(|()| orphan.remove_binding_files(number)));
+        }
+        let paths = list_entries(directory)?;
+        let is_check_result = |path: &Path| path.ends_with("health") || path.ends_with("missing");
+        if paths.iter().all(|path| is_check_result(path)) {
+            for path in &paths {
+                fs::remove_file(path).context("remove", path)?;
+            }
+            fs::remove_dir(directory).context("remove", directory)?;
+        }
+        result
+    }
+
+    fn add_orphaned_binding(
+        &self,
+        orphan: &HeldVersion,
+        source_number: u64,
+    ) -> Result<(), HolderError> {
+        let mut binding = rebuild_binding(orphan, source_number);
+        let source_data = orphan.get_binding_path(source_number, DATA_EXTENSION);
+        let has_data = fs::exists(&source_data).context("access", &source_data)?;
+        // An interrupted removal leaves the index of pinned copies without their bytes.
+        let segments = &mut binding.segments;
+        segments.retain(|bound| has_data || !is_stored_as_pinned(bound));
+        if segments.is_empty() {
+            return Ok(());
+        }
+        for bound in segments {
+            bound.is_verified = false;
+        }
+        let mut version = self.prepare_version(&orphan.info)?;
+        let (number, trees_path) = version.allocate_binding()?;
+        version.remove_binding_files(number);
+        if has_data {
+            let data_path = trees_path.with_extension(DATA_EXTENSION);
+            fs::hard_link(&source_data, &data_path).context("create", &data_path)?;
+        }
+        let copy = copy_file(&source_data.with_extension(TREES_EXTENSION), &trees_path);
+        // A check rebuilds missing hashes.
+        ignore_not_found(copy.and_then(|file| sync_file(&file))).context("create", &trees_path)?;
+        version.commit_binding(number, binding)?;
+        self.store.set_version(orphan.info.id, Some(version));
+        Ok(())
+    }
+}

@@ -1,0 +1,14 @@
+"""Runs the script in the first argument. An uncaught exception exits with 2, since status 1 means a broken promise."""
+
+import runpy
+import sys
+import traceback
+from pathlib import Path
+
+del sys.argv[0]
+sys.path[0] = str(Path(sys.argv[0]).parent)
+try:
+    runpy.run_path(sys.argv[0], run_name="__main__")
+except Exception:
+    traceback.print_exc()
+    sys.exit(2)
