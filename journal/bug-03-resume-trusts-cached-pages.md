@@ -15,10 +15,7 @@ that it verifies what the disk has. No format changes. Eviction is advice: a pag
 an older, synced record would still vouch for a block that a later run had written again. The first version made every
 rerun fail, because ext4 returns EIO for evicted pages whose writeback it has given up. The second skipped unreadable
 journal pages at once, and the model tester `check-outputs` showed that a read error of 0.5 s then cost 18 MB of durable
-bytes (`journal_read_error_resends_output.py`). Now the first run with a read error exits with 1 and leaves
-`journal.unreadable`; later ones retry, and skip pages only 15 s after that. Without this delay, a retry loop skipped
-them at once (`journal_read_error_in_two_runs.py`). A longer outage of only the journal's reads still costs a new
-download.
+bytes (`journal_read_error_resends_output.py`). `bug-o10-read-outage-resends-output.md` has the remedy.
 
 **Cost.** A resume waits for those syncs, and reads the resumed bytes from the disk. Not measured.
 

@@ -16,8 +16,7 @@ model tester `check-outputs` showed that another version's tree with equal lengt
 (`overwrite_empties_partial_output.py`). Status 3 now needs an index with the version's digest; otherwise the status is
 1. A tree has no index, so any remains of a request now protect the output (`overwrite_empties_partial_tree.py`).
 
-**Cost.** Each replacement of a partial output reads it and the payload once more. If `request` and `journal` are both
-damaged, `--overwrite --allow-partial` of another version over a tree exits with 1 until that tree is removed (J6).
+**Cost.** Each replacement of a partial output reads it and the payload once more.
 
 **Test.** `partial_output_restores_a_lost_payload`, `partial_output_without_a_journal_is_kept_until_its_bytes_are_held`
 and `output_of_another_version_never_passes_for_a_partial_one` in `crates/cep-store/tests/worker/existing_outputs.rs`;

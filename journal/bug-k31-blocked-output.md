@@ -8,8 +8,6 @@
 
 **Fix.** All three run on other threads. The last sync and the rename announce the stall `slow_output`, and end at the stall timeout. Writing a partial output only announces it, because it copies the whole output. The last sync first waits for the writes on other threads.
 
-Still open: a disk that is already blocked when the request starts causes no stall and no timeout (`record/blocked_output_at_start_hangs.py`). Opening the store may hash a large output, so a limit there needs a measure of its progress.
-
 **Cost.** A relay reads a block before its link is free, within the memory limit of its server. A final sync that takes longer than `--stall-timeout` ends with status 4.
 
 **Tests.** `core/blocked_output_stops_reports.py`, `core/blocked_download_hangs_python_reads.py`.

@@ -47,12 +47,15 @@ pub fn sync_file(file: &File) -> io::Result<()> {
 }
 
 /// Makes later reads of `file` return what its disk has. Call it before writing to a file of an
-/// earlier process, since it discards the error of an earlier write.
+/// earlier process. It consumes the error of an earlier write, and calls `report_failure` instead.
 ///
 /// After a failed writeback, Linux marks the unwritten pages as clean and keeps them in the page
 /// cache. They would verify, and every later fsync would succeed without writing them.
-pub fn evict_cached_pages(file: &File) -> io::Result<()> {
-    file.sync_data().or_else(|_| file.sync_data())?;
+pub fn evict_cached_pages(file: &File, report_failure: impl Fn()) -> io::Result<()> {
+    if file.sync_data().is_err() {
+        report_failure();
+        file.sync_data()?;
+    }
     evict_clean_pages(file)
 }
 

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, StallReason, Worker};
-use cep_layout::RequestLayout;
+use cep_layout::{RangeSet, RequestLayout};
 use cep_messages::session::Outcome;
-use cep_store::worker::WorkerStore;
+use cep_store::holder::ProgressClock;
+use cep_store::worker::{StoreError, WorkerStore};
 use futures_util::FutureExt;
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
@@ -37,6 +38,17 @@ const MIN_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest interval between two announcements of unavailable ranges.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// How often one run fetches the bytes that its final check has found damaged.
+const MAX_REPAIR_COUNT: usize = 3;
+
+/// Ends the final check of a store when its transfer is dropped.
+struct FinalCheckGuard(Arc<WorkerStore>);
+
+impl Drop for FinalCheckGuard {
+    fn drop(&mut self) {
+        self.0.cancel_final_check();
+    }
+}
 
 /// The result of a step on a blocking thread.
 enum DiskResult {
@@ -50,6 +62,9 @@ enum DiskResult {
         resumed_bytes: Option<u64>,
     },
 }
+
+/// The results of the running disk tasks, and of the step that has followed them.
+type LastStepResult<T> = Result<(Vec<DiskResult>, T), Error>;
 
 struct Driver {
     attachment: Attachment,
@@ -74,6 +89,8 @@ struct Driver {
     stopwatch: Stopwatch,
     /// Whether the output's disk has not answered within the stall timeout.
     is_output_blocked: bool,
+    /// The number of final checks that have found damage.
+    repair_count: usize,
     waits: Waits,
     /// Whether the unavailable ranges have changed since `announced_at`.
     has_announcement: bool,
@@ -148,6 +165,7 @@ pub(super) async fn run_transfer(
                     was_acknowledged: started.was_acknowledged,
                     stopwatch: Stopwatch::start_at(elapsed),
                     is_output_blocked: false,
+                    repair_count: 0,
                     waits: Waits::new(request.peer.wait_limits),
                     has_announcement: false,
                     announced_at: None,
@@ -171,6 +189,7 @@ fn describe_interruption() -> Error {
 
 impl Driver {
     async fn run(mut self, deadline: Duration, mut stop: oneshot::Receiver<StopReason>) -> Summary {
+        let _guard = FinalCheckGuard(self.store.clone());
         let (result, stop_reason) = match self.download(deadline, &mut stop).await {
             Ok(result) => (result, None),
             Err(reason) => (Err(describe_interruption()), Some(reason)),
@@ -243,7 +262,7 @@ impl Driver {
                     return Ok(Err(self.describe_unavailable()));
                 }
                 (_, Some(Completion::Complete)) if self.is_acknowledged() => {
-                    match self.finish_output().await {
+                    match self.finish_output(stop).await {
                         Ok(false) => {}
                         result => return Ok(result.map(drop)),
                     }
@@ -450,36 +469,77 @@ impl Driver {
     fn requeue_lost_leaves(&self) -> bool {
         let lost = self.store.take_lost_leaves();
         for (segment, leaves) in &lost {
-            self.attachment
-                .receiver
-                .update(|worker, _| worker.handle_lost(*segment, leaves));
+            self.attachment.receiver.update(|worker, _| {
+                // The time of the check that has found them is no stall.
+                worker.handle_verified(*segment, &RangeSet::new(), 0);
+                worker.handle_lost(*segment, leaves);
+            });
         }
         !lost.is_empty()
     }
 
     /// Publishes the output. Returns false if some leaves must be pulled again first.
-    async fn finish_output(&mut self) -> Result<bool, Error> {
+    async fn finish_output(
+        &mut self,
+        stop: &mut oneshot::Receiver<StopReason>,
+    ) -> Result<bool, Error> {
         if self.is_stream() {
             self.summary.unavailable = UnavailableRanges::default();
             return Ok(true);
         }
-        match self.run_last_step(WorkerStore::finish).await? {
+        // Hashing a large output takes minutes, in which the leader still needs reports.
+        let mut step = Box::pin(self.start_last_step(WorkerStore::finish));
+        let (mut deferred_events, mut failure) = (Vec::new(), None);
+        let waited = loop {
+            tokio::select! {
+                biased;
+                waited = &mut step => break waited,
+                _ = &mut *stop, if !stop.is_terminated() => self.store.cancel_final_check(),
+                event = self.attachment.next_event(), if failure.is_none() => match event {
+                    AttachmentEvent::Advanced => {}
+                    AttachmentEvent::Failed(error) => {
+                        failure = Some(error);
+                        self.store.cancel_final_check();
+                    }
+                    event => deferred_events.push(event),
+                },
+            }
+        };
+        match self.end_last_step(waited)? {
             Ok(()) => {
                 self.summary.durable_bytes = self.summary.requested_bytes;
                 self.summary.unavailable = UnavailableRanges::default();
                 Ok(true)
             }
-            Err(_) if self.requeue_lost_leaves() => Ok(false),
+            Err(StoreError::Cancelled | StoreError::Incomplete { .. })
+                if stop.is_terminated() || failure.is_some() =>
+            {
+                Err(failure.unwrap_or_else(describe_interruption))
+            }
+            Err(StoreError::Incomplete { .. }) if self.repair_count == MAX_REPAIR_COUNT => {
+                Err(Error::other(format_args!(
+                    "the received data is damaged again after {MAX_REPAIR_COUNT} repairs; another \
+                     program is writing to the state directory of the output, or its disk is faulty"
+                )))
+            }
+            Err(StoreError::Incomplete { .. }) if self.requeue_lost_leaves() => {
+                self.repair_count += 1;
+                let mut events = deferred_events.into_iter();
+                events.try_for_each(|event| self.handle_event(event))?;
+                Ok(false)
+            }
             Err(error) => Err(error.into()),
         }
     }
 
     /// Runs `step` after the running disk tasks, and returns its result. Announces a stall meanwhile,
     /// and fails at the stall timeout or if one of those tasks has failed.
-    async fn run_last_step<T: Send + 'static>(
+    fn start_last_step<T: Send + 'static>(
         &mut self,
         step: fn(&WorkerStore) -> T,
-    ) -> Result<T, Error> {
+    ) -> impl Future<Output = Result<LastStepResult<T>, Error>> + use<T> {
+        let clock = ProgressClock::start();
+        let observer = clock.clone();
         let (mut tasks, store) = (std::mem::take(&mut self.disk_tasks), self.store.clone());
         let receiver = self.attachment.receiver.clone();
         let steps = async move {
@@ -488,18 +548,25 @@ impl Driver {
             while let Some(result) = tasks.join_next().await {
                 results.push(resume_panic(result).await?);
             }
-            Ok::<_, Error>((results, run_blocking(move || step(&store)).await))
+            let output = run_blocking(move || observer.observe_steps(|| step(&store))).await;
+            Ok((results, output))
         };
         let idle_time = self.attachment.receiver.inspect(Worker::get_idle_time);
-        let announce = |stall| {
-            let _ = self
-                .events
-                .send(TransferEvent::Stalled(self.summary.clone(), stall));
+        let (events, summary) = (self.events.clone(), self.summary.clone());
+        let announce = move |stall| {
+            let _ = events.send(TransferEvent::Stalled(summary.clone(), stall));
         };
-        let waited = self
-            .waits
-            .wait_for_step(StallReason::SlowOutput, idle_time, steps, announce)
-            .await;
+        let mut waits = self.waits.clone();
+        async move {
+            let reason = StallReason::SlowOutput;
+            waits
+                .wait_for_step(reason, idle_time, &clock, steps, announce)
+                .await
+        }
+    }
+
+    /// Applies the results of the disk tasks that have preceded a last step, and returns its own.
+    fn end_last_step<T>(&mut self, waited: Result<LastStepResult<T>, Error>) -> Result<T, Error> {
         self.is_output_blocked = waited.is_err();
         let (results, output) = waited??;
         for result in results {
@@ -541,7 +608,8 @@ impl Driver {
         } else {
             WorkerStore::sync
         };
-        match self.run_last_step(save).await.and_then(|saved| Ok(saved?)) {
+        let waited = self.start_last_step(save).await;
+        match self.end_last_step(waited).and_then(|saved| Ok(saved?)) {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
             Err(error) if is_partial => self.summary.error = Some(error),
             Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),

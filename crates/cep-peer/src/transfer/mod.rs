@@ -12,7 +12,7 @@ mod waiting;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_store::worker::WorkerStore;
@@ -30,6 +30,9 @@ pub use stream::{StreamOptions, StreamReader};
 pub use summary::{Summary, TransferEvent};
 pub use unavailable::{UnavailableRange, UnavailableRanges};
 pub use waiting::{Stall, WaitLimits};
+
+/// How long a shutdown waits for a blocked disk to release the output's lock.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The parameters of a [`Transfer`].
 #[derive(Clone, Debug)]
@@ -141,7 +144,7 @@ impl Transfer {
     }
 
     /// Stops the transfer, makes what it has received durable, and returns its final state. The
-    /// next transfer can then use the same output.
+    /// next transfer can then use the same output, unless its disk is blocked.
     pub async fn shutdown(self) -> Summary {
         self.stop_task(driver::StopReason::Interruption).await
     }
@@ -157,7 +160,10 @@ impl Transfer {
         // Tasks that pull or relay may hold the store for a while.
         if let Some(store) = self.store.get().filter(|store| store.is_on_disk()).cloned() {
             // That runtime has an idle thread, whereas the caller's may have to start one.
-            resume_panic(self.runtime.spawn_blocking(move || store.close()).await).await;
+            let close = self.runtime.spawn_blocking(move || store.close());
+            if let Ok(result) = tokio::time::timeout(CLOSE_TIMEOUT, close).await {
+                resume_panic(result).await;
+            }
         }
         summary
     }

@@ -1,10 +1,11 @@
 //! Opens the store, the range server and the session of a transfer.
 
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cep_core::worker::{PROBE_INTERVAL, Worker};
-use cep_layout::{RangeSet, RequestId, RequestLayout};
+use cep_layout::{Hash, RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
 use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
@@ -12,7 +13,7 @@ use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
-use super::{Attachment, Destination, GetRequest, Holders, PriorWait, ResolvedQuery, run_blocking};
+use super::{Attachment, Destination, GetRequest, Holders, PriorWait, ResolvedQuery};
 use crate::pull::Receiver;
 use crate::server::RangeServer;
 use crate::server::address::{bind_worker_listener, find_advertised_ip};
@@ -65,6 +66,19 @@ pub(super) async fn start(
         };
     let layout = query.layout.clone();
     let request_id = store.get_request_id();
+    let (was_acknowledged, saved_segments) = match request.destination.clone() {
+        Destination::Path { path, .. } => {
+            let load = move || {
+                let segments = (!has_leader).then(|| HeldSegments::load(&path));
+                (
+                    Holders::load(&path, request_id).is_some(),
+                    segments.flatten(),
+                )
+            };
+            wait.wait_for_disk(load).await?
+        }
+        Destination::Memory | Destination::Stream(_) => (false, None),
+    };
     let runtime = select_runtime(layout.requested_bytes());
     let (receiver, events) = Receiver::new(
         layout.clone(),
@@ -81,7 +95,6 @@ pub(super) async fn start(
         }
         _ => declare_resumed_leaves(worker, &store, &layout),
     });
-    let was_acknowledged = matches!(&request.destination, Destination::Path { path, .. } if Holders::load(path, request_id).is_some());
     let (mut server, mut address) = (None, None);
     // The address to advertise is that of the connection to a leader.
     let mut advertised_ip = None;
@@ -109,10 +122,7 @@ pub(super) async fn start(
     });
     let client = client.with_location(request.peer.location.clone());
     let mut attachment = Attachment::new(client, registration, &query, (receiver, events), server);
-    if let Destination::Path { path, .. } = &request.destination
-        && !has_leader
-        && let Some(saved) = HeldSegments::load(path)
-    {
+    if let Some(saved) = saved_segments {
         attachment.add_holders(&saved.replace_holders(layout.segments()));
     }
     attachment.receiver.update(|worker, now| {
@@ -156,12 +166,77 @@ async fn open_store(
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
-    let (output, overwrite) = (path.clone(), *overwrite);
-    let lock = run_blocking(move || OutputLock::acquire(&output, overwrite)).await?;
-    let lock = lock.with_index(*has_index);
     // Only within one cluster does a version's name determine its bytes.
     let authority = client.endpoint().get_authority();
     let key = *blake3::hash(&cep_messages::encode(&(authority, &request.query))).as_bytes();
+    let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
+    let acquire = move || lock_output(&output, overwrite, key, &name);
+    let LockedOutput {
+        lock,
+        previous,
+        acknowledged,
+    } = wait.wait_for_disk(acquire).await??;
+    let lock = lock.with_index(*has_index);
+    let limit = previous
+        .as_ref()
+        .map(|_| RERUN_TIMEOUT)
+        .or(acknowledged.as_ref().map(|_| PROBE_INTERVAL));
+    let result = resolve_query(limit).await;
+    let is_offline = result.is_err();
+    let result = match (result, previous) {
+        (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
+            let started = verify_offline(lock, previous, error, wait).await?;
+            return Ok(Opened::VerifiedOffline(Box::new(started)));
+        }
+        (Err(error), None) if error.kind() == ErrorKind::Retry => acknowledged.ok_or(error),
+        (result, _) => result,
+    };
+    let query = match result {
+        Ok(query) if !*has_index || query.form == OutputForm::Packed => query,
+        result => {
+            // Releasing the lock accesses the disk. The first error is the one to report.
+            let _ = wait.wait_for_disk(move || drop(lock)).await;
+            result?;
+            return Err(Error::invalid(
+                "only a packed output has an index, and this request yields a directory",
+            ));
+        }
+    };
+    let stored = StoredRequest {
+        id: RequestId(rand::random()),
+        owner: owner.to_owned(),
+        key,
+        form: query.form.clone(),
+        layout: query.layout.clone(),
+    };
+    let store = wait
+        .wait_for_disk(move || WorkerStore::open(lock, stored))
+        .await??;
+    let open = if is_offline {
+        Opened::ResumedOffline
+    } else {
+        Opened::Store
+    };
+    Ok(open(query, Arc::new(store)))
+}
+
+/// A locked output, and what earlier runs of the same command have stored there.
+struct LockedOutput {
+    lock: OutputLock,
+    /// The request, if a run has finished it.
+    previous: Option<StoredRequest>,
+    /// The query, if a leader has acknowledged it.
+    acknowledged: Option<ResolvedQuery>,
+}
+
+/// Locks `path` for the command with `key`, and the credential named `owner`. Blocks on disk I/O.
+fn lock_output(
+    path: &Path,
+    overwrite: bool,
+    key: Hash,
+    owner: &str,
+) -> Result<LockedOutput, Error> {
+    let lock = OutputLock::acquire(path, overwrite)?;
     let previous = lock
         .get_finished_request()
         .filter(|stored| stored.key == key)
@@ -176,39 +251,11 @@ async fn open_store(
             form: stored.form.clone(),
         })
     });
-    let limit = previous
-        .as_ref()
-        .map(|_| RERUN_TIMEOUT)
-        .or(acknowledged.as_ref().map(|_| PROBE_INTERVAL));
-    let result = resolve_query(limit).await;
-    let is_offline = result.is_err();
-    let query = match (result, previous) {
-        (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
-            let started = verify_offline(lock, previous, error).await?;
-            return Ok(Opened::VerifiedOffline(Box::new(started)));
-        }
-        (Err(error), None) if error.kind() == ErrorKind::Retry => acknowledged.ok_or(error)?,
-        (result, _) => result?,
-    };
-    if *has_index && query.form != OutputForm::Packed {
-        return Err(Error::invalid(
-            "only a packed output has an index, and this request yields a directory",
-        ));
-    }
-    let stored = StoredRequest {
-        id: RequestId(rand::random()),
-        owner: owner.to_owned(),
-        key,
-        form: query.form.clone(),
-        layout: query.layout.clone(),
-    };
-    let store = run_blocking(move || WorkerStore::open(lock, stored)).await?;
-    let open = if is_offline {
-        Opened::ResumedOffline
-    } else {
-        Opened::Store
-    };
-    Ok(open(query, Arc::new(store)))
+    Ok(LockedOutput {
+        lock,
+        previous,
+        acknowledged,
+    })
 }
 
 /// Tells `worker` which leaves `store` has from earlier runs.
@@ -243,9 +290,12 @@ async fn verify_offline(
     lock: OutputLock,
     stored: StoredRequest,
     error: Error,
+    wait: &LeaderWait<'_>,
 ) -> Result<Started, Error> {
     let (request_id, layout) = (stored.id, stored.layout.clone());
-    let store = run_blocking(move || WorkerStore::open(lock, stored)).await?;
+    let store = wait
+        .wait_for_disk(move || WorkerStore::open(lock, stored))
+        .await??;
     if store.is_finished() {
         Ok(Started {
             request_id,

@@ -4,11 +4,12 @@ use std::fmt;
 use std::time::Duration;
 
 use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
+use cep_store::holder::ProgressClock;
 use itertools::Itertools;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::{Summary, TransferEvent};
+use super::{Summary, TransferEvent, run_blocking};
 use crate::Error;
 use crate::stopwatch::Stopwatch;
 
@@ -98,6 +99,7 @@ pub(super) enum StallAction {
 }
 
 /// Applies [`WaitLimits`].
+#[derive(Clone)]
 pub(super) struct Waits {
     limits: WaitLimits,
     /// When the transfer was last seen to wait for holders.
@@ -115,19 +117,25 @@ impl Waits {
     }
 
     /// Waits for `step`, which follows `idle_time` without a byte. Passes each stall with `reason` to
-    /// `announce`, and fails at the stall timeout.
+    /// `announce`, and fails at the stall timeout. Each restart of `clock` ends a stall.
     pub async fn wait_for_step<T>(
         &mut self,
         reason: StallReason,
         idle_time: Duration,
+        clock: &ProgressClock,
         step: impl Future<Output = T>,
         announce: impl Fn(Stall),
     ) -> Result<T, Error> {
         let (mut step, mut stopwatch) = (Box::pin(step), Stopwatch::start_at(idle_time));
         loop {
+            let checked_at = std::time::Instant::now();
             let duration = stopwatch.read_elapsed() + Duration::from_secs(1);
             if let Some(output) = stopwatch.run_until(duration, &mut step).await {
                 return Ok(output);
+            }
+            if checked_at.elapsed() > clock.get_stall_duration() {
+                stopwatch = Stopwatch::start_at(Duration::ZERO);
+                continue;
             }
             let stall = Stall {
                 reason,
@@ -190,7 +198,8 @@ impl Waits {
     }
 }
 
-/// Applies [`WaitLimits`] to the calls that precede a transfer, which a slow leader can prolong.
+/// Applies [`WaitLimits`] to the calls that precede a transfer, which a slow leader or a blocked
+/// disk can prolong.
 pub(super) struct LeaderWait<'a> {
     pub limits: WaitLimits,
     pub started_at: Instant,
@@ -203,16 +212,42 @@ impl LeaderWait<'_> {
         &self,
         call: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
+        // The time before the call may have been a pause, or the verification of a large output.
+        let idle_time = self.started_at.elapsed().min(STALL_THRESHOLD);
+        let clock = ProgressClock::start();
+        self.wait_for_step(StallReason::NoLeader, idle_time, &clock, call)
+            .await?
+    }
+
+    /// Runs `operation`, which blocks on the output's disk, on another thread. Announces a stall
+    /// while it makes no progress, and fails at the stall timeout.
+    pub async fn wait_for_disk<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let clock = ProgressClock::start();
+        let observer = clock.clone();
+        let step = run_blocking(move || observer.observe_steps(operation));
+        self.wait_for_step(StallReason::SlowOutput, Duration::ZERO, &clock, step)
+            .await
+    }
+
+    async fn wait_for_step<T>(
+        &self,
+        reason: StallReason,
+        idle_time: Duration,
+        clock: &ProgressClock,
+        step: impl Future<Output = T>,
+    ) -> Result<T, Error> {
         let announce = |stall| {
             let _ = self
                 .events
                 .send(TransferEvent::Stalled(Summary::default(), stall));
         };
-        // The time before the call may have been a pause, or the verification of a large output.
-        let idle_time = self.started_at.elapsed().min(STALL_THRESHOLD);
-        Waits::new(self.limits)
-            .wait_for_step(StallReason::NoLeader, idle_time, call, announce)
-            .await?
+        let mut waits = Waits::new(self.limits);
+        waits
+            .wait_for_step(reason, idle_time, clock, step, announce)
+            .await
     }
 }
 

@@ -68,15 +68,6 @@ impl BlockIndex {
         self.held_bytes
     }
 
-    pub fn count_entries(&self) -> usize {
-        self.entries.len()
-    }
-
-    pub fn count_record_bytes(&self) -> u64 {
-        let entries = self.entries.values();
-        entries.map(|entry| u64::from(entry.location.length)).sum()
-    }
-
     pub fn generation(&self) -> u64 {
         self.generation
     }
@@ -143,6 +134,10 @@ impl BlockIndex {
             .entries
             .extract_if(.., |key, entry| predicate(key.0, &entry.bounds));
         removed.map(|(_, entry)| entry).collect()
+    }
+
+    pub fn has_lost_spans(&self) -> bool {
+        !self.lost_spans.is_empty()
     }
 
     pub fn take_lost_spans(&mut self) -> Vec<(SegmentId, RangeSet)> {

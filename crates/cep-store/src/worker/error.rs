@@ -45,6 +45,17 @@ pub enum StoreError {
     Locked { path: PathBuf },
     #[error(transparent)]
     Io(#[from] IoError),
+    #[error(
+        "cannot read the received data in {path:?}: {cause}; run again, or if the error is permanent, \
+         create the empty file {marker_path:?} to fetch the unreadable blocks again"
+    )]
+    StateUnreadable {
+        path: PathBuf,
+        marker_path: PathBuf,
+        cause: std::io::Error,
+    },
+    #[error("the verification of the output was cancelled")]
+    Cancelled,
     #[error("another program changed {path:?} during the transfer; run again to repair it")]
     StateChanged { path: PathBuf },
     #[error("an earlier fsync in {path:?} failed, so written data may be lost; run again")]
@@ -84,6 +95,8 @@ impl StoreError {
             | Self::Unsupported(_) => StoreErrorKind::Invalid,
             Self::Locked { .. } => StoreErrorKind::Locked,
             Self::Io(_)
+            | Self::StateUnreadable { .. }
+            | Self::Cancelled
             | Self::StateChanged { .. }
             | Self::SyncFailed { .. }
             | Self::OutputKept { .. }

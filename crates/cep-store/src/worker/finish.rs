@@ -59,22 +59,19 @@ impl WorkerStore {
                 tree.create_empty_files()?;
             }
             self.sync_files(output, &mut durability)?;
-            if self.payload.find_defect()?.is_some() {
-                let path = output.paths.payload.clone();
-                return Err(StoreError::StateChanged { path });
-            }
             if output.has_displaced_writer {
                 let files = Vec::from_iter(self.layout.files().iter().map(|file| file.id));
-                self.payload.evict_cached_pages(&files)?;
+                self.payload.evict_cached_pages(&files, &output.paths)?;
             }
-            if output.has_displaced_writer || self.is_final_check_cheap() {
-                self.check_all_blocks();
-            }
-            self.check_complete()?;
-            if !output.overwrite && matches!(self.compare_output()?, Some(Comparison::Different)) {
-                let path = output.paths.output.clone();
-                return Err(StoreError::OutputExists { path });
-            }
+            self.check_payload(|| {
+                if !output.overwrite
+                    && matches!(self.compare_output()?, Some(Comparison::Different))
+                {
+                    let path = output.paths.output.clone();
+                    return Err(StoreError::OutputExists { path });
+                }
+                Ok(())
+            })?;
             output.install_output(&output.paths.payload, None)?;
             self.complete_output(output)?;
         }
@@ -139,6 +136,7 @@ impl WorkerStore {
             .inspect_err(|_| {
                 durability.has_failed = true;
                 self.journal.discard_unsynced();
+                output.paths.mark_damaged();
             })
     }
 }

@@ -1,6 +1,7 @@
 //! An append-only sequence of checksummed records, in a file or in memory.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -13,6 +14,7 @@ use crate::checksummed_record::{
     RECORD_HEADER_BYTES, parse_record, scan_readable_records, scan_records,
 };
 use crate::files::sync_file;
+use crate::holder::progress::record_progress;
 use crate::io_error::IoContext;
 
 /// Exceeds the record of the largest block: 65,536 isolated leaves with their edges and hashes.
@@ -67,6 +69,7 @@ impl Journal {
         let offset = scan(&file, MAX_RECORD_BYTES, |offset, body: &[u8]| {
             let length = (RECORD_HEADER_BYTES + body.len()) as u32;
             visit(Location { offset, length }, body);
+            record_progress();
         });
         let offset = offset.context("read", path)?;
         Ok(Self {
@@ -135,6 +138,13 @@ impl Journal {
         }
         record.drain(..RECORD_HEADER_BYTES);
         Ok(record)
+    }
+
+    /// Returns the error for a [`Self::read`] that has failed with `cause`.
+    pub fn describe_read_error(&self, cause: io::Error) -> StoreError {
+        let path = self.file.as_ref().map_or(Path::new(""), |(_, path)| path);
+        let Err(error) = Err::<Infallible, _>(cause).context("read", path);
+        error.into()
     }
 
     /// Frees the record at `location` of a journal in memory.

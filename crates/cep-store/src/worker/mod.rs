@@ -10,6 +10,8 @@
 //! | `payload` | The future output, a file or a directory |
 //! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
 //! | `request.previous`, `journal.previous` | Those of an output that is being overwritten |
+//! | `digest-HASH` | Empty; names the version even if `request` is damaged |
+//! | `damaged` | Empty; a writeback has failed, so unreadable bytes are fetched again |
 //!
 //! **Integrity** does not depend on the order of writes: each journal record has its own path to
 //! the sealed root, and a later run trusts a record only after hashing the payload again, as
@@ -17,18 +19,20 @@
 //!
 //! **Durability:** [`WorkerStore::sync_request`] fsyncs the request file and all directory entries.
 //! [`WorkerStore::sync`] counts a block once the payload and the journal are fsynced too.
-//! [`WorkerStore::finish`] fsyncs them, renames `payload` to `OUTPUT`, and fsyncs both directories.
-//! That rename is the commit point.
+//! [`WorkerStore::finish`] fsyncs them, hashes `payload`, renames it to `OUTPUT`, and fsyncs both
+//! directories. That rename is the commit point.
 
 mod block_index;
 mod blocks;
 mod error;
 mod existing_output;
 mod extraction;
+mod final_check;
 mod finish;
 mod huge_pages;
 mod journal;
 mod leaf_spans;
+mod markers;
 mod open;
 mod output_index;
 mod packed_payload;
@@ -45,7 +49,7 @@ mod write_hints;
 mod writer_token;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::AtomicBool;
 
 use cep_layout::{RequestId, RequestLayout};
 use parking_lot::{Mutex, RwLock};
@@ -67,7 +71,6 @@ use self::reverify::Unverified;
 pub struct WorkerStore {
     layout: Arc<RequestLayout>,
     request_id: RequestId,
-    opened_at: Instant,
     /// `None` for a store in memory.
     output: Option<OutputLock>,
     payload: Payload,
@@ -79,6 +82,7 @@ pub struct WorkerStore {
     /// Shared by writers of blocks, and exclusive while a partial output is made. The value is
     /// true after [`Self::close`].
     write_gate: RwLock<bool>,
+    is_check_cancelled: AtomicBool,
 }
 
 impl WorkerStore {
@@ -87,7 +91,6 @@ impl WorkerStore {
             index: Mutex::new(BlockIndex::new(layout.clone())),
             layout,
             request_id: RequestId::default(),
-            opened_at: Instant::now(),
             output: None,
             payload,
             journal,
@@ -95,6 +98,7 @@ impl WorkerStore {
             unverified: Mutex::default(),
             durability: Mutex::default(),
             write_gate: RwLock::default(),
+            is_check_cancelled: AtomicBool::new(false),
         }
     }
 

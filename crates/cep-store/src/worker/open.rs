@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use cep_layout::VersionInfo;
 
@@ -15,12 +14,8 @@ use super::reverify::{Damage, Unverified};
 use super::state::{
     OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata, open_for_update, remove_path,
 };
-use crate::files::{evict_cached_pages, ignore_not_found, write_file};
+use crate::files::{evict_cached_pages, ignore_not_found};
 use crate::io_error::IoContext;
-
-/// A read error of the journal counts as permanent this long after the first one.
-const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(15);
-const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What [`verify_output`] has checked an output against.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +45,7 @@ fn verify_against_state(paths: &StatePaths) -> Result<VerifiedOutput, StoreError
     };
     let payload = Payload::open_for_reading(&paths.output, &request)?;
     check_no_defect(paths, payload.find_defect()?)?;
-    let store = WorkerStore::open_read_only(paths, &request, payload, false)?;
+    let store = WorkerStore::open_read_only(paths, &request, payload)?;
     store.verify_recorded_bytes(paths)?;
     if store.check_complete().is_err() {
         let path = paths.journal.clone();
@@ -113,10 +108,23 @@ impl WorkerStore {
 
         // A damaged request file does not prevent reuse: only data that verifies is kept.
         let has_payload = get_metadata(&paths.payload)?.is_some();
+        let digest = request.layout.version().digest;
+        let has_digest = match lock.stored_request {
+            Some(_) => Some(true),
+            None => paths.has_digest(&digest)?,
+        };
+        if has_digest == Some(false) && !lock.overwrite && paths.get_output_metadata()?.is_some() {
+            let path = paths.directory;
+            return Err(StoreError::OtherRequest { path });
+        }
+        if has_payload {
+            evict_state_file(&paths, &paths.journal)?;
+        }
         let inspection = Self::inspect_output(&lock, &request, has_payload)?;
         let has_output = inspection.is_some();
         let output = match inspection {
             Some(Inspection::Complete(store)) => {
+                paths.mark_digest(&digest)?;
                 if !is_saved {
                     request.save(&paths.request)?;
                 }
@@ -125,21 +133,29 @@ impl WorkerStore {
             Some(Inspection::Replaceable(output)) => output,
             None => None,
         };
+        if !has_payload && has_output {
+            evict_state_file(&paths, &paths.journal)?;
+        }
         let has_earlier_writer = lock.remove_earlier_token()?;
         lock.write_token()?;
         if has_earlier_writer {
             lock.replace_journal();
         }
         // The remains of a request may be those of this one, and so may the output.
-        let has_state = has_payload || get_metadata(&paths.request)?.is_some();
+        let has_state = match has_digest {
+            Some(has_digest) => has_digest,
+            None => has_payload || get_metadata(&paths.request)?.is_some(),
+        };
         if has_output && !has_state && lock.overwrite {
             paths.mark_unknown_output()?;
         }
+        paths.mark_digest(&digest)?;
         if !has_output && !has_payload {
             // Unlinking, unlike truncating, does not disturb a finished run that still relays.
             remove_path(&paths.journal)?;
+            remove_path(&paths.get_damage_marker_path())?;
         }
-        if !is_saved || !is_request_on_disk(&paths.request)? {
+        if !is_saved || !is_request_on_disk(&paths)? {
             request.save(&paths.request)?;
         }
         lock.check_token()?;
@@ -165,7 +181,7 @@ impl WorkerStore {
         if has_payload && lock.overwrite {
             return Ok(Some(Inspection::Replaceable(Some(existing.payload))));
         }
-        let store = Self::open_read_only(paths, request, existing.payload, true)?;
+        let store = Self::open_read_only(paths, request, existing.payload)?;
         let recorded_bytes = store.unverified.lock().count_bytes(&request.layout);
         let has_records = store.unverified.lock().has_records;
         let was_finished = !has_payload && recorded_bytes == request.layout.requested_bytes();
@@ -208,16 +224,12 @@ impl WorkerStore {
         let has_payload = get_metadata(&paths.payload)?.is_some();
         let payload = Payload::open_for_update(&paths.payload, request)?;
         let journal_file = open_for_update(&paths.journal)?;
-        let metadata = journal_file.metadata().context("stat", &paths.journal)?;
-        if metadata.len() > 0 {
-            evict_cached_pages(&journal_file).context("fsync", &paths.journal)?;
-        }
-        let mut store = Self::replay(paths, request, payload, &journal_file, true)?;
+        let mut store = Self::replay(paths, request, payload, &journal_file)?;
         let unverified = store.unverified.get_mut();
         let files = unverified.list_files(&request.layout);
         unverified.output = output.filter(|_| !files.is_empty());
         if has_payload {
-            store.payload.evict_cached_pages(&files)?;
+            store.payload.evict_cached_pages(&files, paths)?;
         }
         Ok(store)
     }
@@ -229,14 +241,12 @@ impl WorkerStore {
         self
     }
 
-    /// A read error may be temporary, so it fails the run. Later runs retry, and skip the unreadable
-    /// records after [`READ_ERROR_TIMEOUT`]. Without `is_locked`, nothing is modified.
+    /// Returns a store that has the records of `journal_file`, and has not verified them.
     fn replay(
         paths: &StatePaths,
         request: &StoredRequest,
         payload: Payload,
         journal_file: &File,
-        is_locked: bool,
     ) -> Result<Self, StoreError> {
         let read_records = |skips_unreadable_pages| {
             let file = journal_file.try_clone().context("open", &paths.journal)?;
@@ -251,25 +261,11 @@ impl WorkerStore {
             )?;
             Ok::<_, StoreError>((journal, unverified))
         };
-        let marker_path = paths.directory.join("journal.unreadable");
         let (journal, unverified) = match read_records(false) {
-            Err(_) if let Some(marker) = get_metadata(&marker_path)? => {
-                let age = marker.modified().ok().and_then(|time| time.elapsed().ok());
-                let deadline =
-                    Instant::now() + READ_ERROR_TIMEOUT.saturating_sub(age.unwrap_or_default());
-                loop {
-                    let is_permanent = Instant::now() >= deadline;
-                    match read_records(is_permanent) {
-                        Err(_) if !is_permanent => std::thread::sleep(READ_RETRY_INTERVAL),
-                        result => break result?,
-                    }
-                }
+            Err(StoreError::Io(error)) => {
+                paths.check_read_error(error.cause)?;
+                read_records(true)?
             }
-            Err(error) if is_locked => {
-                write_file(&marker_path, &[]).context("write", &marker_path)?;
-                return Err(error);
-            }
-            Ok(replayed) if is_locked => remove_path(&marker_path).map(|()| replayed)?,
             result => result?,
         };
         let mut store = Self::new(request.layout.clone(), payload, journal);
@@ -282,11 +278,10 @@ impl WorkerStore {
         paths: &StatePaths,
         request: &StoredRequest,
         output: Payload,
-        is_locked: bool,
     ) -> Result<Self, StoreError> {
         let journal_file = ignore_not_found(File::open(&paths.journal));
         match journal_file.context("open", &paths.journal)? {
-            Some(file) => Self::replay(paths, request, output, &file, is_locked),
+            Some(file) => Self::replay(paths, request, output, &file),
             None => Ok(Self::new(
                 request.layout.clone(),
                 output,
@@ -322,10 +317,19 @@ fn check_no_defect(paths: &StatePaths, defect: Option<String>) -> Result<(), Sto
 }
 
 /// Returns whether the request file is intact on the disk, and not only in the page cache.
-fn is_request_on_disk(path: &Path) -> Result<bool, StoreError> {
-    let result = File::open(path).and_then(|file| evict_cached_pages(&file));
-    result.context("fsync", path)?;
-    Ok(StoredRequest::load(path)?.is_some())
+fn is_request_on_disk(paths: &StatePaths) -> Result<bool, StoreError> {
+    evict_state_file(paths, &paths.request)?;
+    Ok(StoredRequest::load(&paths.request)?.is_some())
+}
+
+/// Makes later reads of the file at `path`, if it exists, return what the disk has.
+fn evict_state_file(paths: &StatePaths, path: &Path) -> Result<(), StoreError> {
+    if let Some(file) = ignore_not_found(File::open(path)).context("open", path)?
+        && file.metadata().context("stat", path)?.len() > 0
+    {
+        evict_cached_pages(&file, || paths.mark_damaged()).context("fsync", path)?;
+    }
+    Ok(())
 }
 
 fn check_form(request: &StoredRequest) -> Result<(), StoreError> {

@@ -6,9 +6,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cep_layout::RangeSet;
+use cep_layout::{RangeSet, intersect_ranges};
 
 use super::error::StoreError;
+use super::final_check::hash_attributes;
 use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
 use super::write_hints::{prepare_file, write_and_start_writeback};
@@ -56,8 +57,8 @@ impl PackedPayload {
         self.file.read_exact_at(buffer, offset)
     }
 
-    pub fn evict_cached_pages(&self) -> Result<(), StoreError> {
-        Ok(evict_cached_pages(&self.file).context("fsync", &self.path)?)
+    pub fn evict_cached_pages(&self, report_failure: impl Fn()) -> Result<(), StoreError> {
+        Ok(evict_cached_pages(&self.file, report_failure).context("fsync", &self.path)?)
     }
 
     /// Returns the length on the disk, or `None` unless this is a regular file.
@@ -73,6 +74,15 @@ impl PackedPayload {
             return Err(StoreError::StateChanged { path });
         }
         Ok(sync_file(&self.file).context("fsync", &self.path)?)
+    }
+
+    /// Returns `None` if the file has a defect.
+    pub fn read_fingerprint(&self) -> Result<Option<u64>, StoreError> {
+        let status = rustix::fs::fstat(&self.file).context("stat", &self.path)?;
+        Ok(self
+            .find_defect()?
+            .is_none()
+            .then(|| hash_attributes(&status)))
     }
 
     /// Describes a difference between the file's type or length and those of the output.
@@ -91,6 +101,8 @@ pub(super) struct PartialPayload {
     file: PackedPayload,
     /// Each run of packed offsets, and its position in `file`.
     runs: Vec<(Range<u64>, u64)>,
+    /// Whether a read leaves absent bytes as they are in its buffer, instead of failing.
+    pub skips_absent_bytes: bool,
 }
 
 impl PartialPayload {
@@ -101,17 +113,29 @@ impl PartialPayload {
             Some((run, position))
         });
         let runs = runs.collect();
-        Self { file, runs }
+        Self {
+            file,
+            runs,
+            skips_absent_bytes: false,
+        }
     }
 
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let index = self.runs.partition_point(|(run, _)| run.end <= offset);
         let end = offset + buffer.len() as u64;
-        match self.runs.get(index) {
-            Some((run, position)) if run.start <= offset && end <= run.end => {
-                self.file.read(position + (offset - run.start), buffer)
-            }
-            _ => Err(io::ErrorKind::NotFound.into()),
+        let runs = self.runs[index..].iter();
+        let mut byte_count = 0;
+        for (run, position) in runs.take_while(|(run, _)| run.start < end) {
+            let common = intersect_ranges(run, &(offset..end));
+            let part =
+                &mut buffer[(common.start - offset) as usize..(common.end - offset) as usize];
+            self.file
+                .read(position + (common.start - run.start), part)?;
+            byte_count += part.len();
         }
+        if byte_count < buffer.len() && !self.skips_absent_bytes {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        Ok(())
     }
 }

@@ -3,19 +3,20 @@
 //! Missing bytes are left out, never filled in. A packed output has only the held ranges, and comes
 //! with an index. A directory tree has only the complete files.
 
-use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use cep_layout::{FileId, FileRecord, RangeSet};
+use cep_layout::{FileId, FileRecord, RangeSet, SegmentRecord};
 
 use super::WorkerStore;
 use super::error::StoreError;
 use super::existing_output::Comparison;
+use super::packed_payload::{PackedPayload, PartialPayload};
 use super::payload::Payload;
-use super::state::{OutputLock, remove_path};
+use super::state::{OutputLock, open_for_update, remove_path};
 use super::tree_payload::TreePayload;
 use crate::files::sync_file;
+use crate::holder::progress::record_progress;
 use crate::io_error::IoContext;
 
 const COPY_BUFFER_BYTES: u64 = 1 << 20;
@@ -85,14 +86,37 @@ impl WorkerStore {
     }
 
     fn copy_held_bytes(&self, path: &Path) -> Result<u64, StoreError> {
-        let mut copy = File::create(path).context("create", path)?;
-        let mut byte_count = 0;
-        self.read_held_bytes(&(0..u64::MAX).into(), |_, _, bytes| {
+        let mut copy = open_for_update(path)?;
+        let (mut byte_count, mut packed_offsets) = (0, RangeSet::new());
+        self.read_held_bytes(&(0..u64::MAX).into(), |_, offset, bytes| {
+            packed_offsets.insert(offset..offset + bytes.len() as u64);
             byte_count += bytes.len() as u64;
             Ok(copy.write_all(bytes).context("write", path)?)
         })?;
         sync_file(&copy).context("fsync", path)?;
+        let copy = PackedPayload::new(copy, path.to_owned(), byte_count);
+        let mut copy = PartialPayload::new(copy, &packed_offsets);
+        // A block may lack some of its groups.
+        copy.skips_absent_bytes = true;
+        self.check_copy(&Payload::Partial(copy), self.layout.segments().iter())?;
         Ok(byte_count)
+    }
+
+    /// Fails unless `copy` has the held bytes of `segments` intact. Leaving out damaged ones would
+    /// yield an output that lacks available bytes.
+    fn check_copy<'a>(
+        &self,
+        copy: &Payload,
+        segments: impl Iterator<Item = &'a SegmentRecord>,
+    ) -> Result<(), StoreError> {
+        let path = &self.get_output()?.paths.payload;
+        let build_error = || StoreError::StateChanged { path: path.clone() };
+        self.find_damage(copy, segments, |_, _, _| Err(build_error()))?;
+        // Bytes that a receiver has rejected since the copy are no longer held, and were skipped.
+        if self.index.lock().has_lost_spans() {
+            return Err(build_error());
+        }
+        Ok(())
     }
 
     /// Calls `visit` with the file, packed offset and content of the held bytes among
@@ -120,6 +144,7 @@ impl WorkerStore {
                         .read(file.id, start, chunk)
                         .context("read", path)?;
                     visit(file.id, start, chunk)?;
+                    record_progress();
                 }
             }
             Ok(())
@@ -130,18 +155,18 @@ impl WorkerStore {
     fn copy_complete_files(&self, tree: &TreePayload, root: &Path) -> Result<u64, StoreError> {
         tree.create_empty_files()?;
         let copy = tree.create_sibling(root)?;
-        let mut byte_count = 0;
-        for file in self
-            .layout
-            .files()
-            .iter()
-            .filter(|file| self.is_file_held(file))
-        {
+        let files = self.layout.files().iter();
+        let files = Vec::from_iter(files.filter(|file| self.is_file_held(file)));
+        for file in &files {
             copy.copy_file(file.id, tree)?;
-            byte_count += file.length;
+            record_progress();
         }
         copy.sync()?;
-        Ok(byte_count)
+        let segments = files
+            .iter()
+            .flat_map(|file| self.get_file_segments(file.id));
+        self.check_copy(&Payload::Tree(copy), segments)?;
+        Ok(files.iter().map(|file| file.length).sum())
     }
 
     fn is_file_held(&self, file: &FileRecord) -> bool {

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 
 use super::error::StoreError;
 use super::packed_payload::{PackedPayload, PartialPayload};
-use super::state::{OutputForm, StoredRequest, get_metadata, remove_path};
+use super::state::{OutputForm, StatePaths, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
 use super::window::WindowPayload;
 use super::write_hints::populate_pages;
@@ -132,11 +132,16 @@ impl Payload {
     }
 
     /// Makes later reads of `files`, which an earlier run has written, return what the disk has.
-    pub fn evict_cached_pages(&self, files: &[FileId]) -> Result<(), StoreError> {
+    /// Marks the state at `paths` as damaged if their writeback has failed.
+    pub fn evict_cached_pages(
+        &self,
+        files: &[FileId],
+        paths: &StatePaths,
+    ) -> Result<(), StoreError> {
         match self {
             Self::Memory(_) | Self::Window(_) | Self::Partial(_) => Ok(()),
-            Self::Packed(packed) => packed.evict_cached_pages(),
-            Self::Tree(tree) => tree.evict_cached_pages(files),
+            Self::Packed(packed) => packed.evict_cached_pages(|| paths.mark_damaged()),
+            Self::Tree(tree) => tree.evict_cached_pages(files, || paths.mark_damaged()),
         }
     }
 
@@ -157,6 +162,16 @@ impl Payload {
             Self::Packed(packed) => packed.find_defect(),
             Self::Partial(_) => Ok(Some("it is a partial output".to_owned())),
             Self::Tree(tree) => tree.find_defect(),
+        }
+    }
+
+    /// Returns a value that a write to any file changes, within the resolution of timestamps, or
+    /// `None` unless this is a complete output without a defect.
+    pub fn read_fingerprint(&self) -> Result<Option<u64>, StoreError> {
+        match self {
+            Self::Memory(_) | Self::Window(_) | Self::Partial(_) => Ok(None),
+            Self::Packed(packed) => packed.read_fingerprint(),
+            Self::Tree(tree) => tree.read_fingerprint(),
         }
     }
 

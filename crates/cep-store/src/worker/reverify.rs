@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use cep_layout::{FileId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_proof::{Tree, TreeSource};
@@ -16,15 +15,7 @@ use super::leaf_spans::Spans;
 use super::payload::Payload;
 use super::record::{Record, split_pieces};
 use super::view::View;
-
-/// The estimated cost of hashing stored blocks again.
-const CHECK_BYTES_PER_S: f64 = 2e9;
-/// The hashes and edge bytes of a sparse selection can be 100 times its size.
-const CHECK_RECORD_BYTES_PER_S: f64 = 1e8;
-const CHECK_DURATION_PER_BLOCK: Duration = Duration::from_micros(20);
-/// The final check may take this share of the transfer's duration, or the minimum.
-const FINAL_CHECK_SHARE: f64 = 0.01;
-const MIN_FINAL_CHECK_DURATION: Duration = Duration::from_millis(2);
+use crate::holder::progress::record_progress;
 
 /// The result of one step of [`WorkerStore::verify_next`].
 ///
@@ -59,6 +50,14 @@ pub(super) struct Unverified {
 pub(super) enum Damage {
     Mismatch,
     Unreadable(io::Error),
+}
+
+/// The held leaves of an entry that are not intact.
+pub(super) struct EntryDamage {
+    leaves: RangeSet,
+    /// The entry of the other leaves.
+    remainder: Option<Entry>,
+    pub read_error: Option<io::Error>,
 }
 
 /// The bytes of a record, as one payload has them.
@@ -108,9 +107,20 @@ impl WorkerStore {
     /// Hashes one block of an earlier run again. Returns `None` when none is left.
     ///
     /// Bytes that are intact only in the existing output are copied from there. Unreadable data is
-    /// reported as damaged, not as an error.
+    /// an error, unless a failed writeback explains it.
     pub fn verify_next(&self) -> Result<Option<Reverified>, StoreError> {
-        Ok(self.verify_next_record()?.map(|(step, _)| step))
+        let Some((step, damage)) = self.verify_next_record()? else {
+            return Ok(None);
+        };
+        if let Some(Damage::Unreadable(error)) = damage.filter(|_| !step.damaged.is_empty()) {
+            self.check_read_error(error)?;
+        }
+        Ok(Some(step))
+    }
+
+    /// Fails unless the bytes whose read has failed with `error` count as lost.
+    pub(super) fn check_read_error(&self, error: io::Error) -> Result<(), StoreError> {
+        self.get_output()?.paths.check_read_error(error)
     }
 
     /// Like [`Self::verify_next`], and also returns what is wrong with the block in the payload.
@@ -119,10 +129,14 @@ impl WorkerStore {
     ) -> Result<Option<(Reverified, Option<Damage>)>, StoreError> {
         let mut unverified = self.unverified.lock();
         while let Some((id, location)) = unverified.records.pop() {
-            let (Some(segment), Some(record)) =
-                (self.layout.get_segment(id), self.load_record(location))
-            else {
-                continue;
+            record_progress();
+            let (segment, record) = match (self.layout.get_segment(id), self.load_record(location))
+            {
+                (Some(segment), Ok(record)) => (segment, record),
+                (_, Err(error)) if error.raw_os_error().is_some() => {
+                    return Err(self.journal.describe_read_error(error));
+                }
+                _ => continue,
             };
             let spans = self.get_spans(id);
             let pending = unverified.spans.entry(id).or_default();
@@ -202,58 +216,55 @@ impl WorkerStore {
         self.index.lock().take_lost_spans()
     }
 
-    /// Returns whether hashing all held blocks again hardly delays the output.
-    ///
-    /// Each block was verified before it was written. This finds a later write by another program,
-    /// which a slow transfer leaves the most time for.
-    pub(super) fn is_final_check_cheap(&self) -> bool {
-        let block_count = self.index.lock().count_entries() as f64;
-        let record_bytes = self.index.lock().count_record_bytes() as f64;
-        let cost = CHECK_DURATION_PER_BLOCK.mul_f64(block_count)
-            + Duration::from_secs_f64(self.layout.requested_bytes() as f64 / CHECK_BYTES_PER_S)
-            + Duration::from_secs_f64(record_bytes / CHECK_RECORD_BYTES_PER_S);
-        let budget = self.opened_at.elapsed().mul_f64(FINAL_CHECK_SHARE);
-        cost <= budget.max(MIN_FINAL_CHECK_DURATION)
-    }
-
-    /// Hashes all held blocks again, and retires damaged groups.
-    pub(super) fn check_all_blocks(&self) {
-        let all_leaves = RangeSet::from(0..u64::MAX);
-        for segment in self.layout.segments() {
-            let entries = self.index.lock().find_entries(segment.id, &all_leaves);
-            self.check_entries(segment, &entries);
+    /// Hashes the blocks of `entries` again, and retires their damaged groups.
+    pub(super) fn check_entries(&self, segment: &SegmentRecord, entries: &[Entry]) {
+        for entry in entries {
+            if let Some(damage) = self.hash_entry(&self.payload, segment, entry) {
+                self.retire_entry(segment, entry, damage);
+            }
         }
     }
 
-    /// Hashes the blocks of `entries` again, and retires their damaged groups.
-    pub(super) fn check_entries(&self, segment: &SegmentRecord, entries: &[Entry]) {
-        let spans = self.get_spans(segment.id);
-        for entry in entries {
-            let (damaged_leaves, new_entry) = match self.load_record(entry.location) {
-                Some(record) => {
-                    let held = entry.intact_leaves.as_deref().unwrap_or(&record.leaves);
-                    let block = hash_block(&self.payload, segment, &record);
-                    let intact = held.intersect(&block.intact_leaves);
-                    (
-                        held.subtract(&intact),
-                        create_entry(entry.location, &record, intact),
-                    )
-                }
-                None => (self.find_orphaned_leaves(segment, entry), None),
-            };
-            let is_unreadable = !damaged_leaves.is_empty() || new_entry.is_none();
-            if is_unreadable && self.index.lock().contains_entry(segment.id, entry) {
-                let leaf_count = damaged_leaves.count();
-                tracing::warn!(
-                    segment = segment.id,
-                    leaf_count,
-                    "stored leaves are damaged"
-                );
-                let damaged_spans = spans.widen(&damaged_leaves);
-                self.index
-                    .lock()
-                    .retire(segment.id, entry, new_entry, &damaged_spans);
+    /// Returns `None` if `payload` has all held leaves of `entry` intact.
+    pub(super) fn hash_entry(
+        &self,
+        payload: &Payload,
+        segment: &SegmentRecord,
+        entry: &Entry,
+    ) -> Option<EntryDamage> {
+        match self.load_record(entry.location) {
+            Ok(record) => {
+                let held = entry.intact_leaves.as_deref().unwrap_or(&record.leaves);
+                let block = hash_block(payload, segment, &record);
+                let intact = held.intersect(&block.intact_leaves);
+                (intact != *held).then(|| EntryDamage {
+                    leaves: held.subtract(&intact),
+                    remainder: create_entry(entry.location, &record, intact),
+                    read_error: match block.damage {
+                        Some(Damage::Unreadable(error)) => Some(error),
+                        _ => None,
+                    },
+                })
             }
+            Err(error) => Some(EntryDamage {
+                leaves: self.find_orphaned_leaves(segment, entry),
+                remainder: None,
+                read_error: error.raw_os_error().map(|_| error),
+            }),
+        }
+    }
+
+    pub(super) fn retire_entry(&self, segment: &SegmentRecord, entry: &Entry, damage: EntryDamage) {
+        if self.index.lock().contains_entry(segment.id, entry) {
+            let leaf_count = damage.leaves.count();
+            tracing::warn!(
+                segment = segment.id,
+                leaf_count,
+                "stored leaves are damaged"
+            );
+            let spans = self.get_spans(segment.id).widen(&damage.leaves);
+            let mut index = self.index.lock();
+            index.retire(segment.id, entry, damage.remainder, &spans);
         }
     }
 
@@ -262,7 +273,9 @@ impl WorkerStore {
         let leaves = self
             .layout
             .get_selected_leaves(segment.id, entry.bounds.clone());
-        let entries = self.index.lock().find_entries(segment.id, &leaves);
+        let mut entries = self.index.lock().find_entries(segment.id, &leaves);
+        // A second read of its record may succeed.
+        entries.retain(|other| other.location != entry.location);
         leaves.subtract(&View::load(self, segment, &entries).held_leaves)
     }
 }

@@ -19,12 +19,13 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
 use super::error::StoreError;
+use super::final_check::hash_attributes;
 use super::state::{is_file_at, remove_path};
 use super::write_hints::write_and_start_writeback;
 use crate::files::{
-    close_file, evict_cached_pages, evict_clean_pages, ignore_not_found, run_in_parallel,
-    sync_filesystem,
+    close_file, evict_cached_pages, evict_clean_pages, ignore_not_found, sync_filesystem,
 };
+use crate::holder::progress::{record_progress, run_steps_in_parallel};
 use crate::io_error::IoContext;
 
 /// With more unsynced files than this, one `syncfs` replaces the fsync of each where it can.
@@ -49,6 +50,8 @@ struct Scan {
     short_file_count: usize,
     /// The relative paths of entries that have an unknown name or the wrong type, or are too long.
     unexpected_paths: Vec<PathBuf>,
+    /// The sum of the attribute hashes of the requested files.
+    fingerprint: u64,
 }
 
 impl TreePayload {
@@ -213,7 +216,7 @@ impl TreePayload {
         }
         let names = files.iter().map(|&file| self.find_relative_path(file));
         let directories: BTreeSet<_> = names.clone().flat_map(list_directories).collect();
-        run_in_parallel(&Vec::from_iter(names.chain(directories)), |name| {
+        run_steps_in_parallel(&Vec::from_iter(names.chain(directories)), |name| {
             let result = self.use_file(name, File::sync_all);
             result.context("fsync", &self.path.join(name))
         })?;
@@ -221,15 +224,22 @@ impl TreePayload {
     }
 
     /// Makes later reads of `files` return what the disk has. They need not exist.
-    pub fn evict_cached_pages(&self, files: &[FileId]) -> Result<(), StoreError> {
+    pub fn evict_cached_pages(
+        &self,
+        files: &[FileId],
+        report_failure: impl Fn() + Sync,
+    ) -> Result<(), StoreError> {
+        // If `syncfs` fails, the fsync of each file tells whether that file is affected.
         let is_synced =
             files.len() > MAX_FSYNC_FILE_COUNT && sync_filesystem(&self.root).unwrap_or(false);
-        let evict = if is_synced {
-            evict_clean_pages
-        } else {
-            evict_cached_pages
+        let evict = |file: &File| {
+            if is_synced {
+                evict_clean_pages(file)
+            } else {
+                evict_cached_pages(file, &report_failure)
+            }
         };
-        run_in_parallel(files, |&file| {
+        run_steps_in_parallel(files, |&file| {
             let name = self.find_relative_path(file);
             ignore_not_found(self.use_file(name, evict)).context("fsync", &self.path.join(name))?;
             Ok(())
@@ -260,28 +270,36 @@ impl TreePayload {
 
     /// Describes a difference between the tree's names and lengths and those of the request.
     pub fn find_defect(&self) -> Result<Option<String>, StoreError> {
-        let (files, defect) = self.list_complete_files()?;
-        let missing_count = self.layout.files().len() - files.len();
+        let (scan, defect) = self.list_complete_files()?;
+        let missing_count = self.layout.files().len() - scan.full_length_files.len();
         let describe_missing = || format!("{missing_count} files are missing");
         Ok(defect.or_else(|| (missing_count > 0).then(describe_missing)))
+    }
+
+    /// Returns `None` if the tree has a defect.
+    pub fn read_fingerprint(&self) -> Result<Option<u64>, StoreError> {
+        let (scan, defect) = self.list_complete_files()?;
+        let has_all_files = scan.full_length_files.len() == self.layout.files().len();
+        Ok((has_all_files && defect.is_none()).then_some(scan.fingerprint))
     }
 
     /// Returns the packed offsets of the files that have their full length, and describes any other
     /// entry.
     pub fn find_complete_files(&self) -> Result<(RangeSet, Option<String>), StoreError> {
-        let (files, defect) = self.list_complete_files()?;
+        let (scan, defect) = self.list_complete_files()?;
         let pack = |file, offset| self.layout.get_packed_offset(file, offset);
-        let offsets = files
+        let offsets = scan
+            .full_length_files
             .into_iter()
             .map(|file| pack(file, 0)..pack(file, u64::MAX));
         Ok((offsets.collect(), defect))
     }
 
-    fn list_complete_files(&self) -> Result<(Vec<FileId>, Option<String>), StoreError> {
+    fn list_complete_files(&self) -> Result<(Scan, Option<String>), StoreError> {
         let metadata = self.root.metadata().context("stat", &self.path)?;
         if !metadata.is_dir() || !is_file_at(&self.root, &self.path)? {
             return Ok((
-                Vec::new(),
+                Scan::default(),
                 Some("it is not the expected directory".to_owned()),
             ));
         }
@@ -294,7 +312,7 @@ impl TreePayload {
             (None, 0) => None,
             (None, count) => Some(format!("{count} files are too short")),
         };
-        Ok((scan.full_length_files, defect))
+        Ok((scan, defect))
     }
 
     fn scan_entries(&self) -> Result<Scan, StoreError> {
@@ -325,6 +343,7 @@ impl TreePayload {
             let entries = self.open_file(name, OFlags::DIRECTORY).and_then(Dir::new);
             for entry in entries.context("list", &path)? {
                 let entry = entry.context("list", &path)?;
+                record_progress();
                 let name = match entry.file_name().to_bytes() {
                     b"." | b".." => continue,
                     name => directory.join(OsStr::from_bytes(name)),
@@ -346,10 +365,11 @@ impl TreePayload {
         }
         // On one thread, this takes a fifth of a transfer of small files.
         let scan = Mutex::new(scan);
-        run_in_parallel(&files, |&(name, file)| {
-            let length = self.get_status(name)?.st_size as u64;
+        run_steps_in_parallel(&files, |&(name, file)| {
+            let status = self.get_status(name)?;
             let mut scan = scan.lock();
-            match length.cmp(&file.length) {
+            scan.fingerprint = scan.fingerprint.wrapping_add(hash_attributes(&status));
+            match (status.st_size as u64).cmp(&file.length) {
                 Ordering::Less => scan.short_file_count += 1,
                 Ordering::Equal => scan.full_length_files.push(file.id),
                 Ordering::Greater => scan.unexpected_paths.push(name.to_owned()),

@@ -41,15 +41,15 @@ impl PayloadRead {
 }
 
 impl WorkerStore {
-    /// Returns the record at `location`, or `None` if it is unreadable.
-    pub(super) fn load_record(&self, location: Location) -> Option<Arc<Record>> {
+    /// Returns the record at `location`. The error for a damaged one has no OS error code.
+    pub(super) fn load_record(&self, location: Location) -> io::Result<Arc<Record>> {
         if let Some(record) = self.records.lock().get(location) {
-            return Some(record);
+            return Ok(record);
         }
-        let body = self.journal.read(location).ok()?;
-        let record = Arc::new(Record::decode(&self.layout, &body)?);
+        let record = Record::decode(&self.layout, &self.journal.read(location)?);
+        let record = Arc::new(record.ok_or(io::ErrorKind::InvalidData)?);
         self.records.lock().insert(location, record.clone());
-        Some(record)
+        Ok(record)
     }
 }
 
@@ -58,7 +58,7 @@ impl<'a> View<'a> {
         let mut records = Vec::with_capacity(entries.len());
         let mut held_runs = Vec::new();
         for entry in entries {
-            if let Some(record) = store.load_record(entry.location) {
+            if let Ok(record) = store.load_record(entry.location) {
                 held_runs.extend(entry.intact_leaves.as_deref().unwrap_or(&record.leaves));
                 records.push((record, entry.intact_leaves.clone()));
             }

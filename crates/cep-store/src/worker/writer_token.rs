@@ -4,13 +4,16 @@
 //! run wins: an earlier one fails at its next sync, and never completes the output.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::PathBuf;
 
 use super::error::StoreError;
 use super::state::{OutputLock, StoredRequest, remove_path};
 use crate::files::{append_suffix, ignore_not_found, replace_file, write_file};
+use crate::holder::progress::record_progress;
 use crate::io_error::IoContext;
+
+const COPY_STEP_BYTES: u64 = 1 << 20;
 
 pub(super) type WriterToken = [u8; 16];
 
@@ -48,7 +51,13 @@ impl OutputLock {
     /// overwrite those of this run. A failure leaves the journal as it is.
     pub(super) fn replace_journal(&self) {
         let path = &self.paths.journal;
-        let copy = |target: &mut File| io::copy(&mut File::open(path)?, target).map(drop);
+        let copy = |target: &mut File| {
+            let source = File::open(path)?;
+            while io::copy(&mut (&source).take(COPY_STEP_BYTES), target)? > 0 {
+                record_progress();
+            }
+            Ok(())
+        };
         if replace_file(path, copy).is_err() {
             let _ = fs::remove_file(append_suffix(path, ".tmp"));
         }

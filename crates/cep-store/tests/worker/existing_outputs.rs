@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use cep_store::worker::{OutputForm, StoreError, verify_output};
 
 use crate::fixture::*;
-use crate::outputs::{assert_tree_is_complete, generate_tree};
+use crate::outputs::{assert_tree_is_complete, generate_tree, generate_tree_version};
 
 macro_rules! assert_error {
     ($result:expr, $variant:ident) => {
@@ -340,4 +340,27 @@ fn other_request_of_equal_length_does_not_take_over_a_damaged_state() {
     assert_error!(output.try_open(&other, false), OtherRequest);
 
     assert!(output.open(&layout).is_finished());
+}
+
+#[test]
+fn complete_tree_with_a_damaged_state_yields_only_to_another_version() {
+    for is_same_version in [true, false] {
+        let (version, output) = generate_tree();
+        complete(&output.open(&version.select(None)), &version);
+        for name in ["request", "journal"] {
+            fs::write(output.get_state_path(name), "").unwrap();
+        }
+
+        if is_same_version {
+            let store = output.try_open(&version.select(None), true).unwrap();
+            assert_error!(store.finish_partial(), OutputKept);
+        } else {
+            let layout = generate_tree_version(4).select(None);
+            assert_error!(output.try_open(&layout, false), OtherRequest);
+            let store = output.try_open(&layout, true).unwrap();
+            assert_eq!(store.finish_partial().unwrap(), 0);
+        }
+
+        assert_eq!(output.path.join("a").exists(), is_same_version);
+    }
 }

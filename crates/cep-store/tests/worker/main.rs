@@ -1,6 +1,7 @@
 //! Tests of the worker store through its public interface.
 
 mod existing_outputs;
+mod final_check;
 mod fixture;
 mod local_locks;
 mod outputs;

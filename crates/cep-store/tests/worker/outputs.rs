@@ -10,9 +10,9 @@ use crate::fixture::*;
 
 const TREE_NAMES: [&str; 4] = ["a", "b/c/d", "b/empty", "e/empty"];
 
-pub fn generate_tree() -> (Version, Output) {
-    let version = Version::generate(
-        3,
+pub fn generate_tree_version(seed: u64) -> Version {
+    Version::generate(
+        seed,
         &[
             ("store/a", vec![(0..10).into()]),
             (
@@ -22,7 +22,11 @@ pub fn generate_tree() -> (Version, Output) {
             ("store/b/empty", vec![]),
             ("store/e/empty", vec![]),
         ],
-    );
+    )
+}
+
+pub fn generate_tree() -> (Version, Output) {
+    let version = generate_tree_version(3);
     let strip_prefix = "store".to_owned();
     (version, Output::new(OutputForm::Tree { strip_prefix }))
 }
