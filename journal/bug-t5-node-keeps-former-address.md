@@ -11,7 +11,9 @@
 **Alternatives.** Choosing again after each election would move a host with several networks between addresses that both
 work.
 
-**Cost.** An address from `--advertise` or `--listen`, also that of an interface name, is still resolved only at the
-start.
+The first fix left out an interface, subnet or name in `--advertise` and `--listen`. Those are now resolved again.
 
-**Tests.** `node_keeps_former_address.py`.
+**Cost.** A node whose `--listen` address changes exits with 4, since its server cannot replace its listener. A translated
+address, which no interface has, is resolved only at the start.
+
+**Tests.** `node_keeps_former_address.py`, `node_keeps_former_interface_address.py`.

@@ -81,17 +81,21 @@ pub struct PeerArguments {
 }
 
 impl PeerArguments {
-    /// Returns the options, with those that are absent taken from the environment.
-    pub fn resolve_options(&self) -> Result<PeerOptions, cep_peer::Error> {
-        let settings = PeerSettings {
+    /// Returns the arguments as they were given.
+    pub fn get_settings(&self) -> PeerSettings {
+        PeerSettings {
             listen: self.listen.clone(),
             advertise: self.advertise.clone(),
             no_relay: None,
             upload_limit: self.upload_limit.clone(),
             download_limit: self.download_limit.clone(),
             location: self.location.clone(),
-        };
-        let options = settings.resolve()?;
+        }
+    }
+
+    /// Returns the options, with those that are absent taken from the environment.
+    pub fn resolve_options(&self) -> Result<PeerOptions, cep_peer::Error> {
+        let options = self.get_settings().resolve()?;
         // A port in the environment is shared by every process of a job.
         let port_source = if options.listen.is_some() {
             &self.listen

@@ -25,7 +25,7 @@ use crate::server::address::{
     bind_node_listener, find_advertised_ip, get_advertised_port, wait_for_new_ip,
 };
 use crate::stage::Stages;
-use crate::{Error, ErrorKind, PeerOptions, SchedulerClient};
+use crate::{Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
 use tasks::TaskRunner;
 
 /// The limit of the open published files. They get at most a quarter of the descriptors.
@@ -44,6 +44,8 @@ pub struct NodeOptions {
     pub disk_timeout: Duration,
     pub cache: CacheOptions,
     pub peer: PeerOptions,
+    /// The source of `peer`, which is resolved again if the host loses its address.
+    pub peer_settings: PeerSettings,
 }
 
 /// The settings of a node's cache of other nodes' bytes.
@@ -127,9 +129,14 @@ async fn serve_store(
                 name,
                 address,
             };
+            let new_ip =
+                wait_for_new_ip(&client, &options.peer_settings, &options.peer, address.ip());
             let ip = tokio::select! {
                 error = holder.run_session(&client, registration, &tasks) => return error,
-                ip = wait_for_new_ip(&client, &options.peer, address.ip()) => ip,
+                result = new_ip => match result {
+                    Ok(ip) => ip,
+                    Err(error) => return error,
+                },
             };
             tracing::warn!("this host no longer has the address {address}; advertising {ip}");
             holder.address.set_ip(ip);

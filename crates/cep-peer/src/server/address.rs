@@ -7,7 +7,7 @@ use std::time::Duration;
 use cep_transport::{bind_listener, find_reachable_ip};
 use tokio::net::TcpListener;
 
-use crate::{Error, PeerOptions, SchedulerClient};
+use crate::{Error, PeerOptions, PeerSettings, SchedulerClient};
 
 /// The interval at which a node checks that its host still has the advertised address.
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,21 +36,40 @@ pub async fn find_advertised_ip(
 }
 
 /// Waits until this host has lost the advertised address `ip`, and returns its replacement.
+/// `options` are what `settings` resolved to at the start. Fails if the listener's address is lost.
 pub async fn wait_for_new_ip(
     client: &SchedulerClient,
+    settings: &PeerSettings,
     options: &PeerOptions,
     ip: IpAddr,
-) -> IpAddr {
+) -> Result<IpAddr, Error> {
+    // With address translation, no interface ever has the advertised address.
+    let is_translated = options.advertise.is_some() && !is_local_ip(ip);
     loop {
         tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
-        if UdpSocket::bind((ip, 0))
-            .is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
-            && let Ok(new_ip) = find_advertised_ip(client, options).await
+        if is_translated || is_local_ip(ip) {
+            continue;
+        }
+        let settings = settings.clone();
+        if let Ok(Ok(current)) = tokio::task::spawn_blocking(move || settings.resolve()).await
+            && let Ok(new_ip) = find_advertised_ip(client, &current).await
             && new_ip != ip
         {
-            return new_ip;
+            return match options.listen {
+                Some(listen) if current.listen != options.listen => {
+                    Err(Error::retry(format_args!(
+                        "the node listens on {listen}, but that address has changed to {new_ip}; \
+                     start the node again"
+                    )))
+                }
+                _ => Ok(new_ip),
+            };
         }
     }
+}
+
+fn is_local_ip(ip: IpAddr) -> bool {
+    !UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
 }
 
 /// Returns the port that other peers are told, if the server listens on `listen_port`.

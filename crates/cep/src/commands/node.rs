@@ -63,6 +63,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
                 .unwrap_or(DEFAULT_CACHE_MEMORY_BYTES),
         },
         peer,
+        peer_settings: arguments.peer.get_settings(),
     };
     Ok(cep_peer::node::run(&config.load()?, options).await?)
 }

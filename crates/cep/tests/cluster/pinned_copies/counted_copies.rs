@@ -22,6 +22,9 @@ fn node_with_a_new_identity_serves_and_drains_its_published_files() {
         .expect_failure(1, &["parts of the open version"]);
     cluster.cep("rm open@v1").expect_success();
     cluster.cep("drain moved").expect_success();
+    let pinned_files = list_node_files(&cluster, "node-1", "data");
+    let pinned_contents = pinned_files.iter().map(|path| fs::read(path).unwrap());
+    assert!(pinned_contents.eq([content.clone()]));
 
     drop(node);
     cluster.assert_download(&content);
