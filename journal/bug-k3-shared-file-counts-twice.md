@@ -15,3 +15,5 @@ inode numbers for each mount, or a file that changes between the two checks, is 
 other node of a shared file.
 
 **Tests.** `file_that_two_nodes_publish_is_one_copy`.
+
+[P2](bug-p2-shared-file-after-chmod.md) replaced the change time.

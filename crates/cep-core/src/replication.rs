@@ -213,10 +213,17 @@ impl BatchCopies {
 impl VerifiedCopy {
     /// Returns the keys that this copy and `other` have in the same file.
     fn intersect_files(&self, other: &Self) -> RangeSet {
-        let files = self.published_keys.iter();
-        let shared =
-            files.filter_map(|(file, keys)| Some(other.published_keys.get(file)?.intersect(keys)));
-        shared.flatten().collect()
+        let shared = self.published_keys.iter().flat_map(|(file, keys)| {
+            let [first, last] = [None, Some(u64::MAX)].map(|birth_time| FileIdentity {
+                birth_time,
+                ..*file
+            });
+            let candidates = other.published_keys.range(first..=last);
+            candidates
+                .filter(|(candidate, _)| file.may_equal(candidate))
+                .flat_map(|(_, other_keys)| other_keys.intersect(keys))
+        });
+        shared.collect()
     }
 }
 
@@ -279,6 +286,31 @@ mod tests {
             .filter(|node| get_cost(node) == min_cost)
             .map(|node| node.0)
             .collect()
+    }
+
+    #[test]
+    fn files_count_twice_only_if_their_inodes_or_birth_times_differ() {
+        for (files, is_shared) in [
+            ([(7, Some(1)), (7, Some(1))], true),
+            ([(7, Some(1)), (7, None)], true),
+            ([(7, None), (7, Some(1))], true),
+            ([(7, Some(1)), (7, Some(2))], false),
+            ([(7, None), (8, None)], false),
+        ] {
+            let (mut copies, nodes) = create_batch(&["a", "b"]);
+            let segments = RangeSet::from(0..1);
+            for (node, (inode, birth_time)) in (0..).zip(files) {
+                let file = FileIdentity { inode, birth_time };
+                let report = CopyReport {
+                    published_keys: [(file, get_group_keys(&segments))].into(),
+                    ..CopyReport::default()
+                };
+                copies.add_report(NodeId(node), PeerId(1), &segments, &report);
+            }
+
+            let underreplicated = copies.find_underreplicated(&nodes, 2);
+            assert_eq!(!underreplicated.is_empty(), is_shared, "{files:?}");
+        }
     }
 
     #[test]

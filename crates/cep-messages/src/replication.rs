@@ -215,8 +215,16 @@ impl CopyReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileIdentity {
     pub inode: u64,
-    /// Seconds and nanoseconds.
-    pub change_time: (i64, i64),
+    /// Milliseconds since the epoch, if known. Unlike the other timestamps, it never changes.
+    pub birth_time: Option<u64>,
+}
+
+impl FileIdentity {
+    /// Returns whether nothing shows that `other` is another file.
+    pub fn may_equal(&self, other: &Self) -> bool {
+        let times = self.birth_time.zip(other.birth_time);
+        self.inode == other.inode && times.is_none_or(|(own, other)| own == other)
+    }
 }
 
 /// Some bytes of a version, for a message.

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::UNIX_EPOCH;
 
 use cep_layout::{RangeSet, SegmentId, VersionId};
 use cep_messages::replication::{CopyReport, FileIdentity, SegmentKeys, get_group_keys};
@@ -102,12 +103,24 @@ impl HolderStore {
             }
             record_progress();
             let metadata = path.metadata().context("access", path)?;
-            let file_keys = files.entry(FileIdentity {
+            let birth_time = metadata.created().ok();
+            let birth_time = birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+            let current = FileIdentity {
                 inode: metadata.ino(),
-                change_time: (metadata.ctime(), metadata.ctime_nsec()),
-            });
-            let file_keys = file_keys.or_default();
-            keys.into_iter().for_each(|run| file_keys.insert(run));
+                birth_time: birth_time
+                    .filter(|time| !time.is_zero())
+                    .map(|time| time.as_millis() as u64),
+            };
+            // Another node may have reported the file before its replacement.
+            let replaced = FileIdentity {
+                inode: copy.bound.source.fingerprint.inode,
+                birth_time: None,
+            };
+            let replaced = (replaced.inode != current.inode).then_some(replaced);
+            for file in [current].into_iter().chain(replaced) {
+                let file_keys = files.entry(file).or_default();
+                keys.iter().for_each(|run| file_keys.insert(run));
+            }
         }
         Ok(files)
     }
