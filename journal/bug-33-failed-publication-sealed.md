@@ -20,11 +20,27 @@ in the version hid a killed publisher without one. A confirmation in the log wou
 Waiting for a running publisher inside the seal would deadlock with its repeated call.
 
 **Cost.** Two more log entries for each publication, four from 32 files on, and a new field in the scheduler's state. A
-seal still cannot know of a publisher that is killed before it has reached a leader. One that dies together with its
-node is sealed if the log has its hashes.
+seal still cannot know of a publisher that is killed before it has reached a leader.
 
 **Test.** The cluster tests in `failed_publications.rs`, and `last_run_that_was_not_withdrawn_decides_about_its_source`
 in `cep-core`.
 
-**Open.** `tests/faults/publishing/publisher_killed_with_node_is_sealed.py` is expected to fail. Refusing that seal would
-need a synced confirmation, and would also refuse acknowledged publications on an old disk.
+## A publisher that dies together with its node
+
+**Cause.** A node confirmed every marker without an outcome that it found at its start, also one that a power loss had
+emptied. An old copy of the directory has the same marker for a publisher that has succeeded since.
+
+**Fix.** No rule can tell those two apart, so the seal decides neither way. It exits with 2 until the path is published
+again, also with `--expect-files`, as it does for a copy from a moment earlier. The cleanup of markers keeps such parts, since
+they may have been sealed. A publisher now syncs its confirmation before it removes the marker, so a power loss after
+status 0 never leads to that refusal. It fails if it cannot do both.
+
+**What cannot be fixed.** The commit and the exit are two system calls. A SIGKILL between them, or one together with the
+node during that sync, seals a complete publication whose status nobody saw. The opposite order would drop acknowledged ones.
+
+**Cost.** One fdatasync per publication, not timed. A copy of a node's directory from the moment between the adoption and the
+confirmation now needs a new `publish` before the seal. The test of that case expected a seal, and now expects the refusal.
+The trigger of `marker_error_drops_acknowledged_publication.py` no longer fires, since the start removes no marker.
+
+**Test.** `publisher_killed_with_node_is_sealed.py`, `seal_has_exactly_the_confirmed_publications_of_random_histories`,
+and the cluster tests `old_disk_from_just_before_a_confirmation_*`.

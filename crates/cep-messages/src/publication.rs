@@ -33,11 +33,15 @@ pub enum PublicationState {
     Withdrawn,
     /// The publisher was cancelled, as by SIGTERM.
     Interrupted,
+    /// The node has started after the publisher had ended without an outcome. That publisher was
+    /// killed, unless the data directory is an old copy.
+    Undecided,
 }
 
 impl PublicationState {
+    /// Returns whether the publisher has ended, and no seal may include its parts.
     pub fn has_failed(self) -> bool {
-        matches!(self, Self::Withdrawn | Self::Interrupted)
+        matches!(self, Self::Withdrawn | Self::Interrupted | Self::Undecided)
     }
 }
 

@@ -72,7 +72,7 @@ pub(crate) async fn publish(
     let result = record_publication(client, create_request, directory, source).await;
     // There is no await from here on, so a cancelled publication is never confirmed.
     match result {
-        Ok(_) => marker.confirm(),
+        Ok(_) => marker.confirm()?,
         Err(_) => marker.withdraw(),
     }
     result

@@ -36,7 +36,8 @@ pub struct NodeRuns(pub(super) BTreeMap<String, Vec<PublicationRun>>);
 pub struct RunSummary<'a> {
     /// The numbers of the confirmed publications.
     pub parts: Vec<PartNumber>,
-    /// The sources whose last successful publication the node may lack, as with an old disk.
+    /// The sources whose last successful publication the node may lack or cannot confirm, as with an
+    /// old disk.
     pub lost_sources: Vec<&'a str>,
     /// The sources with a run that was interrupted, killed or is running, and after which none has
     /// succeeded. Numbered parts are left out, because a seal requires their indexes anyway.
@@ -70,7 +71,7 @@ impl NodeRuns {
                         summary.parts.extend(run.part);
                         break;
                     }
-                    None if run.is_adopted => {
+                    None | Some(PublicationState::Undecided) if run.is_adopted => {
                         summary.lost_sources.push(source);
                         break;
                     }
@@ -102,6 +103,8 @@ mod tests {
             (vec![withdrawn], [0, 0, 0]),
             (vec![lost, withdrawn], [0, 1, 0]),
             (vec![confirmed, lost], [0, 1, 0]),
+            (vec![confirmed, (true, Some(Undecided))], [0, 1, 0]),
+            (vec![confirmed, (false, Some(Undecided))], [1, 0, 1]),
             (vec![lost, interrupted, confirmed], [1, 0, 0]),
             (vec![confirmed, interrupted, withdrawn], [1, 0, 1]),
             (vec![unknown, running], [0, 0, 1]),

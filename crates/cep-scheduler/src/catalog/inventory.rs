@@ -96,7 +96,8 @@ impl CatalogService {
                 .filter(|_| !options.ignore_lost_parts)
             {
                 error.add_problem(format_args!(
-                    "{label} has lost the publication of {source}; publish it again"
+                    "{label} has lost the publication of {source}, or its publisher was killed while \
+                     the node was down; publish it again"
                 ));
             }
             for source in summary.unfinished_sources.iter().filter(|_| !checks_totals) {

@@ -22,15 +22,16 @@ use std::path::{Path, PathBuf};
 use cep_layout::{NodeId, VersionId};
 use cep_messages::publication::PublicationId;
 use serde::{Deserialize, Serialize};
+use walkdir::{DirEntry, WalkDir};
 
 use super::binding::{DATA_EXTENSION, TREES_EXTENSION};
 use super::error::HolderError;
-use super::file_sync::is_current_sync_record;
+use super::file_sync::{ignore_unsupported, is_current_sync_record};
 use super::index_file::{list_numbered, read_optional_index, write_index};
-use super::marker::read_unconfirmed;
+use super::marker::parse_marker_path;
 use crate::directory_lock::DirectoryLock;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
-use crate::files::create_directories;
+use crate::files::{create_directories, run_in_parallel};
 use crate::io_error::IoContext;
 
 /// The entries that a node writes to, except `incoming.lock`, which shows that it has done so.
@@ -160,13 +161,37 @@ impl NodeDirectory {
                 if !is_publication_file(&path) {
                     return Ok(());
                 }
-                if read_unconfirmed(&path)?.is_none() && !is_current_sync_record(&path) {
+                if parse_marker_path(&path).is_none() && !is_current_sync_record(&path) {
                     fs::remove_file(path)?;
                 }
                 Ok::<_, std::io::Error>(())
             })?;
         }
         Ok(())
+    }
+
+    /// Syncs the node's files. A crash may have come between the rename of an index and its fsync,
+    /// or the directory may be a copy that is still only in the page cache.
+    pub(super) fn sync_files(&self) -> Result<(), HolderError> {
+        let mut paths = Vec::new();
+        for name in RESERVED_NAMES {
+            let entries = WalkDir::new(self.root.join(name)).into_iter().flatten();
+            let entries = entries.filter(|entry| {
+                entry.file_type().is_dir()
+                    || entry.file_type().is_file()
+                        && (entry.depth() == 0 || is_version_file(entry.path()))
+            });
+            paths.extend(entries.map(DirEntry::into_path));
+        }
+        paths.extend([self.root.clone(), self.root.join("..")]);
+        run_in_parallel(&paths, |path| {
+            let result = File::open(path).and_then(|file| file.sync_all());
+            // The node still serves the rest of its data, and a check of this file fails.
+            if let Err(error) = ignore_unsupported(result, path) {
+                tracing::warn!("{error}");
+            }
+            Ok(())
+        })
     }
 
     pub(super) fn get_incoming_path(&self, publication: PublicationId) -> PathBuf {

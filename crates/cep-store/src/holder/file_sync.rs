@@ -21,6 +21,7 @@ use super::parts::Part;
 use super::progress::run_steps_in_parallel;
 use super::scan::ScannedFile;
 use super::scrub::direct_file::DirectFile;
+use super::source_file::SourceFile;
 use crate::directory_lock::BOOT_ID;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{get_parent_directory, sync_directory, sync_file, sync_filesystem};
@@ -138,6 +139,20 @@ fn sync_files(files: &[ScannedFile]) -> Result<(), HolderError> {
     run_steps_in_parallel(&Vec::from_iter(directories), |path| {
         ignore_unsupported(sync_directory(path), path)
     })
+}
+
+/// Makes the content and the name of `source` durable if it has changed since its publication, and
+/// returns whether it has. An inaccessible file is left to the caller's check.
+pub(super) fn sync_changed_file(source: &SourceFile) -> Result<bool, HolderError> {
+    if source.read_fingerprint() == Some(source.fingerprint) {
+        return Ok(false);
+    }
+    let Ok(file) = File::open(&source.path) else {
+        return Ok(false);
+    };
+    ignore_unsupported(file.sync_data(), &source.path)?;
+    let directory = get_parent_directory(&source.path);
+    ignore_unsupported(sync_directory(directory), directory).map(|()| true)
 }
 
 /// Syncs the file systems of `directories`. Returns whether that makes all their files durable.

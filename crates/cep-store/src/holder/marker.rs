@@ -4,9 +4,10 @@
 //! whether it is sealed. A publisher therefore records its failure in its marker before it exits. It
 //! locks the marker while it runs, so the content of an unlocked marker is final.
 //!
-//! A killed publisher records nothing, so the node does that for it. The exception is a marker that the
-//! node finds at its start: an old copy of the directory has the same one for a publisher that has
-//! succeeded since, so it counts as confirmed.
+//! A successful publisher syncs its confirmation, and then commits by removing the marker. Any other
+//! unlocked marker is therefore that of a killed publisher, unless the node has found it at its start.
+//! A power loss can undo the removal, so a confirmation counts then. Without one, the outcome is
+//! unknown: an old copy of the directory has the same marker for a publisher that has succeeded since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
@@ -16,13 +17,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use cep_messages::publication::{PublicationId, PublicationState};
-use parking_lot::Mutex;
 
 use super::directory::NodeDirectory;
 use super::error::HolderError;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{append_suffix, ignore_not_found, sync_file, write_atomically};
-use crate::io_error::IoContext;
+use crate::io_error::{IoContext, IoError};
 
 const MARKER_EXTENSION: &str = "marker";
 /// A seal starts over if a publisher takes longer than this from its acknowledgement to its outcome.
@@ -64,115 +64,137 @@ impl PublicationMarker {
         })
     }
 
-    /// Allows a seal to include the publication.
-    pub fn confirm(mut self) {
+    /// Allows a seal to include the publication. After an error, no seal includes it.
+    pub fn confirm(mut self) -> Result<(), HolderError> {
+        self.failure = Some(WITHDRAWN);
+        self.write_content(CONFIRMED)?;
+        ignore_not_found(fs::remove_file(&self.path)).context("remove", &self.path)?;
         self.failure = None;
+        Ok(())
     }
 
     /// Durably records that the publisher reports an error.
     pub fn withdraw(mut self) {
         self.failure = Some(WITHDRAWN);
     }
+
+    fn write_content(&self, content: u8) -> Result<(), IoError> {
+        let result = self.file.write_all_at(&[content], 0);
+        result
+            .and_then(|()| sync_file(&self.file))
+            .context("write", &self.path)
+    }
 }
 
 impl Drop for PublicationMarker {
     fn drop(&mut self) {
-        let Some(failure) = self.failure else {
-            // Either call suffices.
-            let _ = self.file.write_all_at(&[CONFIRMED], 0);
-            let _ = fs::remove_file(&self.path);
-            return;
-        };
-        let result = self.file.write_all_at(&[failure], 0);
-        if let Err(error) = result
-            .and_then(|()| sync_file(&self.file))
-            .context("write", &self.path)
-        {
-            tracing::warn!("a seal may include the failed publication: {error}");
+        if let Some(Err(error)) = self.failure.map(|failure| self.write_content(failure)) {
+            tracing::warn!("cannot record the failure of the publication: {error}");
         }
     }
 }
 
-/// Returns the states of the publications in `directory` that are not confirmed.
-pub(super) fn list_unconfirmed(
-    directory: &NodeDirectory,
-) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
-    let mut states = BTreeMap::new();
-    for path in list_incoming(directory)? {
-        states.extend(read_unconfirmed(&path).context("read", &path)?);
-    }
-    Ok(states)
+/// The node's side of the markers.
+pub(super) struct Markers {
+    directory: NodeDirectory,
+    /// The publications whose markers the node has found at its start, without a running publisher.
+    inherited: BTreeSet<PublicationId>,
 }
 
-/// Like [`list_unconfirmed`], but first gives the publishers of `recorded` a moment to finish.
-pub(super) fn wait_for_outcomes(
-    directory: &NodeDirectory,
-    recorded: &BTreeSet<PublicationId>,
-) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
-    let deadline = Instant::now() + OUTCOME_TIMEOUT;
-    loop {
-        let states = list_unconfirmed(directory)?;
-        let is_decided = states
-            .iter()
-            .all(|(id, state)| state.has_failed() || !recorded.contains(id));
-        if is_decided || Instant::now() >= deadline {
-            return Ok(states);
+impl Markers {
+    pub(super) fn open(directory: NodeDirectory) -> Result<Self, HolderError> {
+        let mut paths = list_incoming(&directory)?;
+        paths.retain(|path| !matches!(read_marker(path), Ok(Some((_, None)))));
+        let inherited = paths.iter().filter_map(|path| parse_marker_path(path));
+        Ok(Self {
+            directory,
+            inherited: inherited.collect(),
+        })
+    }
+
+    /// Returns the states of the publications that are not confirmed.
+    pub(super) fn list_unconfirmed(
+        &self,
+    ) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
+        let mut states = BTreeMap::new();
+        for path in list_incoming(&self.directory)? {
+            states.extend(self.read_state(&path)?);
         }
-        std::thread::sleep(OUTCOME_POLL_INTERVAL);
-    }
-}
-
-/// Returns the publication and its state, if `path` is the marker of an unconfirmed one.
-pub(super) fn read_unconfirmed(
-    path: &Path,
-) -> io::Result<Option<(PublicationId, PublicationState)>> {
-    let Some((id, content)) = read_marker(path)? else {
-        return Ok(None);
-    };
-    let state = match content.as_deref() {
-        None => PublicationState::Running,
-        Some([STARTED | INTERRUPTED]) => PublicationState::Interrupted,
-        Some([WITHDRAWN]) => PublicationState::Withdrawn,
-        Some(_) => return Ok(None),
-    };
-    Ok(Some((id, state)))
-}
-
-/// The files that a node has found in `incoming` at its start, and has yet to examine.
-pub(super) struct InheritedMarkers(Mutex<Vec<PathBuf>>);
-
-impl InheritedMarkers {
-    pub(super) fn list(directory: &NodeDirectory) -> Result<Self, HolderError> {
-        Ok(Self(Mutex::new(list_incoming(directory)?)))
+        states.retain(|_, state| *state != PublicationState::Confirmed);
+        Ok(states)
     }
 
-    /// Confirms the publications whose publishers have ended without an outcome. Until this has
-    /// succeeded, such a marker does not show that its publisher was killed.
-    pub(super) fn confirm_undecided(&self) -> Result<(), HolderError> {
-        let mut paths = self.0.lock();
-        while let Some(path) = paths.last() {
-            if is_undecided(path)? {
-                fs::remove_file(path).context("remove", path)?;
+    /// Like [`Self::list_unconfirmed`], but first gives the publishers of `recorded` a moment to finish.
+    pub(super) fn wait_for_outcomes(
+        &self,
+        recorded: &BTreeSet<PublicationId>,
+    ) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
+        let deadline = Instant::now() + OUTCOME_TIMEOUT;
+        loop {
+            let states = self.list_unconfirmed()?;
+            let is_running = states
+                .iter()
+                .any(|(id, &state)| state == PublicationState::Running && recorded.contains(id));
+            if !is_running || Instant::now() >= deadline {
+                return Ok(states);
             }
-            paths.pop();
+            std::thread::sleep(OUTCOME_POLL_INTERVAL);
+        }
+    }
+
+    /// Durably records the interruption of the publishers that were killed since the node's start,
+    /// and removes the markers of confirmed publications.
+    pub(super) fn record_outcomes(&self) -> Result<(), HolderError> {
+        for path in list_incoming(&self.directory)? {
+            let Some((id, content)) = read_marker(&path).context("read", &path)? else {
+                continue;
+            };
+            match self.get_state(id, content.as_deref()) {
+                PublicationState::Interrupted if content != Some(vec![INTERRUPTED]) => {
+                    write_atomically(&path, &[INTERRUPTED]).context("write", &path)?;
+                }
+                PublicationState::Confirmed => fs::remove_file(&path).context("remove", &path)?,
+                _ => {}
+            }
         }
         Ok(())
     }
-}
 
-/// Durably records the interruption of the publishers that were killed since the node's start.
-pub(super) fn interrupt_undecided(directory: &NodeDirectory) -> Result<(), HolderError> {
-    for path in list_incoming(directory)? {
-        if is_undecided(&path)? {
-            write_atomically(&path, &[INTERRUPTED]).context("write", &path)?;
+    /// Fails if the publisher of `id` has ended without a confirmation.
+    pub(super) fn check_not_failed(&self, id: PublicationId) -> Result<(), HolderError> {
+        match self.read_state(&get_marker_path(&self.directory, id))? {
+            Some((_, state)) if state.has_failed() => Err(HolderError::Invalid(format!(
+                "the publisher of publication {id} has ended"
+            ))),
+            _ => Ok(()),
         }
     }
-    Ok(())
+
+    fn read_state(
+        &self,
+        path: &Path,
+    ) -> Result<Option<(PublicationId, PublicationState)>, HolderError> {
+        let marker = read_marker(path).context("read", path)?;
+        Ok(marker.map(|(id, content)| (id, self.get_state(id, content.as_deref()))))
+    }
+
+    fn get_state(&self, id: PublicationId, content: Option<&[u8]>) -> PublicationState {
+        match content {
+            None => PublicationState::Running,
+            Some([WITHDRAWN]) => PublicationState::Withdrawn,
+            Some([INTERRUPTED]) => PublicationState::Interrupted,
+            Some(_) if !self.inherited.contains(&id) => PublicationState::Interrupted,
+            Some([CONFIRMED]) => PublicationState::Confirmed,
+            Some(_) => PublicationState::Undecided,
+        }
+    }
 }
 
-fn is_undecided(path: &Path) -> Result<bool, HolderError> {
-    let marker = read_marker(path).context("read", path)?;
-    Ok(marker.is_some_and(|(_, content)| content == Some(vec![STARTED])))
+/// Returns the publication of `path`, if that has the name of a marker.
+pub(super) fn parse_marker_path(path: &Path) -> Option<PublicationId> {
+    let is_marker = path.extension()? == MARKER_EXTENSION;
+    let stem = path.file_stem().filter(|_| is_marker)?.to_str()?;
+    u64::from_str_radix(stem, 16).ok().map(PublicationId)
 }
 
 fn list_incoming(directory: &NodeDirectory) -> Result<Vec<PathBuf>, HolderError> {
@@ -184,10 +206,7 @@ fn list_incoming(directory: &NodeDirectory) -> Result<Vec<PathBuf>, HolderError>
 
 /// Returns the publication of the marker at `path`, and its content unless it is locked.
 fn read_marker(path: &Path) -> io::Result<Option<(PublicationId, Option<Vec<u8>>)>> {
-    let stem = path
-        .file_stem()
-        .filter(|_| path.extension().unwrap_or_default() == MARKER_EXTENSION);
-    let Some(id) = stem.and_then(|stem| u64::from_str_radix(stem.to_str()?, 16).ok()) else {
+    let Some(id) = parse_marker_path(path) else {
         return Ok(None);
     };
     let Some(mut file) = ignore_not_found(File::open(path))? else {
@@ -201,21 +220,7 @@ fn read_marker(path: &Path) -> io::Result<Option<(PublicationId, Option<Vec<u8>>
         }
         file.read_to_end(content.insert(Vec::new()))?;
     }
-    Ok(Some((PublicationId(id), content)))
-}
-
-/// Fails if the publisher of `id` has recorded a failure.
-pub(super) fn check_not_failed(
-    directory: &NodeDirectory,
-    id: PublicationId,
-) -> Result<(), HolderError> {
-    let path = get_marker_path(directory, id);
-    match read_unconfirmed(&path).context("read", &path)? {
-        Some((_, state)) if state.has_failed() => Err(HolderError::Invalid(format!(
-            "the publisher of publication {id} has ended"
-        ))),
-        _ => Ok(()),
-    }
+    Ok(Some((id, content)))
 }
 
 /// Removes the marker of a failed publication, and first the index that a late task would adopt.

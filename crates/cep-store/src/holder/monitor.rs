@@ -11,7 +11,6 @@ use cep_layout::VersionId;
 use parking_lot::Mutex;
 
 use super::check::CheckScope;
-use super::marker::interrupt_undecided;
 use super::recent_change::wait_for_timestamp_intervals;
 use super::segment::{CopyKey, HeldSegment};
 use super::source_file::Fingerprint;
@@ -72,8 +71,7 @@ impl Monitor {
         };
         let update_directory = move || {
             store.save_health();
-            let result = store.inherited_markers.confirm_undecided();
-            if let Err(error) = result.and_then(|()| interrupt_undecided(&store.directory)) {
+            if let Err(error) = store.markers.record_outcomes() {
                 tracing::debug!("cannot record a killed publisher: {error}");
             }
             if let Err(error) = store.directory.clean_incoming() {

@@ -4,7 +4,6 @@ pub(super) mod direct_file;
 pub(super) mod page_cache;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,13 +15,12 @@ use cep_messages::replication::{CopyReport, FileIdentity, SegmentKeys, get_group
 use self::page_cache::{evict_pages, is_evicted};
 use super::check::CheckScope;
 use super::error::HolderError;
-use super::file_sync::ignore_unsupported;
+use super::file_sync::sync_changed_file;
 use super::groups::list_groups;
 use super::progress::record_progress;
 use super::segment::{CopyKey, HeldSegment};
 use super::store::HolderStore;
 use super::version::HeldVersion;
-use crate::files::{get_parent_directory, sync_directory};
 use crate::io_error::IoContext;
 
 /// The older copies that a check has not read, because later ones were intact at that time.
@@ -219,19 +217,6 @@ impl HeldVersion {
 }
 
 impl HeldSegment {
-    /// Syncs a file that has changed since its binding. The check reports an inaccessible file.
-    fn sync_changed_file(&self) -> Result<(), HolderError> {
-        let source = &self.bound.source;
-        if source.read_fingerprint() != Some(source.fingerprint)
-            && let Ok(file) = File::open(&source.path)
-        {
-            let directory = get_parent_directory(&source.path);
-            ignore_unsupported(file.sync_data(), &source.path)?;
-            ignore_unsupported(sync_directory(directory), directory)?;
-        }
-        Ok(())
-    }
-
     fn list_served_keys(&self) -> RangeSet {
         let mut unserved = RangeSet::new();
         self.append_keys(&self.list_unserved_groups(), &mut unserved);
@@ -261,7 +246,7 @@ fn flush_page_cache<'a>(
         let positions = files.entry(&source.path).or_default();
         if positions.is_empty() {
             record_progress();
-            copy.sync_changed_file()?;
+            sync_changed_file(source)?;
         }
         positions.push(source.get_positions(copy.bound.extent.bounds()));
         let positions = files.entry(&copy.trees_path).or_default();

@@ -16,21 +16,20 @@ use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::file_cache::FileCache;
 use super::groups::get_covering_groups;
-use super::marker::InheritedMarkers;
+use super::marker::Markers;
 use super::open_file::ReadMode;
 use super::parts::has_publications;
 use super::segment::{CacheMiss, CopyKey, HeldSegment};
 use super::version::HeldVersion;
 use crate::BlockSource;
 use crate::directory_lock::DirectoryLock;
-use crate::files::{get_parent_directory, sync_directory};
 use crate::io_error::IoContext;
 
 /// The sealed data of one node.
 pub struct HolderStore {
     pub(super) directory: NodeDirectory,
     pub(super) files: FileCache,
-    pub(super) inherited_markers: InheritedMarkers,
+    pub(super) markers: Markers,
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
     /// The versions with publications that are not bound yet.
     pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
@@ -54,17 +53,11 @@ impl HolderStore {
     ) -> Result<Self, HolderError> {
         let lock = directory.lock()?;
         directory.remove_pinning_files();
-        let inherited_markers = InheritedMarkers::list(&directory)?;
-        if let Err(error) = inherited_markers.confirm_undecided() {
-            tracing::warn!("{error}");
-        }
+        directory.sync_files()?;
+        let markers = Markers::open(directory.clone())?;
         let (mut versions, mut unbound_versions) = (BTreeMap::new(), BTreeSet::new());
         for id in directory.list_versions()? {
             let path = directory.get_version_directory(id);
-            // A crash may have come between the rename of an index and its fsync.
-            for directory in [&path, get_parent_directory(&path)] {
-                sync_directory(directory).context("sync", directory)?;
-            }
             unbound_versions.extend(has_publications(&path)?.then_some(id));
             let version = HeldVersion::load(&path)?;
             versions.extend(version.map(|version| (id, Arc::new(version))));
@@ -72,7 +65,7 @@ impl HolderStore {
         Ok(Self {
             directory,
             files: FileCache::new(open_file_limit),
-            inherited_markers,
+            markers,
             versions: RwLock::new(versions),
             unbound_versions: Mutex::new(unbound_versions),
             blocked_files: Mutex::default(),

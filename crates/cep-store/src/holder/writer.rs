@@ -18,6 +18,7 @@ use self::index_check::CheckedBindings;
 use self::removal::Orphans;
 use super::binding::{Assignments, Binding, SealedRecords, check_binding_space};
 use super::error::HolderError;
+use super::file_sync::sync_changed_file;
 use super::fragment::FetchBlock;
 use super::part_tree::PartTree;
 use super::parts::{
@@ -27,6 +28,7 @@ use super::parts::{
 use super::pinned::StagedCopies;
 use super::progress::record_progress;
 use super::recent_change::has_reliable_timestamps;
+use super::scrub::page_cache::evict_pages;
 use super::store::HolderStore;
 use super::version::HeldVersion;
 use super::{marker, replica, run_on_all_cores};
@@ -85,8 +87,7 @@ impl HolderWriter {
         recorded: &[PublicationId],
     ) -> Result<BTreeMap<PublicationId, PublicationState>, HolderError> {
         let recorded: BTreeSet<_> = recorded.iter().copied().collect();
-        self.store.inherited_markers.confirm_undecided()?;
-        let mut states = marker::wait_for_outcomes(&self.store.directory, &recorded)?;
+        let mut states = self.store.markers.wait_for_outcomes(&recorded)?;
         self.discard_publications(version, |id| {
             !recorded.contains(id) || states.get(id).is_some_and(|state| state.has_failed())
         })?;
@@ -98,14 +99,14 @@ impl HolderWriter {
 
     /// Returns the publications whose markers record a failure.
     pub fn list_failed_publications(&self) -> Result<BTreeSet<PublicationId>, HolderError> {
-        self.store.inherited_markers.confirm_undecided()?;
-        let mut states = marker::list_unconfirmed(&self.store.directory)?;
+        let mut states = self.store.markers.list_unconfirmed()?;
         states.retain(|_, state| state.has_failed());
         Ok(states.into_keys().collect())
     }
 
     /// Removes the markers of the `failed` publications. Their parts go first, because a
-    /// publication without a marker counts as confirmed.
+    /// publication without a marker counts as confirmed. An undecided one may have been sealed, so it
+    /// stays for as long as it has parts.
     pub fn forget_publications(
         &mut self,
         failed: &BTreeSet<PublicationId>,
@@ -113,13 +114,22 @@ impl HolderWriter {
         if failed.is_empty() {
             return Ok(());
         }
+        let mut states = self.store.markers.list_unconfirmed()?;
+        states.retain(|id, _| failed.contains(id));
         for version in self.store.directory.list_versions()? {
-            self.discard_publications(version, |id| failed.contains(id))?;
+            self.discard_publications(version, |id| {
+                states
+                    .get(id)
+                    .is_some_and(|&state| state != PublicationState::Undecided)
+            })?;
+            for (id, _) in &self.get_table(version)?.publications {
+                states.remove(id);
+            }
             self.tables.remove(&version);
         }
-        failed
-            .iter()
-            .try_for_each(|&id| marker::remove_marker(&self.store.directory, id))
+        states
+            .into_keys()
+            .try_for_each(|id| marker::remove_marker(&self.store.directory, id))
     }
 
     fn discard_publications(
@@ -263,7 +273,7 @@ impl HolderWriter {
             replica::check_content(binding, records)?;
             let unserved =
                 replica::add_fragments(&table, records, fetch_block, binding, trees_path)?;
-            marker::check_not_failed(&self.store.directory, publication)?;
+            self.store.markers.check_not_failed(publication)?;
             let ids = binding.segments.iter().map(|segment| u64::from(segment.id));
             let segments = ids.map(|id| id..id + 1).collect();
             Ok(Replica { segments, unserved })
@@ -359,6 +369,11 @@ fn check_part(entry: &PartEntry, trusts_fingerprint: fn(&File) -> bool) -> Resul
     let metadata = file.metadata().context("access", &source.path)?;
     if source.fingerprint == (&metadata).into() && trusts_fingerprint(&file) {
         return Ok(());
+    }
+    if sync_changed_file(source)? {
+        // After a failed sync, the pages stay cached and every later sync succeeds.
+        let positions = source.get_positions(entry.part.summary.extent.bounds());
+        evict_pages(&source.path, vec![positions]);
     }
     PartTree::load(entry)?.verify_bytes(&file)
 }

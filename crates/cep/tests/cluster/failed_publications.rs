@@ -119,7 +119,7 @@ fn seal_waits_for_the_confirmation_of_a_recorded_publication() {
 
     let seal = cluster.cep("seal ocean@v1").spawn();
     wait_until("the seal's first task", || !failed_index_path.exists());
-    marker.confirm();
+    marker.confirm().unwrap();
 
     seal.wait().expect_status(0);
     cluster.assert_download(b"late/a");
@@ -204,7 +204,7 @@ fn restore_marker(cluster: &Cluster, marker: PublicationMarker, further_script: 
     cluster
         .build_script("cp -r cluster/node-0/incoming saved")
         .expect_success();
-    marker.confirm();
+    marker.confirm().unwrap();
     let script = format!("cp saved/* cluster/node-0/incoming && {further_script}");
     cluster.build_script(&script).expect_success();
     cluster.restart_missing();
@@ -284,16 +284,37 @@ fn recorded_publication_of_a_killed_publisher_replaces_nothing() {
 }
 
 #[test]
-fn old_disk_from_just_before_a_confirmation_keeps_that_publication() {
+fn old_disk_from_just_before_a_confirmation_cannot_drop_that_publication() {
     let cluster = Cluster::start(1);
     cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
+    let marker = start_publication(&cluster, "second/a", 0, true);
 
-    restore_marker(
-        &cluster,
-        start_publication(&cluster, "second/a", 0, true),
-        "true",
-    );
+    restore_marker(&cluster, marker, "true");
 
+    for command in ["seal ocean@v1", "seal ocean@v1 --expect-files 1"] {
+        cluster
+            .cep(command)
+            .expect_failure(2, &["second/a", "publish it again"]);
+    }
+    publish_path(&cluster, "second/a", 0);
     cluster.cep("seal ocean@v1").expect_success();
     cluster.assert_download(b"second/a");
+}
+
+#[test]
+fn old_disk_from_just_before_a_confirmation_serves_the_sealed_publication() {
+    let cluster = Cluster::start(1);
+    let marker = start_publication(&cluster, "a", 0, true);
+    cluster
+        .build_script("cp -r cluster/node-0 saved")
+        .expect_success();
+    marker.confirm().unwrap();
+    cluster.cep("seal ocean@v1").expect_success();
+
+    cluster.kill("node-0");
+    let script = "rm -r cluster/node-0 && mv saved cluster/node-0";
+    cluster.build_script(script).expect_success();
+    cluster.restart_missing();
+
+    cluster.assert_download(b"a");
 }

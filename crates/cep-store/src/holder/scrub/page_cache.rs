@@ -32,9 +32,10 @@ pub fn is_evicted(path: &Path, positions: &[Range<u64>]) -> bool {
         .is_ok_and(|file| runs.all(|run| file.count_cached_pages(run.clone()) == Some(0)))
 }
 
-/// Evicts all of the file at `path`, if that can be opened.
+/// Syncs and evicts all of the file at `path`, if that can be opened. Dirty pages would stay.
 pub fn evict_file(path: &Path) {
     if let Ok(file) = File::open(path) {
+        let _ = file.sync_data();
         let _ = fadvise(&file, 0, None, Advice::DontNeed);
     }
 }

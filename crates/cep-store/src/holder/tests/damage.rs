@@ -385,11 +385,9 @@ fn marker_that_was_unreadable_at_the_start_is_not_taken_for_a_killed_publisher()
     fs::write(&path, "s").unwrap();
     run_monitor(&fixture);
 
-    assert!(
-        fixture
-            .writer
-            .retain_publications(VERSION, &[])
-            .unwrap()
-            .is_empty()
+    let states = fixture.writer.retain_publications(VERSION, &[]).unwrap();
+    assert_eq!(
+        states[&PublicationId(1)],
+        cep_messages::publication::PublicationState::Undecided
     );
 }

@@ -6,6 +6,7 @@ mod damage;
 mod fragments;
 mod orphans;
 mod publication;
+mod publication_model;
 mod requests;
 
 use std::fs::{self, File};

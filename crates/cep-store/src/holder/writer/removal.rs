@@ -105,14 +105,17 @@ impl HolderWriter {
         Ok(orphans)
     }
 
-    /// Serves the directory `orphan` as `version` again: beside the node's other copies of that
-    /// version, or in place of any other files with its ID.
+    /// Serves the directory `orphan` as `version` again: beside the node's other copies or
+    /// publications of that version, or in place of any other files with its ID.
     pub fn restore_orphan(&mut self, orphan: &Path, version: VersionId) -> Result<(), HolderError> {
-        if let Some(info) = self.store.get_version_info(version) {
+        let info = self.store.get_version_info(version);
+        if info.is_some() || !self.has_bindings(version)? && self.has_unbound_parts(version)? {
             self.orphans.remove(orphan);
             match HeldVersion::load(orphan)? {
                 None => return Ok(()),
-                Some(held) if held.info == info => return self.merge_orphan(orphan, &held),
+                Some(held) if info.is_none_or(|info| held.info == info) => {
+                    return self.merge_orphan(orphan, &held);
+                }
                 Some(_) => {}
             }
         }
