@@ -1,4 +1,4 @@
-//! Writes to stdout and stderr, which may be full pipes or in non-blocking mode.
+//! Writes to stdout and stderr, which may be full pipes, files on a blocked disk, or non-blocking.
 //!
 //! `println!` panics when the reader of a pipe has exited. A transfer must outlive its log reader,
 //! so text that cannot be written is discarded, and [`check_stdout`] reports that afterwards.
@@ -10,7 +10,9 @@ use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{AtFlags, FileType, StatxFlags, fstat, statx};
 use rustix::io::Errno;
+use tokio::sync::Notify;
 
 use crate::terminal::is_writable;
 
@@ -30,6 +32,7 @@ static QUEUE: Mutex<Queue> = Mutex::new(Queue {
     pending_count: 0,
 });
 static TEXT_QUEUED: Condvar = Condvar::new();
+static TEXT_WRITTEN: Notify = Notify::const_new();
 
 /// The text that a thread of its own writes.
 struct Queue {
@@ -43,9 +46,9 @@ struct Queue {
 /// Which text is queued.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum QueuePolicy {
-    /// Text that a pipe may have no space for. Most processes then never need the thread.
-    IfPipeIsFull,
-    /// All text, since a write to a file blocks if its disk does.
+    /// Text for a file, and text that a pipe may have no space for. The thread starts on demand.
+    IfWriteMayBlock,
+    /// All text. The thread starts at once.
     Always,
 }
 
@@ -97,6 +100,7 @@ impl StandardStream {
             policy == QueuePolicy::Always
                 || queue.pending_count > 0
                 || text.len() > libc::PIPE_BUF
+                || self.is_file()
                 || !is_writable(self)
         });
         if may_block && queue.start_thread() {
@@ -108,9 +112,22 @@ impl StandardStream {
         self.write_or_discard(&text);
     }
 
-    /// Returns whether a short line would be written at once.
+    /// Returns whether a short line would wait neither for earlier text nor for a pipe's reader.
     pub fn is_idle(self) -> bool {
-        lock_queue().pending_count == 0 && is_writable(self)
+        lock_queue().pending_count == 0 && (self.is_file() || is_writable(self))
+    }
+
+    /// Returns whether this is a regular file. Any call on it, even `poll`, may block if its disk does.
+    fn is_file(self) -> bool {
+        static IS_FILE: [OnceLock<bool>; 2] = [const { OnceLock::new() }; 2];
+        *IS_FILE[self as usize].get_or_init(|| {
+            // The flag keeps NFS and FUSE from asking their server.
+            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            let mode =
+                statx(self, "", flags, StatxFlags::TYPE).map(|status| status.stx_mode.into());
+            let mode = mode.or_else(|_| fstat(self).map(|status| status.st_mode));
+            mode.is_ok_and(|mode| FileType::from_raw_mode(mode).is_file())
+        })
     }
 
     fn write_or_discard(self, text: &[u8]) {
@@ -149,8 +166,12 @@ pub fn enable_queue(policy: QueuePolicy) {
 
 /// Waits until all queued text is written.
 pub async fn flush_queue() {
-    while lock_queue().pending_count > 0 {
-        tokio::time::sleep(FLUSH_POLL_INTERVAL).await;
+    loop {
+        let written = TEXT_WRITTEN.notified();
+        if lock_queue().pending_count == 0 {
+            return;
+        }
+        written.await;
     }
 }
 
@@ -187,5 +208,6 @@ fn write_queue() {
         stream.write_or_discard(&text);
         queue = lock_queue();
         queue.pending_count -= 1;
+        TEXT_WRITTEN.notify_waiters();
     }
 }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use super::ParseError;
+use super::comment::{has_other_columns, has_other_unit};
 use super::rows::{DELIMITERS, get_fields, is_number, parse_range, read_records};
 use crate::NamedPattern;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Column {
+pub(super) enum Column {
     File,
     Offset,
     Length,
@@ -16,7 +17,7 @@ enum Column {
 }
 
 /// Returns the meaning of a column name, and the digits that pair a stride with its count.
-fn parse_column(name: &str) -> Option<(Column, String)> {
+pub(super) fn parse_column(name: &str) -> Option<(Column, String)> {
     let letters: String = name.chars().filter(|c| c.is_alphabetic()).collect();
     let letters = letters.to_lowercase();
     let column = match letters.trim_end_matches("bytes").trim_start_matches("byte") {
@@ -47,7 +48,7 @@ pub(super) struct Header {
     file: Option<usize>,
     /// The offset and the length, then each stride and its count.
     pairs: Vec<[usize; 2]>,
-    /// Columns of notes. A leading column without a name holds row numbers, and is not listed.
+    /// Columns of notes. A leading column without a name holds row numbers or labels, and is not listed.
     unknown: Vec<usize>,
 }
 
@@ -98,11 +99,20 @@ impl Header {
         })
     }
 
-    /// Returns the notes of `row` if no column names its file.
+    /// Returns the notes and labels of `row` if no column names its file.
     pub fn list_possible_paths<'a>(&self, row: &[&'a str]) -> Vec<&'a str> {
-        let indexes = self.unknown.iter().filter(|_| self.file.is_none());
-        indexes
-            .filter_map(|&index| row.get(index).copied())
+        let unnamed = row
+            .iter()
+            .zip(&self.names)
+            .take_while(|(_, name)| name.is_empty());
+        let labels = unnamed
+            .map(|(field, _)| field)
+            .filter(|field| field.parse::<u64>().is_err());
+        let notes = self.unknown.iter().filter_map(|&index| row.get(index));
+        labels
+            .chain(notes)
+            .filter(|field| self.file.is_none() && !field.is_empty())
+            .copied()
             .collect()
     }
 
@@ -154,6 +164,17 @@ pub(super) fn parse_commented_header(
     if find_pair(&names).is_some() {
         return Header::parse(&names).map(Some);
     }
+    let refuse = || Err(ParseError::AmbiguousComment(comment.to_owned()));
+    if has_other_unit(comment) {
+        return refuse();
+    }
+    let skip = || {
+        if has_other_columns(comment, row) {
+            refuse()
+        } else {
+            Ok(None)
+        }
+    };
     // The writer of a comment chooses its separators.
     let words: Vec<_> = comment
         .split(|c: char| c.is_whitespace() || DELIMITERS.map(char::from).contains(&c))
@@ -161,7 +182,7 @@ pub(super) fn parse_commented_header(
         .filter(|word| word.contains('[') == word.contains(']'))
         .collect();
     let Some((offset, length)) = find_pair(&words) else {
-        return Ok(None);
+        return skip();
     };
     let has_number = |index: usize| row.get(index).is_some_and(|field| is_number(field));
     let columns: Vec<_> = words
@@ -183,7 +204,7 @@ pub(super) fn parse_commented_header(
         || (words[offset].eq_ignore_ascii_case("offset")
             && !comment.contains(|c: char| c.is_ascii_digit()));
     if length < offset && names_columns {
-        return Err(ParseError::AmbiguousComment(comment.to_owned()));
+        return refuse();
     }
-    Ok(None)
+    skip()
 }

@@ -1,5 +1,6 @@
 //! Text that users write: sizes, durations, `--range` values and selection files.
 
+mod comment;
 mod header;
 mod number;
 mod rows;
@@ -53,8 +54,9 @@ pub enum ParseError {
     )]
     AmbiguousDelimiter(String),
     #[error(
-        "the comment {0:?} above this row may name another order of the columns; remove it, or \
-         start the file with a header such as offset,length"
+        "the comment {0:?} above this row may name other columns than offset and length in \
+         bytes, or another order; if the rows have those, start the file with a header such as \
+         offset,length"
     )]
     AmbiguousComment(String),
     #[error("a quoted field continues over rows of ranges; close or remove its quote")]

@@ -91,11 +91,63 @@ fn comment_in_the_standard_order_needs_not_name_each_column() {
 }
 
 #[test]
+fn comment_that_describes_other_columns_is_refused() {
+    for file in [
+        "# start end\n1024 3072",
+        "# offset,end\n1024,3072",
+        "start end\n1024,3072",
+        "# first last\n1024,3072",
+        "# [start, stop)\n1024,3072",
+        "# start and end of each basin\n1024,3072",
+        "# file startByte endByte\na.nc,1024,3072",
+        "# start_offset;end_offset\na.nc,1024,3072",
+        "# lengths offsets\n2048 1024",
+        "# columns: chunk size (bytes), chunk offset (bytes)\n2048 1024",
+        "# offset (KiB),length (KiB)\n1,2",
+        "# offset [MB] length [MB]\n1 2",
+        "# offset_blocks length_blocks\n1 2",
+        "# offset and length in elements\n1 2",
+        "# rank level offset length\n3,7,1024,2048",
+        "# offset length nrows stride\n1024,1024,2,1024",
+    ] {
+        let result = format_patterns(file.as_bytes());
+        assert!(result.contains("line 2: the comment"), "{file:?}: {result}");
+    }
+}
+
+#[test]
+fn note_or_synonym_of_the_standard_columns_is_skipped() {
+    for comment in [
+        "offsets lengths",
+        "position size",
+        "offset bytes",
+        "offset nbytes",
+        "start count",
+        "block_offset block_size",
+        "offset length row_size n_blocks",
+        "first basin",
+        "last basin",
+        "file list",
+        "size of each block",
+        "block size 4 KiB",
+        "start 2020, end 2021",
+        "ranges to fetch today",
+    ] {
+        for (row, expected) in [("5,10", "=5:10"), ("5,10,100,2", "=5:10:100:2")] {
+            let file = format!("# {comment}\n{row}");
+            assert_eq!(format_patterns(file.as_bytes()), expected, "{file:?}");
+        }
+    }
+}
+
+#[test]
 fn skipped_text_that_may_be_a_path_is_returned() {
     for file in [
         "a.nc\n0,1",
         "a.nc 0 10\nb.nc,0,10\nc.nc,0,10",
         "name,offset,length\na.nc,0,1",
+        ",offset,length\na.nc,0,1",
+        ",,offset,length\na.nc,7,0,1",
     ] {
         assert_eq!(
             parse_selection_file(file.as_bytes()).unwrap().titles,

@@ -32,10 +32,11 @@ const OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const SYNC_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
+    // Its test for a terminal can block on a file, so signals keep their default action until then.
+    let reporter = Reporter::new(&arguments);
     let mut termination = Termination::listen()?;
     let started_at = Instant::now();
-    enable_queue(QueuePolicy::IfPipeIsFull);
-    let reporter = Reporter::new(&arguments);
+    enable_queue(QueuePolicy::IfWriteMayBlock);
     let mut transfer = None;
     let result = tokio::select! {
         result = download(&arguments, config, &reporter, &mut transfer) => Ok(result),

@@ -114,7 +114,7 @@ impl Reporter {
     }
 
     pub fn print_stall(&self, summary: &Summary, stall: &Stall) {
-        if self.bar.is_none() && json::is_writable() {
+        if self.bar.is_none() {
             json::print_stall(summary, stall);
         }
     }

@@ -21,11 +21,16 @@ pub async fn check_titles(
         return Ok(());
     }
     let state_directory = arguments.output.as_deref().map(get_state_directory);
-    let is_rerun = matches!(state_directory, Some(Ok(path)) if path.exists());
+    let detect_rerun = async {
+        tokio::time::sleep(RERUN_TIMEOUT).await;
+        // The output's disk may be blocked.
+        let has_state = move || matches!(state_directory, Some(Ok(path)) if path.exists());
+        cep_transport::run_on_thread("cep-state", has_state).await
+    };
     let client = SchedulerClient::new(config)?;
     let entries = tokio::select! {
         resolution = catalog::resolve(&client, &arguments.version, &titles) => resolution?.entries,
-        () = tokio::time::sleep(RERUN_TIMEOUT), if is_rerun => return Ok(()),
+        Ok(true) = detect_rerun => return Ok(()),
     };
     match entries.iter().position(Option::is_some) {
         Some(index) => Err(Error::invalid(ParseError::PathWithoutRange(
