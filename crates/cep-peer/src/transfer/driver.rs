@@ -17,7 +17,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use super::stream::StreamSender;
 use super::waiting::{LeaderWait, StallAction, Waits};
 use super::{
-    Attachment, AttachmentEvent, Destination, GetRequest, PriorWait, Stall, StoreCell, Summary,
+    Attachment, AttachmentEvent, Destination, GetRequest, Stall, StartupWait, StoreCell, Summary,
     TransferEvent, UnavailableRanges, resume_panic, run_blocking, startup,
 };
 use crate::pull::Receiver;
@@ -109,7 +109,7 @@ pub(super) enum StopReason {
 pub(super) async fn run_transfer(
     client: Result<SchedulerClient, Error>,
     request: GetRequest,
-    prior_wait: PriorWait,
+    prior_wait: StartupWait,
     events: mpsc::UnboundedSender<TransferEvent>,
     mut stop: oneshot::Receiver<StopReason>,
     store_cell: StoreCell,
@@ -117,7 +117,7 @@ pub(super) async fn run_transfer(
 ) -> Summary {
     let leader_wait = LeaderWait {
         limits: request.peer.wait_limits,
-        started_at: prior_wait.started_at.into(),
+        waited: prior_wait.waited.into(),
         events: &events,
     };
     let started = tokio::select! {
@@ -145,8 +145,7 @@ pub(super) async fn run_transfer(
                         ACKNOWLEDGEMENT_TIMEOUT - LEADER_TIMEOUT
                     }
                 };
-                // The verification of a large existing output is no stall.
-                let elapsed = prior_wait.started_at.elapsed().min(ACKNOWLEDGEMENT_TIMEOUT);
+                let elapsed = leader_wait.get_waited().min(ACKNOWLEDGEMENT_TIMEOUT);
                 let driver = Driver {
                     attachment,
                     layout: started.layout,

@@ -68,6 +68,12 @@ impl PriorWait {
     }
 }
 
+/// A [`PriorWait`] that has ended, so that a later pause of this process does not prolong it.
+struct StartupWait {
+    waited: Duration,
+    failed_holders: Vec<SocketAddr>,
+}
+
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
 pub struct Transfer {
     events: mpsc::UnboundedReceiver<TransferEvent>,
@@ -103,6 +109,10 @@ impl Transfer {
         request: GetRequest,
         prior_wait: PriorWait,
     ) -> Self {
+        let prior_wait = StartupWait {
+            waited: prior_wait.started_at.elapsed(),
+            failed_holders: prior_wait.failed_holders,
+        };
         let (event_sender, events) = mpsc::unbounded_channel();
         let (stop, stop_receiver) = oneshot::channel();
         let store = StoreCell::default();

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cep_core::worker::{PROBE_INTERVAL, Worker};
 use cep_layout::{Hash, RangeSet, RequestId, RequestLayout};
@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
-use super::{Attachment, Destination, GetRequest, Holders, PriorWait, ResolvedQuery};
+use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait};
 use crate::pull::Receiver;
 use crate::server::RangeServer;
 use crate::server::address::{bind_worker_listener, find_advertised_ip};
@@ -52,11 +52,11 @@ enum Opened {
 pub(super) async fn start(
     client: SchedulerClient,
     request: &GetRequest,
-    prior_wait: &PriorWait,
+    prior_wait: &StartupWait,
     wait: &LeaderWait<'_>,
 ) -> Result<Option<Started>, Error> {
     let endpoint = client.endpoint().clone();
-    let startup_client = client.limit_total_wait(prior_wait.started_at.elapsed());
+    let startup_client = client.limit_total_wait(wait.get_waited());
     let (query, store, has_leader) =
         match open_store(&startup_client, &endpoint.identity().name, request, wait).await? {
             Opened::Store(query, store) => (query, store, true),
@@ -86,7 +86,7 @@ pub(super) async fn start(
         endpoint.clone(),
         runtime.clone(),
         request.peer.download_limit,
-        prior_wait.started_at,
+        Instant::now() - wait.get_waited(),
     );
     receiver.update(|worker, _| match &request.destination {
         Destination::Stream(options) => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
 use cep_store::holder::ProgressClock;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -202,7 +203,8 @@ impl Waits {
 /// disk can prolong.
 pub(super) struct LeaderWait<'a> {
     pub limits: WaitLimits,
-    pub started_at: Instant,
+    /// The time spent on the cluster so far, without pauses of this process and work on the output.
+    pub waited: Mutex<Duration>,
     pub events: &'a mpsc::UnboundedSender<TransferEvent>,
 }
 
@@ -212,11 +214,16 @@ impl LeaderWait<'_> {
         &self,
         call: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        // The time before the call may have been a pause, or the verification of a large output.
-        let idle_time = self.started_at.elapsed().min(STALL_THRESHOLD);
-        let clock = ProgressClock::start();
-        self.wait_for_step(StallReason::NoLeader, idle_time, &clock, call)
-            .await?
+        let (idle_time, clock) = (self.get_waited(), ProgressClock::start());
+        let step = self.wait_for_step(StallReason::NoLeader, idle_time, &clock, call);
+        let mut stopwatch = Stopwatch::start_at(idle_time);
+        let result = stopwatch.run_until(Duration::MAX, step).await;
+        *self.waited.lock() = stopwatch.read_elapsed();
+        result.expect("the stopwatch has no limit")?
+    }
+
+    pub fn get_waited(&self) -> Duration {
+        *self.waited.lock()
     }
 
     /// Runs `operation`, which blocks on the output's disk, on another thread. Announces a stall
@@ -260,7 +267,7 @@ mod tests {
         let (events, mut received) = mpsc::unbounded_channel();
         let wait = LeaderWait {
             limits: WaitLimits::default(),
-            started_at: Instant::now() - STALL_THRESHOLD,
+            waited: Mutex::new(STALL_THRESHOLD),
             events: &events,
         };
         let event = wait
