@@ -1,15 +1,18 @@
-# K58 (open): a strided replica is served only up to 16 MiB of edges
+# K58: a strided replica was served only up to 16 MiB of edges
 
-**Found by.** A documented limit. `publish` exits with 0 and a warning, and the status does not count the excess.
+**Found by.** A documented limit. `publish` exited with 0 and a warning, and after the loss of the original, `get` exited with 3.
 
-**Cause.** A proof needs the other bytes of each 16 KiB group, and holders announce availability by group.
+**Cause.** A proof needs the other bytes of each 16 KiB group. The node kept those groups in its index, and so in memory.
 
-**Fix.** None. Two designs were worked out on paper, and neither was built.
+**Fix.** The edges of a segment go into the binding's sparse file `N.edges` if they exceed 32 KiB, or the 16 MiB of the
+index. Checks and `scrub` read them there. Without space, `publish` exits with 1 and changes nothing. The index has the
+same encoding: a fragment without bytes has its position in that file in place of their offsets.
 
-**Alternatives.** Storing all edges in a file removes the limit, but a tile with short rows touches every group. One
-tile would then copy the whole file into the data directory, although a publication promises to copy no data. Storing
-only partial leaves and sibling hashes is small, but the planner, the loss reports, `scrub` and `drain` would all have
-to track availability by leaf.
+**Alternatives.** Storing only partial leaves and sibling hashes is small, but the planner, the loss reports, `scrub` and
+`drain` would all have to track availability by leaf. Refusing such replicas would break the promise of any boundaries.
 
-**Test.** `strided_replica_names_the_bytes_that_it_does_not_serve` in the cluster tests shows the limit.
-`tests/faults/publishing/strided_replica_is_partly_unserved.py` is expected to fail.
+**Cost.** A tile with short rows touches every group, so its replica takes as much disk space as its segments. The node
+already pulled all those bytes before. A replica that got the warning must be published again.
+
+**Test.** `strided_replica_is_partly_unserved.py`, `edge_file_loses_exactly_its_damaged_groups_and_is_removed_with_its_binding`,
+and `strided_replica_with_many_edges_is_served_without_the_original`, which replaces the test of the warning.

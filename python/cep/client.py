@@ -36,7 +36,7 @@ class Publication(NamedTuple):
     byte_count: int
     is_replica: bool
     unserved_byte_count: int
-    """The bytes of a replica that match the version, but that the node does not serve."""
+    """Always 0, since a node serves every byte of a replica."""
 
 
 class Version(NamedTuple):

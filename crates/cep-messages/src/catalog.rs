@@ -11,7 +11,7 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::publication::{PartNumber, PublicationId, Task, TaskId, TaskResult, UnservedBytes};
+use crate::publication::{PartNumber, PublicationId, Task, TaskId, TaskResult};
 use crate::replication::{
     BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
 };
@@ -125,7 +125,7 @@ pub enum CatalogReply {
     /// The ID of the version that [`CatalogCommand::Open`] has found or created.
     Opened(VersionId),
     Sealed(VersionInfo),
-    Replicated(UnservedBytes),
+    Replicated,
     Publications(BTreeSet<PublicationId>),
     /// `generation` changes whenever a version is sealed, removed or given a replica.
     Tasks {

@@ -153,7 +153,8 @@ pub enum Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TaskOutput {
     Done,
-    Replicated(Replica),
+    /// The segments that the node serves of a replica, wholly or in part.
+    Replicated(RangeSet),
     /// The version's remaining publications, and the unconfirmed ones of all versions.
     Publications(BTreeMap<PublicationId, PublicationState>),
     Parts(PartPage),
@@ -161,22 +162,6 @@ pub enum TaskOutput {
     Copies(CopyReport),
     /// Describes the node's data of the versions that the catalog has not sealed.
     UnrecordedCopies(Vec<String>),
-}
-
-/// What a node serves of a publication to a sealed version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replica {
-    /// The segments that it serves, wholly or in part.
-    pub segments: RangeSet,
-    pub unserved: UnservedBytes,
-}
-
-/// The bytes of a replica that equal the sealed content, but that its node does not serve.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnservedBytes {
-    pub byte_count: u64,
-    /// Names the ranges that contain those of the first segment.
-    pub first_ranges: String,
 }
 
 /// The result of a [`Task`].

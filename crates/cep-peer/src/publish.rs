@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
-use cep_messages::publication::{PublicationId, UnservedBytes};
+use cep_messages::publication::PublicationId;
 use cep_store::holder::{
     HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource, Scan,
     StagedPublication,
@@ -42,8 +42,6 @@ pub struct PublishSummary {
     pub byte_count: u64,
     /// Whether the version was sealed already, so that the bytes were compared with it.
     pub is_replica: bool,
-    /// Empty unless a replica has many ranges that end inside the 16 KiB groups of a segment.
-    pub unserved: UnservedBytes,
 }
 
 /// Publishes files in place, and returns when their bytes and hashes are durable.
@@ -131,15 +129,11 @@ async fn submit_files(
 ) -> Result<PublishSummary, Error> {
     let stage = move || StagedPublication::create(&directory, request.publication, scan);
     let staged = run_disk_operation(path, stage).await?;
-    let unserved = match client.call_catalog(CatalogCall::Publish(request)).await? {
-        CatalogReply::Replicated(unserved) => Some(unserved),
-        _ => None,
-    };
+    let reply = client.call_catalog(CatalogCall::Publish(request)).await?;
     Ok(PublishSummary {
         file_count: staged.file_count,
         byte_count: staged.byte_count,
-        is_replica: unserved.is_some(),
-        unserved: unserved.unwrap_or_default(),
+        is_replica: matches!(reply, CatalogReply::Replicated),
     })
 }
 

@@ -123,7 +123,7 @@ impl Client {
                 summary.file_count,
                 summary.byte_count,
                 summary.is_replica,
-                summary.unserved.byte_count,
+                0,
             ))
         }))
     }

@@ -159,22 +159,22 @@ impl CatalogService {
             version: version.clone(),
             publication,
         };
-        let replica = match self.run_task(node, task).await {
-            Ok(TaskOutput::Replicated(replica)) => Ok(replica),
+        let result = match self.run_task(node, task).await {
+            Ok(TaskOutput::Replicated(segments)) => Ok(segments),
             Ok(_) => Err(TaskError::unexpected_output()),
             Err(error) => Err(error),
         };
-        let replica = replica.map_err(|error| self.convert_task_error(node, error))?;
+        let segments = result.map_err(|error| self.convert_task_error(node, error))?;
         self.propose(CatalogCommand::AddReplica {
             version: version.id,
             node,
-            segments: replica.segments,
+            segments,
         })
         .await?;
         self.wait_until_bound(node, &version)
             .await
             .map_err(CallError::Failed)?;
-        Ok(CatalogReply::Replicated(replica.unserved))
+        Ok(CatalogReply::Replicated)
     }
 
     fn convert_task_error(&self, node: NodeId, error: TaskError) -> CallError {

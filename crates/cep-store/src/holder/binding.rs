@@ -30,6 +30,8 @@ pub(super) const SEGMENTS_EXTENSION: &str = "segments";
 pub(super) const TREES_EXTENSION: &str = "trees";
 /// A second copy of the trees of fragments, at the same offsets.
 pub(super) const BACKUP_EXTENSION: &str = "backup";
+/// The edges of fragments that are not in the index.
+pub(super) const EDGES_EXTENSION: &str = "edges";
 /// The bytes of a binding of pinned copies, and the second copy of its index.
 pub(super) const DATA_EXTENSION: &str = "data";
 pub(super) const MIRROR_EXTENSION: &str = "mirror";
@@ -232,14 +234,14 @@ impl BoundSegment {
             .map_or(&EMPTY, |fragment| &fragment.absent_groups)
     }
 
-    /// Returns the groups that are read from the published file.
-    pub(super) fn list_published_groups(&self) -> RangeSet {
-        let groups = list_groups(&self.extent);
+    /// Returns the groups that are read from the published file or from the edge file.
+    pub(super) fn list_file_groups(&self) -> RangeSet {
+        let groups = list_groups(&self.extent).subtract(self.get_absent_groups());
         match &self.fragment {
-            Some(fragment) => {
-                groups.subtract(&fragment.absent_groups.union(&fragment.copied_groups))
+            Some(fragment) if fragment.get_edge_file_position().is_none() => {
+                groups.subtract(&fragment.copied_groups)
             }
-            None => groups,
+            _ => groups,
         }
     }
 

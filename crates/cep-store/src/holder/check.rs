@@ -22,7 +22,7 @@ use super::groups::{
 use super::progress::{ProgressClock, record_progress};
 use super::scrub::direct_file::DirectFile;
 use super::segment::{Health, HeldSegment};
-use super::source_file::Fingerprint;
+use super::source_file::{Fingerprint, SourceFile};
 use super::stored_tree::StoredTree;
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,14 +64,12 @@ impl HeldSegment {
         let is_direct = matches!(scope, CheckScope::Direct) || !previous.damaged_groups.is_empty();
         let checked = match scope {
             _ if health.is_source_missing => None,
-            CheckScope::Direct => Some(self.bound.list_published_groups()),
-            CheckScope::Groups(groups) => {
-                Some(groups.intersect(&self.bound.list_published_groups()))
-            }
+            CheckScope::Direct => Some(self.bound.list_file_groups()),
+            CheckScope::Groups(groups) => Some(groups.intersect(&self.bound.list_file_groups())),
             CheckScope::ChangedFile(fingerprint) if fingerprint == previous.fingerprint => None,
             CheckScope::ChangedFile(fingerprint) => {
                 health.fingerprint = fingerprint;
-                Some(self.bound.list_published_groups())
+                Some(self.bound.list_file_groups())
             }
         };
         if checked.is_none() && health == previous {
@@ -80,6 +78,9 @@ impl HeldSegment {
         // The check opens both files by path, so reads must stop using any that were replaced.
         files.close(&source.path);
         files.close(&self.trees_path);
+        self.edge_source
+            .iter()
+            .for_each(|edges| files.close(&edges.path));
         if let Some(checked) = checked {
             health.damaged_groups =
                 self.find_damaged_groups(checked, &previous.damaged_groups, is_direct);
@@ -114,8 +115,10 @@ impl HeldSegment {
         );
         drop(failed);
         let is_readable = |group| {
-            let row = hash_readable_groups(&bound.source, &bound.extent, (group..group + 1).into());
-            row.hashes() != [Hash::default()]
+            let mut sources = self.split_by_source((group..group + 1).into());
+            sources.all(|(source, groups)| {
+                hash_readable_groups(source, &bound.extent, groups).hashes() != [Hash::default()]
+            })
         };
         group.is_some_and(is_readable)
             || includes_tree
@@ -126,15 +129,41 @@ impl HeldSegment {
                     .is_ok()
     }
 
-    /// Hashes `groups` of the published file, and records which of them are unreadable.
-    fn hash_groups(&self, groups: RangeSet, is_direct: bool) -> Row {
-        let (source, extent) = (&self.bound.source, &self.bound.extent);
-        let row = if is_direct {
-            let file = DirectFile::open(&source.path, source.get_positions(extent.bounds()).end);
-            hash_opened_groups(file, source, extent, groups)
-        } else {
-            hash_readable_groups(source, extent, groups)
+    /// Iterates over the files that have any of `groups`, each with those groups.
+    fn split_by_source(&self, groups: RangeSet) -> impl Iterator<Item = (&SourceFile, RangeSet)> {
+        let edges = self
+            .edge_source
+            .as_deref()
+            .zip(self.bound.fragment.as_deref());
+        let edges =
+            edges.map(|(source, fragment)| (source, groups.intersect(&fragment.copied_groups)));
+        let published = match &edges {
+            Some((_, edge_groups)) => groups.subtract(edge_groups),
+            None => groups,
         };
+        let sources = [(&self.bound.source, published)].into_iter().chain(edges);
+        sources.filter(|(_, groups)| !groups.is_empty())
+    }
+
+    /// Hashes `groups` in their files, and records which of them are unreadable.
+    fn hash_groups(&self, groups: RangeSet, is_direct: bool) -> Row {
+        let (extent, mut hashes) = (&self.bound.extent, Vec::new());
+        for (source, groups) in self.split_by_source(groups.clone()) {
+            let row = if is_direct {
+                let file =
+                    DirectFile::open(&source.path, source.get_positions(extent.bounds()).end);
+                hash_opened_groups(file, source, extent, groups)
+            } else {
+                hash_readable_groups(source, extent, groups)
+            };
+            hashes.extend(row.iter());
+        }
+        hashes.sort_by_key(|&(node, _)| node);
+        let row = Row::new(
+            GROUP_LEVEL,
+            groups,
+            hashes.into_iter().map(|(_, hash)| hash).collect(),
+        );
         let unreadable = row.iter().filter(|(_, hash)| *hash == Hash::default());
         let unreadable = unreadable
             .map(|(node, _)| node.index..node.index + 1)
@@ -222,6 +251,7 @@ impl HeldSegment {
         let edges = bound
             .fragment
             .iter()
+            .filter(|_| self.edge_source.is_none())
             .flat_map(|fragment| fragment.copied_groups.iter().flatten());
         let edges = edges
             .filter(|group| trusted.contains_key(group))
@@ -229,9 +259,9 @@ impl HeldSegment {
         damaged.subtract(&bound.get_absent_groups().union(&edges.collect()))
     }
 
-    /// Returns the `stored` group hashes, in which those of the published file are computed anew.
+    /// Returns the `stored` group hashes, in which those of the groups in files are computed anew.
     fn hash_published_groups(&self, stored: &Row, is_direct: bool) -> Row {
-        let actual = self.hash_groups(self.bound.list_published_groups(), is_direct);
+        let actual = self.hash_groups(self.bound.list_file_groups(), is_direct);
         let mut actual = actual.iter().peekable();
         let hashes = stored.iter().map(|(node, stored_hash)| {
             let computed = actual.next_if(|(actual_node, _)| *actual_node == node);

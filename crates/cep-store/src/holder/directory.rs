@@ -255,9 +255,10 @@ fn is_publication_file(path: &Path) -> bool {
 pub(super) fn is_version_file(path: &Path) -> bool {
     match split_file_name(path) {
         ("health" | "missing" | "reservation", "") => true,
-        (number, "parts" | "hashes" | "segments" | "trees" | "backup" | "data" | "mirror") => {
-            number.parse::<u64>().is_ok()
-        }
+        (
+            number,
+            "parts" | "hashes" | "segments" | "trees" | "backup" | "edges" | "data" | "mirror",
+        ) => number.parse::<u64>().is_ok(),
         _ => false,
     }
 }

@@ -41,11 +41,12 @@ pub enum HolderError {
         segment: String,
     },
     #[error(
-        "not enough space in {directory:?}: the pinned copies need {required_bytes} bytes, and \
+        "not enough space in {directory:?}: the {content} need {required_bytes} bytes, and \
          {available_bytes} are available"
     )]
     NoSpace {
         directory: PathBuf,
+        content: &'static str,
         required_bytes: u64,
         available_bytes: u64,
     },

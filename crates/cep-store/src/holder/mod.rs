@@ -16,6 +16,7 @@ mod binding;
 mod check;
 mod directory;
 mod download;
+mod edges;
 mod error;
 mod file_cache;
 mod file_sync;

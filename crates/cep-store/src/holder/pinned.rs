@@ -113,7 +113,11 @@ impl HolderStore {
             data_bytes += record.extent.byte_count();
         }
         if !staged.is_empty() {
-            check_free_space(self.directory.root(), data_bytes + tree_bytes)?;
+            check_free_space(
+                self.directory.root(),
+                "pinned copies",
+                data_bytes + tree_bytes,
+            )?;
             staged.write_files(&download, written_bytes)?;
         }
         staged
@@ -226,7 +230,11 @@ impl Drop for StagedCopies {
     }
 }
 
-fn check_free_space(directory: &Path, required_bytes: u64) -> Result<(), HolderError> {
+pub(super) fn check_free_space(
+    directory: &Path,
+    content: &'static str,
+    required_bytes: u64,
+) -> Result<(), HolderError> {
     let status = rustix::fs::statvfs(directory).map_err(std::io::Error::from);
     let status = status.context("access", directory)?;
     let reserved_bytes = (status.f_blocks * status.f_frsize / 20).min(MAX_RESERVED_BYTES);
@@ -237,6 +245,7 @@ fn check_free_space(directory: &Path, required_bytes: u64) -> Result<(), HolderE
     }
     Err(HolderError::NoSpace {
         directory: directory.to_owned(),
+        content,
         required_bytes,
         available_bytes,
     })

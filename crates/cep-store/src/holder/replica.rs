@@ -4,19 +4,15 @@ use std::fs::File;
 use std::path::Path;
 
 use cep_layout::{Extent, LayoutError, SegmentRecord};
-use cep_messages::publication::UnservedBytes;
 
 use super::binding::{Binding, BoundSegment, SealedRecords};
+use super::edges::EdgeWriter;
 use super::error::HolderError;
-use super::fragment::{FetchBlock, Fragment, FragmentError, Overlap};
-use super::groups::{format_groups, get_group_bytes, list_groups};
+use super::fragment::{FetchBlock, FragmentError, Overlap};
 use super::part_tree::PartTree;
 use super::parts::{PartEntry, PartTable, find_window_parts};
 use crate::files::sync_file;
 use crate::io_error::IoContext;
-
-/// The limit of the edges that the fragments of one publication copy. A node keeps them in memory.
-const MAX_COPIED_BYTES: u64 = 16 << 20;
 
 /// Checks that every part has the name and the length of a file of the version.
 pub(super) fn check_files(table: &PartTable, records: &SealedRecords) -> Result<(), HolderError> {
@@ -57,13 +53,12 @@ pub(super) fn add_fragments(
     fetch_block: &mut FetchBlock,
     binding: &mut Binding,
     trees_path: &Path,
-) -> Result<UnservedBytes, HolderError> {
+) -> Result<(), HolderError> {
     let file = File::options()
         .write(true)
         .open(trees_path)
         .context("open", trees_path)?;
-    let mut copy_budget_bytes = MAX_COPIED_BYTES;
-    let mut unserved = UnservedBytes::default();
+    let mut edge_writer = EdgeWriter::new(trees_path);
     for segment in records.segments {
         let name = records.get_file_name(segment);
         let entries = find_window_parts(&table.entries, name, &segment.extent);
@@ -76,8 +71,9 @@ pub(super) fn add_fragments(
             extent: &extent,
             groups,
         };
-        let (fragment, groups) = match overlap.verify(fetch_block, &mut copy_budget_bytes) {
+        let (fragment, rows) = match overlap.verify(fetch_block, &mut edge_writer) {
             Ok(verified) => verified,
+            Err(FragmentError::Storage(error)) => return Err(error),
             Err(FragmentError::Differs) => return Err(describe_difference(records, name, &extent)),
             Err(FragmentError::Unverifiable) => {
                 return Err(HolderError::Unverifiable {
@@ -87,10 +83,6 @@ pub(super) fn add_fragments(
                 });
             }
         };
-        count_unserved(&mut unserved, name, &extent, &fragment);
-        if fragment.absent_groups == list_groups(&segment.extent) {
-            continue;
-        }
         let last_tree = binding.segments.last().map(BoundSegment::locate_tree);
         let tree_offset = last_tree.map_or(0, |tree| tree.get_end_offset());
         let bound = BoundSegment {
@@ -99,12 +91,11 @@ pub(super) fn add_fragments(
             ..BoundSegment::new(segment, entry, tree_offset)
         };
         let tree = bound.locate_tree();
-        tree.write_rows(&file, &tree.fold_rows(groups).0)
-            .context("write", trees_path)?;
+        tree.write_rows(&file, &rows).context("write", trees_path)?;
         binding.segments.push(bound);
     }
     sync_file(&file).context("write", trees_path)?;
-    Ok(unserved)
+    edge_writer.sync_file()
 }
 
 /// Returns the part of one publication that has some but not all bytes of `segment`, and those
@@ -123,18 +114,6 @@ fn find_overlap<'a>(
     };
     let overlap = entry.part.summary.extent.intersect(&segment.extent)?;
     Ok((!overlap.is_empty()).then_some((entry, overlap)))
-}
-
-/// Adds the bytes of `extent`, a part of the file `name`, that `fragment` does not serve.
-fn count_unserved(unserved: &mut UnservedBytes, name: &str, extent: &Extent, fragment: &Fragment) {
-    let groups = fragment.absent_groups.intersect(&list_groups(extent));
-    if unserved.byte_count == 0 && !groups.is_empty() {
-        unserved.first_ranges = format!("{} of {name:?}", format_groups(extent, &groups));
-    }
-    let windows = groups.iter().map(get_group_bytes);
-    unserved.byte_count += windows
-        .map(|window| extent.count_bytes(window))
-        .sum::<u64>();
 }
 
 fn describe_difference(records: &SealedRecords, file_name: &str, extent: &Extent) -> HolderError {

@@ -249,6 +249,10 @@ fn flush_page_cache<'a>(
             sync_changed_file(source)?;
         }
         positions.push(source.get_positions(copy.bound.extent.bounds()));
+        if let Some(edges) = &copy.edge_source {
+            let positions = files.entry(&edges.path).or_default();
+            positions.push(edges.get_positions(copy.bound.extent.bounds()));
+        }
         let positions = files.entry(&copy.trees_path).or_default();
         positions.push(tree.get_start_offset()..tree.get_end_offset());
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::verified_source::VerifiedSource;
-use super::binding::BoundSegment;
+use super::binding::{BoundSegment, EDGES_EXTENSION};
 use super::check::FailedReads;
 use super::file_cache::FileCache;
 use super::fragment::Fragment;
@@ -76,6 +76,8 @@ pub(super) struct HeldSegment {
     /// The number of its binding, and that binding's tree file.
     pub binding_number: u64,
     pub trees_path: Arc<Path>,
+    /// Set if the edges of a fragment are in the binding's edge file.
+    pub edge_source: Option<Box<SourceFile>>,
     pub health: Mutex<Health>,
     /// Held during a check, so that many reports of one fault cause one repair.
     pub check_lock: Mutex<()>,
@@ -88,10 +90,23 @@ pub(super) struct HeldSegment {
 impl HeldSegment {
     pub(super) fn new(bound: BoundSegment, binding_number: u64, trees_path: Arc<Path>) -> Self {
         let health = Mutex::new(get_initial_health(&bound));
+        let edge_position = bound
+            .fragment
+            .as_deref()
+            .and_then(Fragment::get_edge_file_position);
+        let edge_source = edge_position.map(|offset| {
+            Box::new(SourceFile {
+                path: trees_path.with_extension(EDGES_EXTENSION),
+                offset,
+                fingerprint: bound.source.fingerprint,
+                packed_extent: Some(Arc::new(bound.extent.clone())),
+            })
+        });
         Self {
             bound,
             binding_number,
             trees_path,
+            edge_source,
             health,
             check_lock: Mutex::new(()),
             check_clock: Mutex::default(),
@@ -162,8 +177,15 @@ impl HeldSegment {
             mode => mode,
         };
         let data_reader = data_file.with_mode(mode);
+        let edge_source = self.edge_source.as_deref();
+        let edge_file = edge_source
+            .map(|source| files.open(&source.path, mode))
+            .transpose()?;
+        let edge_file = edge_file.as_ref().map(|file| file.with_mode(trees_mode));
+        let edges = edge_file.as_ref().zip(edge_source);
         let mut source = SegmentSource {
             reader: SourceReader::new(&data_reader, &self.bound.source),
+            edge_reader: edges.map(|(file, source)| SourceReader::new(file, source)),
             fragment: self.bound.fragment.as_deref(),
             tree,
             trees_reader: trees_file.as_ref().map(|file| file.with_mode(trees_mode)),
@@ -240,6 +262,7 @@ fn get_initial_health(bound: &BoundSegment) -> Health {
 /// The open files of a segment, as the proof encoder reads them.
 struct SegmentSource<'a> {
     reader: SourceReader<'a>,
+    edge_reader: Option<SourceReader<'a>>,
     fragment: Option<&'a Fragment>,
     tree: &'a StoredTree,
     trees_reader: Option<ModalReader<'a>>,
@@ -260,7 +283,9 @@ impl TreeSource for SegmentSource<'_> {
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {
         match self.fragment {
-            Some(fragment) => fragment.read_bytes(&mut self.reader, offsets, output),
+            Some(fragment) => {
+                fragment.read_bytes(&mut self.reader, self.edge_reader.as_mut(), offsets, output)
+            }
             None => self.reader.read_bytes(offsets, output),
         }
     }

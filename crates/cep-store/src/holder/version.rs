@@ -11,8 +11,8 @@ use cep_messages::dispatch::Holdings;
 use serde::de::DeserializeOwned;
 
 use super::binding::{
-    BACKUP_EXTENSION, Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION,
-    TREES_EXTENSION,
+    BACKUP_EXTENSION, Binding, BoundSegment, DATA_EXTENSION, EDGES_EXTENSION, MIRROR_EXTENSION,
+    SEGMENTS_EXTENSION, TREES_EXTENSION,
 };
 use super::error::HolderError;
 use super::groups::{get_group_bytes, list_groups};
@@ -107,6 +107,8 @@ impl HeldVersion {
             .max(last_loaded)
             .unwrap_or(0)
             + 1;
+        // A killed node may have left large files without an index.
+        let _ = std::fs::remove_file(self.get_binding_path(number, EDGES_EXTENSION));
         Ok((number, self.get_binding_path(number, TREES_EXTENSION)))
     }
 
@@ -142,6 +144,7 @@ impl HeldVersion {
     pub(super) fn remove_binding_files(&self, number: u64) {
         for extension in [
             DATA_EXTENSION,
+            EDGES_EXTENSION,
             TREES_EXTENSION,
             BACKUP_EXTENSION,
             MIRROR_EXTENSION,

@@ -6,12 +6,12 @@ mod reload;
 mod removal;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use cep_layout::{Extent, Hash, VersionId, VersionInfo};
-use cep_messages::publication::{PartIndex, PartPage, PublicationId, PublicationState, Replica};
+use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
+use cep_messages::publication::{PartIndex, PartPage, PublicationId, PublicationState};
 use rayon::prelude::*;
 
 use self::index_check::CheckedBindings;
@@ -252,13 +252,13 @@ impl HolderWriter {
 
     /// Keeps a staged publication as a replica if it equals the sealed content. `records` describes
     /// those of its files that the version has. `fetch_block` is needed only for the segments of
-    /// which the publication has some but not all bytes.
+    /// which the publication has some but not all bytes. Returns the segments of which it has any.
     pub fn add_replica(
         &mut self,
         publication: PublicationId,
         records: &SealedRecords,
         fetch_block: &mut FetchBlock,
-    ) -> Result<Replica, HolderError> {
+    ) -> Result<RangeSet, HolderError> {
         let table = self.load_staged(publication)?;
         replica::check_files(&table, records)?;
         run_on_all_cores(|| {
@@ -271,12 +271,10 @@ impl HolderWriter {
         let assignments = run_on_all_cores(|| Ok(records.assign_segments(&table).remove(0)))?;
         self.add_binding(&assignments, records, |binding, trees_path| {
             replica::check_content(binding, records)?;
-            let unserved =
-                replica::add_fragments(&table, records, fetch_block, binding, trees_path)?;
+            replica::add_fragments(&table, records, fetch_block, binding, trees_path)?;
             self.store.markers.check_not_failed(publication)?;
             let ids = binding.segments.iter().map(|segment| u64::from(segment.id));
-            let segments = ids.map(|id| id..id + 1).collect();
-            Ok(Replica { segments, unserved })
+            Ok(ids.map(|id| id..id + 1).collect())
         })
     }
 
@@ -353,7 +351,7 @@ impl HolderWriter {
         let (number, trees_path) = version.allocate_binding()?;
         let (output, binding) = run_on_all_cores(|| records.write_trees(assignments, &trees_path))
             .and_then(|mut binding| Ok((complete(&mut binding, &trees_path)?, binding)))
-            .inspect_err(|_| drop(fs::remove_file(&trees_path)))?;
+            .inspect_err(|_| version.remove_binding_files(number))?;
         version.commit_binding(number, binding)?;
         self.store.set_version(id, Some(version));
         Ok(output)

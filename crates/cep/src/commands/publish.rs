@@ -100,13 +100,6 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         format_count(summary.file_count, "file"),
         summary.byte_count
     ));
-    if summary.unserved.byte_count > 0 {
-        print_diagnostic(format_args!(
-            "warning: all bytes match, but the node does not serve {} of them, first those within \
-             {}: they share their 16 KiB groups with bytes that it lacks",
-            summary.unserved.byte_count, summary.unserved.first_ranges
-        ));
-    }
     // The publication is confirmed, so the command must not fail any more.
     if let Err(error) = check_stdout() {
         print_diagnostic(format_args!("warning: {error}"));

@@ -119,19 +119,26 @@ fn replicas_with_other_boundaries_serve_their_bytes_without_the_first_holder() {
 }
 
 #[test]
-fn strided_replica_names_the_bytes_that_it_does_not_serve() {
-    let cluster = Cluster::start_with_replicas(1, &generate_bytes(8, 20 << 20));
+fn strided_replica_with_many_edges_is_served_without_the_original() {
+    let content = generate_bytes(8, 20 << 20);
+    let cluster = Cluster::start(2);
     cluster.write_file("tile.csv", "0,1KiB,4KiB,5120");
-
-    let outcome = cluster
-        .cep("publish ocean@v1 parts/0/ocean@v1/a.0 --node cluster/node-0 --as a --selection tile.csv")
+    cluster.write_file("a", &content);
+    cluster
+        .cep("publish ocean@v1 a --node cluster/node-0")
         .expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
 
-    assert!(
-        outcome.stderr.contains("not serve 1048576 of them"),
-        "{outcome}"
-    );
-    assert!(outcome.stderr.contains("bytes 16777216.."), "{outcome}");
+    cluster
+        .cep("publish ocean@v1 a --node cluster/node-1 --selection tile.csv")
+        .expect_success();
+    cluster.kill("node-0");
+
+    cluster
+        .cep("get ocean@v1 a --selection tile.csv -o tile")
+        .expect_success();
+    let expected = content.chunks(4096).flat_map(|row| &row[..1024]);
+    assert!(expected.eq(&std::fs::read(cluster.get_path("tile")).unwrap()));
 }
 
 #[test]

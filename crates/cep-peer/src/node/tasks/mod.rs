@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_layout::{NodeId, RecordCursor, Selection, SelectionItem, VersionInfo};
+use cep_layout::{NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
-use cep_messages::publication::{PublicationId, Replica, Task, TaskId, TaskOutput};
+use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 use cep_store::holder::{HolderError, HolderStore, HolderWriter, ProgressClock, SealedRecords};
 use cep_transport::{Endpoint, RateLimiter};
@@ -298,7 +298,7 @@ impl TaskRunner {
         &self,
         version: VersionInfo,
         publication: PublicationId,
-    ) -> Result<Replica, Error> {
+    ) -> Result<RangeSet, Error> {
         self.prepare_version(&version).await?;
         let names = self
             .write(move |writer| writer.list_staged_files(publication))

@@ -1,7 +1,6 @@
 //! Replicas of only some bytes of a segment.
 
 use cep_layout::NodeId;
-use cep_messages::publication::Replica;
 use rand::Rng;
 
 use super::*;
@@ -35,7 +34,7 @@ impl Pair {
     }
 
     /// Publishes the ranges `patterns` as a replica. Node 0 answers every pull with wrong bytes.
-    fn add_replica(&mut self, patterns: &[&str]) -> Result<Replica, HolderError> {
+    fn add_replica(&mut self, patterns: &[&str]) -> Result<RangeSet, HolderError> {
         let staged = self
             .replica
             .stage(&self.replica.describe_source(patterns))?;
@@ -84,10 +83,9 @@ fn random_parts_of_contiguous_and_strided_segments_are_served_after_a_restart() 
         let stride = length + random.random_range(0..50_000);
         let pattern = format!("{offset}:{length}:{stride}:{}", random.random_range(1..5));
 
-        let replica = pair.add_replica(&[&pattern]).unwrap();
+        pair.add_replica(&[&pattern]).unwrap();
         pair.replica = pair.replica.restart();
 
-        assert_eq!(replica.unserved.byte_count, 0, "{pattern}");
         let published = parse_extent(&pattern).expand(0..FILE_BYTES);
         assert!(
             pair.find_missing_bytes().intersect(&published).is_empty(),
@@ -257,4 +255,90 @@ fn truncated_hashes_of_a_fragment_are_restored() {
     }
     pair.replica.writer.remove_version(VERSION).unwrap();
     assert_eq!(pair.replica.writer.list_versions().unwrap(), []);
+}
+
+/// Has a few bytes of each of the groups 0 to 36.
+const TILE: &str = "0:1000:4000:150";
+
+#[test]
+fn edge_file_loses_exactly_its_damaged_groups_and_is_removed_with_its_binding() {
+    let mut pair = Pair::with_one_segment();
+    pair.add_replica(&[TILE]).unwrap();
+    let path = pair.replica.get_version_path("1.edges");
+    let scrub_replica = |pair: &Pair| {
+        let store = &pair.replica.store;
+        store
+            .scrub_segments(VERSION, &(0..1).into(), &Default::default())
+            .unwrap();
+        store.find_missing_groups(VERSION, 0).unwrap()
+    };
+    assert_eq!(scrub_replica(&pair), (37..41).into());
+
+    flip_byte(&path, 5 * GROUP_BYTES);
+    assert_eq!(scrub_replica(&pair).ranges(), [5..6, 37..41]);
+    flip_byte(&path, 5 * GROUP_BYTES);
+    assert_eq!(scrub_replica(&pair), (37..41).into());
+
+    File::options()
+        .write(true)
+        .open(&path)
+        .unwrap()
+        .set_len(9 * GROUP_BYTES)
+        .unwrap();
+    fs::write(pair.replica.get_version_path("1.trees"), "").unwrap();
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(0..9));
+
+    pair.add_replica(&[TILE]).unwrap();
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(0..37));
+    assert!(!path.exists());
+    pair.replica.writer.remove_version(VERSION).unwrap();
+    assert!(
+        !pair
+            .replica
+            .store
+            .directory
+            .root()
+            .join("orphaned")
+            .exists()
+    );
+}
+
+#[test]
+fn refused_replica_leaves_no_edge_file() {
+    let mut pair = Pair::with_one_segment();
+    flip_byte(&pair.replica.path, 400_000);
+
+    assert_error(pair.add_replica(&[TILE]), "differs");
+
+    assert!(!pair.replica.get_version_path("1.edges").exists());
+}
+
+#[test]
+fn part_is_verified_although_other_groups_are_lost_everywhere() {
+    let mut pair = Pair::with_one_segment();
+    for group in [0, 1, 4, 6, 7, 9].into_iter().chain(16..40) {
+        flip_byte(&pair.holder.path, group * GROUP_BYTES);
+    }
+    let format_pattern = |groups: Range<u64>| {
+        format!(
+            "{}:{}",
+            groups.start * GROUP_BYTES,
+            (groups.end - groups.start) * GROUP_BYTES
+        )
+    };
+    // No proof has the hash of group 1, and no holder has the rest of group 4.
+    for pattern in [format_pattern(0..1), format!("{}:100", 4 * GROUP_BYTES)] {
+        assert_error(pair.add_replica(&[&pattern]), "no holder serves the rest");
+    }
+    for group in 5..9 {
+        flip_byte(&pair.replica.path, group * GROUP_BYTES);
+        assert_error(pair.add_replica(&[&format_pattern(5..9)]), "differs");
+        flip_byte(&pair.replica.path, group * GROUP_BYTES);
+    }
+
+    pair.add_replica(&[&format_pattern(5..9)]).unwrap();
+
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(5..9));
+    fs::write(pair.replica.get_version_path("1.trees"), "").unwrap();
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(5..9));
 }

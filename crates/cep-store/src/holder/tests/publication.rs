@@ -398,10 +398,7 @@ fn replica_must_equal_the_sealed_content() {
     assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..41));
 
     flip_byte(&fixture.path, 999);
-    assert_eq!(
-        add_replica(&mut fixture, |_| {}).unwrap().segments,
-        (0..2).into()
-    );
+    assert_eq!(add_replica(&mut fixture, |_| {}).unwrap(), (0..2).into());
     assert_eq!(fixture.find_missing_bytes(&sealed), []);
 }
 

@@ -10,7 +10,7 @@ use super::HolderWriter;
 use super::index_check::rebuild_binding;
 use super::removal::list_entries;
 use crate::files::{copy_file, ignore_not_found, sync_file};
-use crate::holder::binding::{DATA_EXTENSION, TREES_EXTENSION};
+use crate::holder::binding::{DATA_EXTENSION, EDGES_EXTENSION, TREES_EXTENSION};
 use crate::holder::error::HolderError;
 use crate::holder::version::{HeldVersion, is_stored_as_pinned};
 use crate::io_error::IoContext;
@@ -62,6 +62,9 @@ impl HolderWriter {
             let data_path = trees_path.with_extension(DATA_EXTENSION);
             fs::hard_link(&source_data, &data_path).context("create", &data_path)?;
         }
+        let edges_path = trees_path.with_extension(EDGES_EXTENSION);
+        let link = fs::hard_link(source_data.with_extension(EDGES_EXTENSION), &edges_path);
+        ignore_not_found(link).context("create", &edges_path)?;
         let copy = copy_file(&source_data.with_extension(TREES_EXTENSION), &trees_path);
         // A check rebuilds missing hashes.
         ignore_not_found(copy.and_then(|file| sync_file(&file))).context("create", &trees_path)?;
