@@ -3,6 +3,7 @@
 import operator
 import os
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 from typing import TypeAlias
 
 from cep.errors import InvalidRequestError
@@ -25,7 +26,12 @@ def find_config(config: PathArgument | None) -> str:
         raise InvalidRequestError(
             f"no cluster is configured: pass config=FILE or set {CONFIG_VARIABLE}"
         )
-    return os.path.abspath(os.path.expanduser(path))
+    return expand_path(path)
+
+
+def expand_path(path: PathArgument) -> str:
+    """Returns an absolute path. It keeps each `..`, whose target depends on symbolic links."""
+    return str(Path(os.path.expanduser(path)).absolute())
 
 
 def format_duration(duration: float | str) -> str:
@@ -41,7 +47,11 @@ def format_rate(rate: float | str | None) -> str | None:
 def split_url(url: PathArgument) -> tuple[str, str]:
     """Splits `[cep://]NAME@VERSION[/path]` into the version and the path."""
     version, _, path = os.fspath(url).removeprefix("cep://").lstrip("/").partition("/")
-    return version, path.strip("/")
+    # The catalog ignores the same prefixes, and reports each path without them.
+    path = path.strip("/")
+    while path == "." or path.startswith("./"):
+        path = path[2:].lstrip("/")
+    return version, path
 
 
 def join_url(version: str, path: str) -> str:

@@ -39,10 +39,11 @@ class _BlockPrefetch(Prefetch):
         indexes: DimensionIndexes,
     ) -> None:
         self._subset, self._requests = combined.select_subset(names, indexes)
-        super().__init__(storage, list(self._requests.values()))
+        label_requests = combined.list_label_requests(self._requests)
+        super().__init__(storage, [*self._requests.values(), *label_requests])
 
     def wait_for_block(self) -> xr.Dataset:
-        for name, values in zip(self._requests, self.wait_for_arrays(), strict=True):
+        for name, values in zip(self._requests, self.wait_for_arrays(), strict=False):
             self._subset.variables[name].data = values
         return self._subset
 

@@ -1,6 +1,7 @@
 """Opens one or several files, and arranges their variables as one dataset that loads on demand."""
 
-from collections import defaultdict
+import itertools
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
@@ -10,10 +11,11 @@ import numpy as np
 import xarray as xr
 from xarray.core import indexing
 
-from cep._concatenation import File, Placement, place_in_order
+from cep._concatenation import File, Placement, plan_concatenation
 from cep._coordinates import DimensionIndexes, find_indexes
 from cep._formats import open_encoded_dataset
 from cep._indexes import Indexes, convert_to_indexer
+from cep._order_check import LabelGroup, find_unconfirmed_files, list_label_groups
 from cep._storage import Storage
 from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype, list_selected_tiles
 from cep.errors import InvalidRequestError
@@ -38,6 +40,9 @@ class CombinedDataset(NamedTuple):
     dataset: xr.Dataset
     arrays: Mapping[Hashable, TiledArray]
     compares_copies: bool
+    placement_errors: Mapping[tuple[str, Hashable], str]
+    """Why the position of a file along a dimension is unknown, by its URL and that dimension."""
+    label_groups: Sequence[LabelGroup]
 
     def select_variables(self, names: list[str] | None) -> xr.Dataset:
         """Returns the variables `names` with their coordinates. None stands for all."""
@@ -64,6 +69,8 @@ class CombinedDataset(NamedTuple):
             if name in self.dataset.xindexes:
                 return variable
             array = self._select_copies(name, self._rank_files(names, indexes, [name]))
+            if not array.gap_cause:
+                array = replace(array, gap_cause="sel needs all of its values, so use isel")
             return variable.copy(deep=False, data=array.load_values(list(map(range, array.shape))))
 
         return find_indexes(
@@ -83,6 +90,7 @@ class CombinedDataset(NamedTuple):
             variables[name] = _index_variable(variable, key)
             if name not in dataset.xindexes:
                 requests[name] = self._select_copies(name, ranks), key
+                self._check_placements(requests[name], variable.dims)
         subset = _build_dataset(variables, dataset.attrs).set_coords(list(dataset.coords))
         # An integer index can leave `siglay(siglay, node)` with only its own dimension.
         subset = subset.drop_indexes(list(subset.xindexes.keys() - dataset.xindexes.keys()))
@@ -92,6 +100,34 @@ class CombinedDataset(NamedTuple):
                 subset.sizes.keys() & subset.encoding["unlimited_dims"]
             )
         return subset, requests
+
+    def _check_placements(self, request: ArrayRequest, dimensions: Sequence[Hashable]) -> None:
+        tiles = list_selected_tiles([request]) if self.placement_errors else []
+        for tile, dimension in itertools.product(tiles, dimensions):
+            if message := self.placement_errors.get((tile.url, dimension)):
+                raise InvalidRequestError(message)
+
+    def list_label_requests(self, requests: Mapping[Hashable, ArrayRequest]) -> list[ArrayRequest]:
+        """Returns requests that fail if `requests` would put two steps at one index."""
+        label_requests: list[ArrayRequest] = []
+        if not self.label_groups:
+            return label_requests
+        dimension, urls, indexes = self.label_groups[0].dimension, set[str](), set[int]()
+        for name, (array, key) in requests.items():
+            if dimension in (dimensions := self.dataset.variables[name].dims):
+                urls.update(tile.url for tile in list_selected_tiles([(array, key)]))
+                indexes = set(np.ravel(key[dimensions.index(dimension)]).tolist())
+        tiles_by_name: dict[Hashable, dict[str, Tile]] = {}
+        for _, name, group_urls in self.label_groups:
+            if name in requests or len(selected_urls := group_urls & urls) < 2:
+                continue
+            if name not in tiles_by_name:
+                tiles_by_name[name] = {tile.url: tile for tile in self.arrays[name].tiles}
+            tiles = [tiles_by_name[name][url] for url in sorted(selected_urls)]
+            counts = Counter(index for tile in tiles for index in tile.extent[0])
+            if shared := sorted(index for index in indexes if counts[index] > 1):
+                label_requests.append((replace(self.arrays[name], tiles=tiles), [np.array(shared)]))
+        return label_requests
 
     def _rank_files(
         self, names: list[str] | None, indexes: DimensionIndexes, coordinates: Iterable[Hashable]
@@ -121,7 +157,7 @@ class CombinedDataset(NamedTuple):
         for copies in copies_by_extent.values():
             rank = max(ranks.get(tile.url, 0) for tile in copies)
             selected = [tile for tile in copies if ranks.get(tile.url, 0) == rank]
-            tiles += selected if self.compares_copies else copies[:1]
+            tiles += selected if self.compares_copies else copies[: 1 if array.shape else None]
         return replace(array, tiles=tiles)
 
 
@@ -167,11 +203,12 @@ def open_combined_dataset(
     group: str | None,
     concat_dim: str | None,
     decode_options: Mapping[str, Any],
-    compares_copies: bool = True,
+    stored_format: int | None = None,
 ) -> Iterator[CombinedDataset]:
     """Decodes each file by its own attributes, and then places it among the others.
 
-    `compares_copies` is false for a download of format 1, which has one copy of each coordinate.
+    `stored_format` is that of an existing download, which opens without the checks that its release
+    lacked. Format 1 has one copy of each coordinate.
     """
     with ExitStack() as stack:
         files, group = [], (group or "").strip("/")
@@ -180,16 +217,19 @@ def open_combined_dataset(
             files.append(File(url, xr.decode_cf(encoded, **decode_options), encoded.arrays, {}))
             if len(urls) > 1:
                 encoded.release_handle()
-        yield _combine_files(storage, files, concat_dim, compares_copies)
+        yield _combine_files(storage, files, concat_dim, stored_format)
 
 
 def _combine_files(
-    storage: Storage, files: list[File], concat_dim: str | None, compares_copies: bool
+    storage: Storage, files: list[File], concat_dim: str | None, stored_format: int | None
 ) -> CombinedDataset:
+    compares_copies, is_checked = stored_format != 1, stored_format is None
     attributes = files[0].dataset.attrs
     sizes: dict[Hashable, int] = {}
     if len(files) > 1 and (sizes := _place_subdomains(files)):
         attributes = {k: v for k, v in attributes.items() if not k.startswith(_SUBDOMAIN_PREFIX)}
+    placement_errors = _find_unplaced_subdomains(files, sizes) if is_checked else {}
+    label_groups = []
     variables: dict[Hashable, xr.Variable] = {}
     for dimension in dict.fromkeys(name for file in files for name in file.dataset.sizes):
         if dimension != concat_dim and dimension not in sizes:
@@ -202,7 +242,14 @@ def _combine_files(
     if concat_dim is None:
         conflict_remedy = f"pass concat_dim, {conflict_remedy}"
     else:
-        sizes[concat_dim], gap_cause = place_in_order(files, concat_dim, compares_copies)
+        concatenation = plan_concatenation(files, concat_dim, compares_copies)
+        if is_checked and not concatenation.is_labeled:
+            for url, message in find_unconfirmed_files(concatenation).items():
+                placement_errors[url, concat_dim] = message
+            label_groups = list_label_groups(concatenation)
+        concatenation.place_files()
+        sizes[concat_dim] = concatenation.length
+        gap_cause = next(iter(concatenation.ambiguities.values()), "")
 
     members_by_name = defaultdict(list)
     for file in files:
@@ -231,7 +278,9 @@ def _combine_files(
     if concat_dim is not None and is_new_dimension:
         # NetCDF-3 allows only the first dimension of a variable to be unlimited.
         dataset.encoding.pop("unlimited_dims", None)
-    return CombinedDataset(dataset, arrays, compares_copies)
+    # A coordinate of some other file does not get a new dimension.
+    label_groups = [group for group in label_groups if arrays[group.name].shape]
+    return CombinedDataset(dataset, arrays, compares_copies, placement_errors, label_groups)
 
 
 def _index_variable(variable: xr.Variable, key: Sequence[Indexes | int]) -> xr.Variable:
@@ -278,6 +327,20 @@ def _place_subdomains(files: list[File]) -> dict[Hashable, int]:
                             f"an earlier file has {sizes[dimension]}"
                         )
     return sizes
+
+
+def _find_unplaced_subdomains(
+    files: list[File], sizes: Mapping[Hashable, int]
+) -> dict[tuple[str, Hashable], str]:
+    """Returns an error message for each file with an unknown part of a dimension in `sizes`."""
+    return {
+        (file.url, dimension): f"dimension {dimension!r} of {file.url} has length {length}; "
+        f"expected the global size {size} or its {_SUBDOMAIN_PREFIX}size_local"
+        for file in files
+        for dimension, size in sizes.items()
+        if (length := file.dataset.sizes.get(dimension, size)) != size
+        and dimension not in file.placements
+    }
 
 
 def _place_by_coordinate(files: list[File], dimension: Hashable) -> xr.Variable | None:

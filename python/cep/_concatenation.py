@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 
 from cep._formats import EncodedArray
 from cep.errors import InvalidRequestError
@@ -27,32 +28,44 @@ class File(NamedTuple):
     """The dimensions of which the file may have only a part."""
 
 
-def place_in_order(files: list[File], dimension: str, compares_copies: bool) -> tuple[int, str]:
-    """Places `files` along `dimension`, after they have been placed along all others.
+class Concatenation(NamedTuple):
+    """The `extents` of `files` along `dimension`."""
+
+    dimension: str
+    length: int
+    files: list[File]
+    extents: list[range]
+    ambiguities: dict[int, str]
+    """Why a file supplies no values, by its index."""
+    is_labeled: bool
+    """Whether the coordinate, which is compared between all files, confirms each position."""
+
+    def place_files(self) -> None:
+        for index, (file, extent) in enumerate(zip(self.files, self.extents, strict=True)):
+            supplied = extent[:0] if index in self.ambiguities else extent
+            file.placements[self.dimension] = Placement(extent.start, supplied)
+
+
+def plan_concatenation(files: list[File], dimension: str, compares_copies: bool) -> Concatenation:
+    """Orders `files` along `dimension`, after they have been placed along all others.
 
     Each file takes the lowest position that follows the earlier files with other values for its
     elements. If it would fit a higher position too, it supplies no index.
-
-    Returns the length, and a description of such a file or an empty text.
     """
     files = [file for file in files if dimension in file.dataset.sizes] or files
     order = _Order(files, dimension, compares_copies)
     length = max(extent.stop for extent in order.extents)
-    # The coordinate is compared between all files, so distinct labels confirm each position.
     is_labeled = _count_labels(files, dimension) == length
-    ambiguity = ""
-    for file, extent, highest in zip(
-        files, order.extents, order.find_highest_starts(length), strict=True
-    ):
+    ambiguities = {}
+    for index, highest in enumerate(order.find_highest_starts(length)):
+        file, extent = files[index], order.extents[index]
         if compares_copies and not is_labeled and extent.start != highest:
-            ambiguity = ambiguity or (
+            ambiguities[index] = (
                 f"{file.url} may start at any index from {extent.start} to {highest} of "
                 f"{dimension!r}, because other variables or subdomains have more files; "
                 "read it separately, or add the missing files"
             )
-            extent = extent[:0]
-        file.placements[dimension] = Placement(extent.start, extent)
-    return length, ambiguity
+    return Concatenation(dimension, length, files, order.extents, ambiguities, is_labeled)
 
 
 class _Order:
@@ -66,7 +79,7 @@ class _Order:
         series_by_key: dict[Hashable, int] = {}
         self._series = []
         for file in files:
-            key = (frozenset(file.placements.items()), _list_stacked_names(file, dimension))
+            key = (frozenset(file.placements.items()), list_stacked_names(file, dimension))
             self._series.append(series_by_key.setdefault(key, len(series_by_key)))
         representatives = list(dict(zip(self._series, files, strict=True)).values())
         self._nested, self._overlapping = _relate_series(representatives, dimension)
@@ -113,7 +126,7 @@ class _Order:
                 pair = self._move_file(index, extent), self._move_file(member, occupied)
                 if occupied.start >= extent.stop:
                     later_starts.append(occupied.start)
-                elif _are_copies_equal(*pair, self._dimension):
+                elif are_copies_equal(*pair, self._dimension):
                     agreeing.append(other)
                 elif member < max(self._members[series][-1:], default=0):
                     raise InvalidRequestError(
@@ -153,7 +166,7 @@ def _count_labels(files: list[File], dimension: str) -> int | None:
     return len({label for file in files for label in file.dataset.variables[dimension].values.flat})
 
 
-def _list_stacked_names(file: File, dimension: str) -> frozenset[Hashable]:
+def list_stacked_names(file: File, dimension: str) -> frozenset[Hashable]:
     """Returns the data variables that have or get `dimension`, except the bounds of coordinates."""
     variables = file.dataset.variables
     bounds = {str(variable.attrs.get("bounds")) for variable in variables.values()}
@@ -164,6 +177,18 @@ def _list_stacked_names(file: File, dimension: str) -> frozenset[Hashable]:
     )
 
 
+def build_extent_bounds(
+    files: Sequence[File],
+) -> tuple[list[Hashable], NDArray[np.int64], NDArray[np.int64]]:
+    """Returns the placed dimensions, and the starts and the stops of each file along them."""
+    names = list({name for file in files for name in file.placements})
+    unplaced = Placement(0, range(np.iinfo(np.int64).max))
+    extents = [[file.placements.get(name, unplaced).extent for name in names] for file in files]
+    starts = np.array([[extent.start for extent in row] for row in extents], np.int64)
+    stops = np.array([[extent.stop for extent in row] for row in extents], np.int64)
+    return names, starts, stops
+
+
 def _relate_series(
     files: Sequence[File], dimension: str
 ) -> tuple[dict[int, set[int]], dict[int, set[int]]]:
@@ -172,12 +197,8 @@ def _relate_series(
     The first has those with the same variables and nested extents, which never share an index of
     `dimension`. The second has the others with a common element, which do if their values agree.
     """
-    others = list({name for file in files for name in file.placements})
-    unplaced = Placement(0, range(np.iinfo(np.int64).max))
-    extents = [[file.placements.get(name, unplaced).extent for name in others] for file in files]
-    starts = np.array([[extent.start for extent in row] for row in extents], np.int64)
-    stops = np.array([[extent.stop for extent in row] for row in extents], np.int64)
-    names = [_list_stacked_names(file, dimension) for file in files]
+    _, starts, stops = build_extent_bounds(files)
+    names = [list_stacked_names(file, dimension) for file in files]
     nested, overlapping = defaultdict[int, set[int]](set), defaultdict[int, set[int]](set)
     for index in range(len(files)):
         overlaps = (np.minimum(stops, stops[index]) - np.maximum(starts, starts[index])).clip(0)
@@ -190,7 +211,7 @@ def _relate_series(
     return nested, overlapping
 
 
-def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
+def are_copies_equal(left: File, right: File, dimension: str) -> bool:
     """Returns whether two files agree on their common elements along `dimension`."""
     pair = (left, right)
     keys: list[dict[Hashable, slice]] = [{}, {}]
@@ -200,7 +221,7 @@ def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
         stop = max(start, min(placement.extent.stop for placement in placements))
         for key, (origin, _) in zip(keys, placements, strict=True):
             key[name] = slice(start - origin, stop - origin)
-    left_names, right_names = (_list_stacked_names(file, dimension) for file in pair)
+    left_names, right_names = (list_stacked_names(file, dimension) for file in pair)
     names = left_names & right_names
     coordinates = [
         name

@@ -36,6 +36,10 @@ class DatasetSelection:
         """Raises `InvalidRequestError` if a decoding option has no representation."""
         return format_json(vars(self))
 
+    def equals(self, other: "DatasetSelection") -> bool:
+        """Unlike `==`, it can compare arrays of indexes."""
+        return self.format_json() == other.format_json()
+
 
 @dataclass
 class Description:

@@ -3,6 +3,7 @@
 import hashlib
 import io
 import pickle
+from collections.abc import Iterator
 from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
@@ -14,6 +15,8 @@ from cep._description import Description, format_json, parse_json, write_json
 
 # Another release of one of these may need other bytes for the same selection.
 _PACKAGE_NAMES = ("cep", "xarray", "h5netcdf", "h5py", "zarr")
+# It increases when a plan gets a further check, which the stored ones have not passed.
+_PLANNER_VERSION = 2
 
 
 class DownloadPlan(NamedTuple):
@@ -32,16 +35,7 @@ class PlanFile:
 
     def load_plan(self) -> DownloadPlan | None:
         """Returns None if the file is absent or damaged."""
-        if self._path is None:
-            return None
-        try:
-            checksum, text = parse_json(self._path.read_bytes())
-            if checksum != _hash_text(text):
-                return None
-            patterns, fields = parse_json(text)
-            return DownloadPlan(patterns, Description.from_fields(fields))
-        except (OSError, AttributeError, LookupError, TypeError, ValueError):
-            return None
+        return None if self._path is None else _parse_plan(self._path)
 
     def save_plan(self, plan: DownloadPlan) -> None:
         """Ignores errors of the file system, which the download itself reports."""
@@ -58,10 +52,28 @@ class PlanFile:
                 self._path.unlink()
                 self._directory.rmdir()
 
+    def _list_other_paths(self) -> list[Path]:
+        return sorted(set(self._directory.glob("dataset-*.json")) - {self._path})
+
+    def iter_other_plans(self) -> Iterator[DownloadPlan]:
+        """Yields the intact plans of other arguments or releases."""
+        return filter(None, map(_parse_plan, self._list_other_paths()))
+
     def remove_other_plans(self) -> None:
-        for path in set(self._directory.glob("dataset-*.json")) - {self._path}:
+        for path in self._list_other_paths():
             with suppress(OSError):
                 path.unlink()
+
+
+def _parse_plan(path: Path) -> DownloadPlan | None:
+    try:
+        checksum, text = parse_json(path.read_bytes())
+        if checksum != _hash_text(text):
+            return None
+        patterns, fields = parse_json(text)
+        return DownloadPlan(patterns, Description.from_fields(fields))
+    except (OSError, AttributeError, LookupError, TypeError, ValueError):
+        return None
 
 
 class _ValuePickler(pickle.Pickler):
@@ -85,7 +97,7 @@ def _hash_arguments(arguments: object) -> str | None:
     # Without the memo, the result does not depend on the identity of equal strings.
     pickler.fast = True
     try:
-        pickler.dump([versions, arguments])
+        pickler.dump([_PLANNER_VERSION, versions, arguments])
     except (pickle.PicklingError, AttributeError, RecursionError, TypeError, ValueError):
         return None
     return hashlib.sha256(content.getbuffer()).hexdigest()

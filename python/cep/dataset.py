@@ -108,8 +108,9 @@ class DatasetReader(ExitStack):
         names = list_names(variables)
         indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
         subset, requests = self._combined.select_subset(names, indexes)
-        arrays = load_arrays(self._storage, list(requests.values()))
-        for name, values in zip(requests, arrays, strict=True):
+        label_requests = self._combined.list_label_requests(requests)
+        arrays = load_arrays(self._storage, [*requests.values(), *label_requests])
+        for name, values in zip(requests, arrays, strict=False):
             subset.variables[name].data = values
         return subset
 

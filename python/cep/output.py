@@ -3,6 +3,7 @@
 # The options of `xarray.decode_cf` are passed through.
 # ruff: noqa: ANN401
 
+import copy
 import hashlib
 import os
 import threading
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 from xarray.backends import CachingFileManager
 from xarray.core import indexing
 
-from cep._arguments import PathArgument, convert_patterns, split_url
+from cep._arguments import PathArgument, convert_patterns, expand_path, split_url
 from cep._combination import open_combined_dataset
 from cep._description import FORMAT_VERSION, SUFFIX, DatasetSelection, Description
 from cep._download_plan import DownloadPlan, PlanFile
@@ -60,38 +61,52 @@ def download_dataset(
     """
     filesystem, path = (
         CepFileSystem(**{"config": config, **(storage_options or {})}),
-        _resolve_path(output),
+        expand_path(output),
     )
     items = [url] if isinstance(url, str | os.PathLike) else list(url)
     names, indexers = list_names(variables), (sel, isel, method, tolerance)
     selection = DatasetSelection(items, group, concat_dim, decode_options, names, {})
     binding = filesystem.client.binding
     plan_file = PlanFile(path, [binding.get_authority(), selection, indexers])
-    if (plan := plan_file.load_plan()) is None:
-        plan = _plan_download(filesystem, selection, indexers)
-    _check_description(path, plan.description.selection, overwrite)
-    # A state directory would make a file of the user look like an earlier output.
-    if overwrite or not os.path.lexists(path) or os.path.isdir(f"{path}.cep"):
-        plan_file.save_plan(plan)
-    has_request = os.path.exists(f"{path}.cep/request")
+    is_rerun = not overwrite and os.path.exists(f"{path}.cep/request")
     try:
+        plan = plan_file.load_plan() or _plan_download(filesystem, selection, indexers)
+        _check_description(path, plan.description.selection, overwrite)
+        # A state directory would make a file of the user look like an earlier output.
+        if overwrite or not os.path.lexists(path) or os.path.isdir(f"{path}.cep"):
+            plan_file.save_plan(plan)
         summary = _execute_plan(filesystem.client, plan, path, overwrite)
-    except InvalidRequestError:
+    except InvalidRequestError as error:
         plan_file.remove_plan()
-        if overwrite or not has_request:
+        if not is_rerun:
             raise
-        # A download of format 1 has requested fewer bytes for the same selection.
-        plan = _plan_download(filesystem, selection, indexers, format_version=1)
-        summary = _execute_plan(filesystem.client, plan, path, overwrite)
+        # An earlier release may have accepted the selection, or have requested fewer bytes for it.
+        # Only an interrupted download of format 1 has no record of its selection.
+        try:
+            earlier = _load_earlier_description(path, plan_file)
+            stored_format = earlier.format_version if earlier else 1
+            plan = _plan_download(filesystem, selection, indexers, stored_format)
+            if earlier and not earlier.selection.equals(plan.description.selection):
+                raise
+            summary = _execute_plan(filesystem.client, plan, path, overwrite)
+        except InvalidRequestError:
+            raise error from None
     plan_file.remove_other_plans()
     return summary
+
+
+def _load_earlier_description(path: str, plan_file: PlanFile) -> Description | None:
+    """Returns that of the complete or interrupted download at `path`."""
+    if os.path.lexists(path) and os.path.exists(path + SUFFIX):
+        return Description.parse_file(Path(path + SUFFIX))
+    return next((plan.description for plan in plan_file.iter_other_plans()), None)
 
 
 def _plan_download(
     filesystem: CepFileSystem,
     selection: DatasetSelection,
     indexers: tuple[Any, Any, Any, Any],
-    format_version: int = FORMAT_VERSION,
+    stored_format: int | None = None,
 ) -> DownloadPlan:
     """Resolves the globs of `selection`, and `indexers`: `sel`, `isel`, `method`, `tolerance`."""
     urls = expand_urls(filesystem, selection.urls)
@@ -107,7 +122,7 @@ def _plan_download(
         selection.group,
         selection.concat_dim,
         selection.decode_options,
-        compares_copies=format_version > 1,
+        stored_format,
     ) as combined:
         indexes = combined.find_indexes(selection.variables, *indexers)
         _, requests = combined.select_subset(selection.variables, indexes)
@@ -117,12 +132,15 @@ def _plan_download(
                 if not block.plan.reads:
                     # Only reading such values shows where they lie.
                     block.plan.extract_values([])
-    patterns = storage.build_selection()
+        patterns, listing = storage.build_selection(), copy.deepcopy(storage.listing)
+        # The output does not need these bytes.
+        load_arrays(storage, combined.list_label_requests(requests))
     digests = {entry.name: entry.digest for entry in filesystem.client.list_versions()}
     if (digest := digests.get(version)) is None:
         raise VersionRemovedError(f"version {version} was removed")
     resolved = replace(selection, urls=urls, indexes=indexes)
-    return DownloadPlan(patterns, Description(digest, resolved, storage.listing, format_version))
+    description = Description(digest, resolved, listing, stored_format or FORMAT_VERSION)
+    return DownloadPlan(patterns, description)
 
 
 def _execute_plan(client: Client, plan: DownloadPlan, path: str, overwrite: bool) -> Download:
@@ -144,7 +162,7 @@ def open_output(path: PathArgument) -> xr.Dataset:
     The variables load on demand. They can be pickled and shared by threads, so `Dataset.chunk`
     turns them into dask arrays.
     """
-    path = _resolve_path(path)
+    path = expand_path(path)
     manager = CachingFileManager(_Output, path, _hash_description(path), mode="r")
     with manager.acquire_context() as output:
         dataset: xr.Dataset = output.subset.copy(deep=False)
@@ -182,7 +200,7 @@ class _Output(ExitStack):
                 selection.group,
                 selection.concat_dim,
                 selection.decode_options,
-                compares_copies=description.format_version > 1,
+                description.format_version,
             )
         )
         self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)
@@ -213,10 +231,6 @@ class _OutputArray(OuterIndexedArray):
     def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
         with self._manager.acquire_context() as output:
             return output.load_values(self._name, key)
-
-
-def _resolve_path(path: PathArgument) -> str:
-    return os.path.abspath(os.path.expanduser(path))
 
 
 def _hash_description(path: str) -> bytes:

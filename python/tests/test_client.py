@@ -150,3 +150,12 @@ def test_reports_a_missing_configuration(tmp_path: Path, monkeypatch: pytest.Mon
 def test_errors_survive_pickling() -> None:
     error = pickle.loads(pickle.dumps(cep.UnavailableError("message", [("a", 1, 2, "corrupt")])))
     assert (str(error), error.ranges) == ("message", [cep.UnavailableRange("a", 1, 2, "corrupt")])
+
+
+def test_removal_during_a_transfer(cluster: LocalCluster) -> None:
+    version = cluster.publish_files({"a": bytes(4 << 20)})
+    with cluster.client.stream(f"{version}/a", window="256KiB") as blocks:
+        next(blocks)
+        run_command("rm", version)
+        with pytest.raises(cep.VersionRemovedError):
+            list(blocks)

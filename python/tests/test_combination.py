@@ -322,7 +322,7 @@ def test_download_of_format_1_is_accepted_by_its_call(
     download = partial(
         cep.download_dataset, f"{url}/*", concat_dim="time", output=tmp_path / "output"
     )
-    with patch.object(output, "_plan_download", partial(output._plan_download, format_version=1)):
+    with patch.object(output, "_plan_download", partial(output._plan_download, stored_format=1)):
         earlier = download()
     next(tmp_path.glob("output.cep/dataset-*.json")).unlink()
     assert download() == (earlier.requested_bytes, 0, earlier.requested_bytes)

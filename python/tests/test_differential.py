@@ -6,6 +6,7 @@
 import itertools
 import os
 import random
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from random_datasets import (
     choose_position,
     choose_selection,
 )
+from random_series import build_series
 
 import cep
 from cep import _storage, _strided, _tiles
@@ -184,6 +186,40 @@ def test_concatenated_files(cluster: LocalCluster, tmp_path: Path, seed: int) ->
         assert_same(cep.read_dataset(url, names, **options), expected)
         cep.download_dataset(url, names, output=tmp_path / str(index), **options)
         assert_same(cep.open_output(tmp_path / str(index)).load(), expected)
+
+
+@pytest.mark.parametrize("seed", [*SEEDS[::3], 96, 820, 977, 1234, 1270])
+def test_incomplete_series(cluster: LocalCluster, seed: int) -> None:
+    """Each value has the index of its step, or that of xarray's concatenation of some variable."""
+    files, original = build_series(random.Random(seed))
+    contents = {str(i): bytes(file.to_netcdf(engine="scipy")) for i, file in enumerate(files)}
+    try:
+        reader = cep.DatasetReader(f"{cluster.publish_files(contents)}/*", concat_dim="time")
+    except cep.InvalidRequestError as error:
+        assert "ambiguous" in str(error) or "differ" in str(error)
+        return
+    results, columns, length = {}, (0, 4, 5, 8), reader._combined.dataset.sizes["time"]
+    with reader:
+        for index, name, x in itertools.product(range(length), original, columns):
+            with suppress(cep.InvalidRequestError, KeyError):
+                subset = reader.read(name, isel={"time": index}, sel={"x": x})
+                results[index, name, x] = subset[name]
+    is_labeled = "time" in files[0].coords
+    has_original_steps = (is_labeled or length == original.sizes["time"]) and all(
+        result == original[name].values[int(result.time) if is_labeled else index, 0, x]
+        for (index, name, x), result in results.items()
+    )
+    if is_labeled or has_original_steps:
+        assert has_original_steps
+        return
+    sequences = [
+        [file for file in files if name in file and (x is None or x in file.x)]
+        for name, x in itertools.product([*original, "step", "mask"], [None, *columns])
+    ]
+    for (index, name, x), result in results.items():
+        candidates = [sequence[index] for sequence in sequences if len(sequence) == length]
+        values = [file[name].sel(x=x).item() for file in candidates if name in file and x in file.x]
+        assert result.item() in values, (index, name, x)
 
 
 @pytest.mark.parametrize("compression", ["zlib", "zstd", "bzip2", None])

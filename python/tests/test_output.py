@@ -135,3 +135,21 @@ def test_stored_plan_serves_only_equal_arguments_and_may_be_damaged(
     plan_path.write_text(plan_path.read_text().replace('lat\\": 1', 'lat\\": 2'))
     assert cep.download_dataset(url, "so", isel=isel, output=output).received_bytes == 0
     assert cep.open_output(output).lat == -88.5
+
+
+def test_parent_of_a_link_is_that_of_its_target(cluster: LocalCluster, tmp_path: Path) -> None:
+    url = publish_snapshot(cluster, tmp_path)
+    (tmp_path / "scratch" / "run").mkdir(parents=True)
+    (tmp_path / "link").symlink_to(tmp_path / "scratch" / "run")
+    (tmp_path / "scratch" / "cluster.toml").symlink_to(cluster.config)
+    (tmp_path / "output").write_text("a user's file")
+    output, config = tmp_path / "link/../output", tmp_path / "link/../cluster.toml"
+    cep.download_dataset(url, "so", isel={"lat": 0}, output=output, config=config, overwrite=True)
+    assert (tmp_path / "output").read_text() == "a user's file"
+    assert cep.open_output(tmp_path / "scratch" / "output").lat == cep.open_output(output).lat
+
+
+def test_path_may_start_with_a_dot(cluster: LocalCluster, tmp_path: Path) -> None:
+    url = publish_snapshot(cluster, tmp_path).replace("/zlib.nc", "/./zlib.nc")
+    cep.download_dataset(url, "so", isel={"lat": 0}, output=tmp_path / "output")
+    assert cep.open_output(tmp_path / "output").load().lat == -89.5

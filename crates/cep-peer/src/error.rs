@@ -59,6 +59,13 @@ impl Error {
         }
     }
 
+    pub(crate) fn from_removed_version() -> Self {
+        Self {
+            is_version_removed: true,
+            ..Self::new(ErrorKind::NotFound, "the version was removed")
+        }
+    }
+
     pub fn retry(message: impl Display) -> Self {
         Self::new(ErrorKind::Retry, message)
     }

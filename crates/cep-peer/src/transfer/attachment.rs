@@ -138,7 +138,7 @@ impl Attachment {
                     SessionEnd::Cancelled => {
                         Error::new(ErrorKind::Cancelled, "the request was cancelled")
                     }
-                    SessionEnd::VersionRemoved => Error::invalid("the version was removed"),
+                    SessionEnd::VersionRemoved => Error::from_removed_version(),
                     SessionEnd::Rejected(error) => error,
                 }));
             }

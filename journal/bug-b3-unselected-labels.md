@@ -1,0 +1,15 @@
+# Bug B3: two months shared an index although their `Times` differed
+
+**Found by.** The model tester `clients`, with `tests/faults/python/concat_dim_compares_only_first_files.py`.
+
+**Cause.** Two series were compared until they agreed once. Later only selected variables were compared.
+
+**Fix.** A read also requests the variables with one value for each index, from those selected files that share an
+index. Between subdomains only times are compared, because a sum may differ.
+
+**Rejected.** Comparing all files while opening: that takes one request for each file and variable, and changes the
+request of every such download.
+
+**Cost.** Those few bytes, in the read's own request.
+
+**Test.** `test_unselected_label_separates_steps`.
