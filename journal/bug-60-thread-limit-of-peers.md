@@ -10,7 +10,8 @@ of an empty blocking pool.
 **Fix.** File operations and hashing fall back to the calling thread. `cep_transport::build_parallel_runtime` and
 `build_serial_runtime` first start and join the threads that they need, and return an error if that fails. A parallel
 runtime keeps one parked and one usable thread in its pool. If another process takes the last threads between that check
-and the start, tokio still panics. A Rust program's own runtime is its own concern.
+and the start, tokio panics or leaves workers without a thread. The panic is caught, the start waits until every worker
+runs, and both cases yield the same error. A Rust program's own runtime is its own concern.
 
 **Failed attempts and alternatives.** Rejected on paper: an unlimited keep-alive, because a node would keep hundreds of
 threads after one blocked disk; a parked thread alone, because tasks would then wait for as long as the limit lasts.

@@ -48,5 +48,5 @@ pub use lookup::resolve_address;
 pub use ping::{answer_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;
-pub use threads::{build_parallel_runtime, build_serial_runtime, run_on_thread};
+pub use threads::{build_parallel_runtime, build_serial_runtime, is_panic_expected, run_on_thread};
 pub use validity::get_unix_milliseconds;

@@ -3,7 +3,9 @@
 //! tokio panics if it cannot start a worker thread, or the first thread of an empty blocking pool.
 //! If the pool has any thread, a blocking task waits in its queue instead.
 
+use std::cell::Cell;
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::{RwLock, mpsc};
 use std::time::{Duration, Instant};
@@ -17,20 +19,34 @@ const RESERVED_THREAD_COUNT: usize = 2;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(6);
 /// How long the kernel gets to stop counting a thread that has exited.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval at which a pool that has not run its first task is checked for missing threads.
+const START_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+thread_local! {
+    static IS_PANIC_EXPECTED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether a panic of this thread becomes an error, so that a panic hook must ignore it.
+pub fn is_panic_expected() -> bool {
+    IS_PANIC_EXPECTED.get()
+}
 
 /// Builds the multi-threaded runtime of `builder`, whose `spawn_blocking` works at the thread limit.
 pub fn build_parallel_runtime(builder: &mut Builder, worker_count: usize) -> io::Result<Runtime> {
     check_thread_limit(worker_count + RESERVED_THREAD_COUNT)?;
     builder.worker_threads(worker_count).enable_all();
-    // If another process takes the threads just now, tokio panics, and waits forever for the
-    // workers that did start. It does not wait within a runtime.
-    let runtime = match tokio::runtime::Handle::try_current() {
-        Ok(_) => builder.build()?,
-        Err(_) => (Builder::new_current_thread().build()?).block_on(async { builder.build() })?,
-    };
+    // While a failed `build` unwinds, it waits forever for the workers that did start, except within
+    // a runtime.
+    let runtime = catch_spawn_panic(|| match tokio::runtime::Handle::try_current() {
+        Ok(_) => builder.build(),
+        Err(_) => (Builder::new_current_thread().build()?).block_on(async { builder.build() }),
+    })?;
     // This thread keeps the pool from being empty, also after a pause of the process.
     let (sender, receiver) = mpsc::channel::<()>();
-    runtime.spawn_blocking(move || receiver.recv());
+    let runtime = start_pool(runtime, |runtime| {
+        runtime.spawn_blocking(move || receiver.recv());
+        wait_for_pool(runtime)
+    })?;
     runtime.spawn(async move {
         let _sender = sender;
         loop {
@@ -49,9 +65,53 @@ pub fn build_serial_runtime() -> io::Result<Runtime> {
     builder
         .max_blocking_threads(2)
         .thread_keep_alive(Duration::MAX);
-    let runtime = builder.enable_all().build()?;
-    runtime.spawn_blocking(|| {});
+    start_pool(builder.enable_all().build()?, |runtime| {
+        runtime.spawn_blocking(|| {});
+        Ok(())
+    })
+}
+
+/// Returns `runtime` after `start` has started the threads of its blocking pool.
+fn start_pool(
+    runtime: Runtime,
+    start: impl FnOnce(&Runtime) -> io::Result<()>,
+) -> io::Result<Runtime> {
+    if let Err(error) = catch_spawn_panic(|| start(&runtime)) {
+        runtime.shutdown_background();
+        return Err(error);
+    }
     Ok(runtime)
+}
+
+/// Waits until every task in the blocking pool, which includes the workers, has a thread. tokio
+/// leaves a worker in the queue if its thread cannot start.
+fn wait_for_pool(runtime: &Runtime) -> io::Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    loop {
+        let sender = sender.clone();
+        runtime.spawn_blocking(move || sender.send(()));
+        if receiver.recv_timeout(START_CHECK_INTERVAL).is_ok() {
+            return Ok(());
+        }
+        if let Err(error) = check_thread_limit(1) {
+            return receiver
+                .recv_timeout(START_CHECK_INTERVAL)
+                .map_err(|_| error);
+        }
+    }
+}
+
+/// Calls `start`, in which tokio panics if another process has taken the last threads since the check.
+fn catch_spawn_panic<T>(start: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    IS_PANIC_EXPECTED.set(true);
+    let result = catch_unwind(AssertUnwindSafe(start));
+    IS_PANIC_EXPECTED.set(false);
+    result.unwrap_or_else(|panic| {
+        let message = panic
+            .downcast_ref::<String>()
+            .map_or("unknown cause", String::as_str);
+        Err(describe_spawn_error(&io::Error::other(message)))
+    })
 }
 
 /// Runs `function` on a new thread called `name`. The thread continues if the result is dropped.

@@ -63,6 +63,9 @@ pub fn initialize_logging(default_level: LevelFilter) {
 pub fn exit_on_panic(report: impl Fn(&dyn Display) + Send + Sync + 'static) {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        if cep_transport::is_panic_expected() {
+            return;
+        }
         print_panic(panic);
         report(panic);
         std::process::exit(crate::exit::ERROR.into());

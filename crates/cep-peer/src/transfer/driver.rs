@@ -201,7 +201,11 @@ impl Driver {
         self.emit(TransferEvent::Finished);
         let is_resumable = matches!(self.destination, Destination::Path { .. });
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
-            None if self.is_stream() => self.wait_for_consumer(&mut stop).await,
+            None if self.is_stream() => match self.wait_for_consumer(&mut stop).await {
+                // The leader has ended the request.
+                _ if self.summary.error.is_some() => return self.summary,
+                outcome => outcome,
+            },
             None => Outcome::Complete,
             Some(ErrorKind::Unavailable) => Outcome::Unavailable,
             Some(ErrorKind::Other) => Outcome::Failed,
@@ -632,7 +636,15 @@ impl Driver {
                         _ => Outcome::Failed,
                     };
                 }
-                _ = self.attachment.next_event() => {}
+                event = self.attachment.next_event() => {
+                    if let AttachmentEvent::Failed(error) = event
+                        && error.kind() == ErrorKind::Cancelled
+                    {
+                        self.summary.error = Some(error);
+                        self.emit(TransferEvent::Finished);
+                        return Outcome::Cancelled;
+                    }
+                }
             }
         }
     }

@@ -153,6 +153,18 @@ impl Transfer {
         event
     }
 
+    /// After [`TransferEvent::Finished`], returns if an operator cancels a stream whose consumer has
+    /// yet to take its last bytes. Cancel-safe.
+    pub async fn wait_for_cancellation(&mut self) -> Error {
+        if self.has_finished
+            && let Some(TransferEvent::Finished(summary)) = self.events.recv().await
+            && let Some(error) = summary.error
+        {
+            return error;
+        }
+        std::future::pending().await
+    }
+
     /// Stops the transfer, makes what it has received durable, and returns its final state. The
     /// next transfer can then use the same output, unless its disk is blocked.
     pub async fn shutdown(self) -> Summary {

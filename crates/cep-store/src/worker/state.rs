@@ -222,7 +222,9 @@ impl OutputLock {
 
     pub(super) fn load_request(&self) -> Result<Option<StoredRequest>, StoreError> {
         match StoredRequest::load(&self.paths.request) {
-            Err(StoreError::FormatVersion { .. }) if self.overwrite => Ok(None),
+            // A leader can supply it again, and the journal keeps the received bytes.
+            Err(StoreError::FormatVersion { .. } | StoreError::Io(_)) if self.overwrite => Ok(None),
+            Err(StoreError::Io(error)) => self.paths.check_read_error(error.cause).map(|()| None),
             result => result,
         }
     }

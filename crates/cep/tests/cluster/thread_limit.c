@@ -1,5 +1,5 @@
 // A preloaded library that imitates the thread limit: `pthread_create` fails if the process has
-// THREAD_LIMIT threads already, or if the file THREAD_LIMIT_MARKER exists.
+// THREAD_LIMIT threads already, if the file THREAD_LIMIT_MARKER exists, or after THREAD_START_LIMIT calls.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -18,6 +18,11 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*
         return EAGAIN;
     }
     if (marker && access(marker, F_OK) == 0) {
+        return EAGAIN;
+    }
+    static _Atomic int call_count;
+    const char *start_limit = getenv("THREAD_START_LIMIT");
+    if (start_limit && call_count++ >= atoi(start_limit)) {
         return EAGAIN;
     }
     __typeof__(&pthread_create) create = dlsym(RTLD_NEXT, "pthread_create");

@@ -73,3 +73,29 @@ fn running_node_needs_no_further_thread() {
         .build_script("diff --recursive source output")
         .expect_success();
 }
+
+#[test]
+fn limit_that_is_reached_after_the_check_is_an_error() {
+    let cluster = start_cluster();
+    cluster
+        .cep("publish ocean@v1 source --node cluster/node-0")
+        .expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
+
+    // A node starts one thread for its log, checks for four more, and starts those.
+    for (arguments, start_limits) in [
+        ("get ocean@v1 --output output", 0..3),
+        ("node --data other --config cluster/node.toml", 4..9),
+    ] {
+        for start_limit in start_limits {
+            let outcome = build_limited(&cluster, arguments)
+                .with_variable("TOKIO_WORKER_THREADS", "2")
+                .with_variable("THREAD_START_LIMIT", start_limit.to_string())
+                .run();
+
+            assert!(!outcome.stderr.contains("panicked"), "{outcome}");
+            assert!(outcome.stderr.contains("cannot start"), "{outcome}");
+            outcome.expect_status(1);
+        }
+    }
+}

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use cep_layout::VersionName;
-use cep_peer::{Error, ErrorKind, SchedulerClient, Summary, Transfer, TransferEvent};
+use cep_peer::{Error, ErrorKind, SchedulerClient, StreamReader, Summary, Transfer, TransferEvent};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::arguments::Arguments;
@@ -184,20 +185,34 @@ async fn download(
     let Some(reader) = transfer.take_reader() else {
         return Ok(report_events(transfer, reporter).await);
     };
+    let result = run_stream(transfer, reader, reporter).await;
+    Ok(result.unwrap_or_else(|error| reporter.summarize_latest(error)))
+}
+
+/// Writes `reader` to stdout. A cancellation does not wait for the consumer, which may block
+/// indefinitely.
+async fn run_stream(
+    transfer: &mut Transfer,
+    reader: StreamReader,
+    reporter: &Reporter,
+) -> Result<Summary, Error> {
+    let written = Notify::new();
+    let write = async {
+        stdout::write_stream(reader)
+            .await
+            .map(|()| written.notify_one())
+    };
     let events = async {
         let summary = report_events(transfer, reporter).await;
         match summary.error {
-            // The consumer may block indefinitely.
             Some(error) if error.kind() == ErrorKind::Cancelled => Err(error),
-            _ => Ok(summary),
+            _ => tokio::select! {
+                () = written.notified() => Ok(summary),
+                error = transfer.wait_for_cancellation() => Err(error),
+            },
         }
     };
-    Ok(
-        match tokio::try_join!(events, stdout::write_stream(reader)) {
-            Ok((summary, ())) => summary,
-            Err(error) => reporter.summarize_latest(error),
-        },
-    )
+    Ok(tokio::try_join!(events, write)?.0)
 }
 
 /// Reports the events of `transfer`, and returns its last summary.
