@@ -88,6 +88,20 @@ impl BatchCopies {
         self.copies.push(copy);
     }
 
+    /// Forgets what `node` has reported.
+    pub fn remove_report(&mut self, node: NodeId) {
+        self.copies.retain(|copy| copy.node != node);
+    }
+
+    /// Returns the eligible nodes that have reported intact keys, each with their segments.
+    pub fn list_reported_segments(&self, nodes: &NodeEntries) -> Vec<(NodeId, RangeSet)> {
+        let copies = self.iter_counted(nodes).map(|(copy, ..)| copy);
+        copies
+            .filter(|copy| !copy.intact_keys.is_empty())
+            .map(|copy| (copy.node, get_key_segments(&copy.intact_keys)))
+            .collect()
+    }
+
     /// Iterates over the registered holders whose current incarnation has not reported.
     pub fn iter_unchecked<'a>(
         &self,

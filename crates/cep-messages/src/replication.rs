@@ -78,6 +78,8 @@ pub enum CopyAction {
     ListKnownDamage,
     /// Hashes the copies.
     Check,
+    /// Hashes the copies again if they may have changed since their check in this run.
+    Recheck,
     /// Hashes the copies, and pins the segments that are incomplete or in `shared_segments`, from
     /// the first of `sources` that proves each byte.
     Pin {

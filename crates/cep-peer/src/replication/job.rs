@@ -1,7 +1,8 @@
 //! Runs passes over the incomplete batches of a drain, a replication or a scrub.
 //!
 //! A job succeeds only if every batch is complete according to a list of nodes that was read after
-//! the last report. A node that starts to drain later has the counted copies in its own drain.
+//! the last report, and after a recheck of its copies, whose disks may have failed during the job.
+//! A node that starts to drain later has the counted copies in its own drain.
 //!
 //! The placement can grow during a job. The job starts over if that may change its outcome.
 
@@ -112,6 +113,7 @@ struct NodeUsage {
 enum Step {
     ListKnownDamage,
     Check,
+    Recheck { segments: RangeSet },
     Pin { keys: RangeSet },
 }
 
@@ -148,21 +150,54 @@ impl<'a> Job<'a> {
             if let Some(node) = drained_node {
                 let error = record_stored_copies(self.client, node).await?;
                 outcome.error = outcome.error.or(error);
-            } else if outcome.unavailable.is_empty() {
-                return Ok(outcome);
             }
-            let known = collect_placement(&batches);
-            batches = self.collect_batches(versions).await?;
-            let is_outdated = collect_placement(&batches).iter().any(|(key, segments)| {
-                (Some(key.1) == drained_node || !outcome.unavailable.is_empty())
-                    && known
-                        .get(key)
-                        .is_none_or(|known| !segments.subtract(known).is_empty())
-            });
-            if !is_outdated {
+            if drained_node.is_some() || !outcome.unavailable.is_empty() {
+                let known = collect_placement(&batches);
+                let current = self.collect_batches(versions).await?;
+                let is_outdated = collect_placement(&current).iter().any(|(key, segments)| {
+                    (Some(key.1) == drained_node || !outcome.unavailable.is_empty())
+                        && known
+                            .get(key)
+                            .is_none_or(|known| !segments.subtract(known).is_empty())
+                });
+                if is_outdated {
+                    batches = current;
+                    continue;
+                }
+            }
+            if outcome.error.is_some()
+                || matches!(self.goal, Goal::Scrub)
+                || self.confirm_goal(&mut batches).await?
+            {
                 return Ok(outcome);
             }
         }
+    }
+
+    /// Rechecks the copies that count, and returns whether all batches are still complete.
+    async fn confirm_goal(&self, batches: &mut [Batch<'_>]) -> Result<bool, Error> {
+        let nodes = &self.refresh_nodes().await?;
+        stream::iter(batches.iter_mut())
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| {
+                self.recheck_batch(batch, nodes)
+            })
+            .await?;
+        let nodes = self.refresh_nodes().await?;
+        let is_complete = |batch: &Batch| self.goal.is_reached(&batch.copies, &nodes);
+        Ok(batches.iter().all(is_complete))
+    }
+
+    async fn recheck_batch(&self, batch: &mut Batch<'_>, nodes: &NodeEntries) -> Result<(), Error> {
+        for (node, segments) in batch.copies.list_reported_segments(nodes) {
+            let report = self
+                .run_step(batch, node, Step::Recheck { segments })
+                .await?;
+            if report.is_none() {
+                batch.copies.remove_report(node);
+            }
+        }
+        Ok(())
     }
 
     async fn process_batches(&self, batches: &mut [Batch<'_>]) -> Result<Outcome, Error> {
@@ -406,6 +441,7 @@ impl<'a> Job<'a> {
         let (segments, action) = match step {
             Step::ListKnownDamage => (copies.batch.segments.clone(), CopyAction::ListKnownDamage),
             Step::Check => (copies.batch.segments.clone(), CopyAction::Check),
+            Step::Recheck { segments } => (segments.clone(), CopyAction::Recheck),
             Step::Pin { keys } => {
                 let mut sources = copies.batch.holders.clone();
                 sources.retain(|source| nodes.get(source).is_some_and(NodeEntry::is_alive));

@@ -2,6 +2,7 @@
 
 pub(super) mod direct_file;
 pub(super) mod page_cache;
+mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;

@@ -35,6 +35,7 @@ impl TaskRunner {
         self.write(move |writer| writer.repair_indexes(id, &selected, run))
             .await?;
         let (mut copied_bytes, mut unreachable_sources) = (0, Vec::new());
+        let is_recheck = matches!(action, CopyAction::Recheck);
         let skipped = if let CopyAction::Pin {
             sources,
             shared_segments,
@@ -51,6 +52,9 @@ impl TaskRunner {
         } else {
             let (store, segments) = (self.store.clone(), segments.clone());
             self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
+                if is_recheck && store.are_copies_unchanged(id, &segments) {
+                    return Ok(SkippedCopies::default());
+                }
                 store.scrub_segments(id, &segments, &processed_bytes)
             })
             .await?

@@ -132,3 +132,19 @@ fn report_does_not_count_a_copy_that_its_check_has_skipped() {
         (0..1).into()
     );
 }
+
+#[test]
+fn recheck_notices_a_changed_or_deleted_file() {
+    let changes: [fn(&Path); 2] = [
+        |path| flip_byte(path, 30 * GROUP_BYTES),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for change in changes {
+        let (fixture, _) = Fixture::create_sealed();
+        assert!(fixture.store.are_copies_unchanged(VERSION, &(0..1).into()));
+
+        change(&fixture.path);
+
+        assert!(!fixture.store.are_copies_unchanged(VERSION, &(0..1).into()));
+    }
+}

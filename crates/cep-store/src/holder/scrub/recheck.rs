@@ -1,0 +1,45 @@
+//! The quick test that copies have not been lost since their check.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+
+use cep_layout::{RangeSet, VersionId};
+
+use super::flush_page_cache;
+use crate::holder::check::CheckScope;
+use crate::holder::progress::record_progress;
+use crate::holder::segment::HeldSegment;
+use crate::holder::store::HolderStore;
+
+impl HolderStore {
+    /// Returns whether the necessary copies of `segments` have no known damage, their files have
+    /// their fingerprints, and each of their file systems can still read one group from its disk.
+    pub fn are_copies_unchanged(&self, version: VersionId, segments: &RangeSet) -> bool {
+        let Some(held) = self.get_version(version) else {
+            return false;
+        };
+        let mut devices = BTreeSet::new();
+        held.select_necessary_copies(segments).iter().all(|copy| {
+            record_progress();
+            copy.bound.source.path.metadata().is_ok_and(|metadata| {
+                let fingerprint = copy.health.lock().fingerprint;
+                fingerprint == Some((&metadata).into())
+                    && (!devices.insert(metadata.dev()) || self.check_first_group(version, copy))
+                    && copy.is_intact()
+            })
+        })
+    }
+
+    /// Returns whether the check has run. The health of `copy` has its result.
+    fn check_first_group(&self, version: VersionId, copy: &HeldSegment) -> bool {
+        let is_flushed = flush_page_cache([copy].into_iter()).is_ok();
+        let groups = copy.bound.list_file_groups();
+        let first = groups.find_next(0).map(|group| group..group + 1);
+        self.check_segment(
+            version,
+            copy,
+            CheckScope::Groups(first.into_iter().collect()),
+        );
+        is_flushed
+    }
+}
