@@ -1,4 +1,4 @@
-# Simulator seeds that failed (K9, K10, K24; K12 and K28 are open)
+# Simulator seeds that failed (K9, K10, K24)
 
 **Found by:** Long runs of the fault simulator.
 
@@ -8,7 +8,7 @@
 
 **Fix.** K9: the holder verifies blocks after a failed proof (bug 53), in the model too. K10: a ping reply after a failed ping is evidence. K24: the model opens no such connection during a partition; no checker changed.
 
-K12 and K28 remain in a few of 200 `holder-link` seeds. Their cause is the model's unbounded queue, whose messages no process can withdraw.
+That change for K24 also removed every attempt to connect across a partition. A liveness link now starts with a handshake like any other connection, which a partition delays or times out, and carries messages only afterwards. K12 and K28 have [their own file](bug-k28-superseded-pulls.md).
 
 **Cost.** None.
 

@@ -76,6 +76,8 @@ pub enum WorkerCommand {
     /// A stage that has not failed is to carry cells whose holders the receiver cannot reach. It is
     /// sent periodically while that is so.
     Rerouting,
+    /// Echoes a [`WorkerReport::Unreachable`]. If there is a route, [`Self::Rerouting`] precedes it.
+    RoutesChecked(Vec<NodeId>),
     /// Answers a session's first snapshot if some missing cells have no attached holder, and no relay
     /// or cache offers any missing byte. A lack of assignments may only mean that a relay is busy.
     Unrelayed,
@@ -93,6 +95,8 @@ pub struct Revocation {
 pub enum WorkerReport {
     Snapshot(Snapshot),
     Progress(Progress),
+    /// All holders to which the receiver's path has failed. It is sent when that list changes.
+    Unreachable(Vec<NodeId>),
 }
 
 impl WorkerReport {
@@ -101,6 +105,7 @@ impl WorkerReport {
         match self {
             Self::Snapshot(snapshot) => snapshot.window.as_ref(),
             Self::Progress(progress) => progress.window.as_ref(),
+            Self::Unreachable(_) => None,
         }
     }
 }

@@ -142,6 +142,11 @@ pub enum ToSource {
         source: Option<PeerId>,
         block: BlockRequest,
     },
+    /// The receiver would drop the response to pull `id`. If that is pending, the source answers it
+    /// at once with [`Absence::Unready`].
+    Cancel {
+        id: u64,
+    },
 }
 
 /// From a source to a receiver.

@@ -1,6 +1,6 @@
 //! What one receiver has learned about its sources: round trips, failures and shortfalls.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::cells::{CellMask, RegionId};
@@ -49,6 +49,8 @@ pub struct History {
     mean_round_trip_s: f32,
     baseline_round_trip_s: f32,
     failures: FxHashMap<PeerKey, Backoff>,
+    /// The holders whose probes have failed, whether or not they were ever assigned.
+    pub unreachable_holders: FxHashSet<PeerKey>,
     exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
     /// The failures of any relays since the last success of one, and the time of the last.
     relay_failure_count: u32,
@@ -127,9 +129,11 @@ impl History {
 
     /// Returns whether a pull from `source` has failed so recently that others are preferred.
     pub fn is_suspect(&self, now: f64, source: PeerKey) -> bool {
-        self.failures
-            .get(&source)
-            .is_some_and(|backoff| now < backoff.retry_at + BACKOFF_S[1])
+        self.unreachable_holders.contains(&source)
+            || self
+                .failures
+                .get(&source)
+                .is_some_and(|backoff| now < backoff.retry_at + BACKOFF_S[1])
     }
 
     pub fn count_failures(&self, source: PeerKey) -> u32 {
@@ -139,7 +143,10 @@ impl History {
     }
 
     pub fn iter_failed_sources(&self) -> impl Iterator<Item = PeerKey> {
-        self.failures.keys().copied()
+        self.failures
+            .keys()
+            .chain(&self.unreachable_holders)
+            .copied()
     }
 
     /// Records that an assignment from a worker, a stage or a cache `has_failed` or succeeded.

@@ -91,7 +91,9 @@ fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
 
 fn is_reachable(state: &State, receiver: PeerKey, source: PeerKey) -> bool {
     let history = state.histories.get(receiver);
-    history.is_none_or(|history| history.count_failures(source) < 2)
+    history.is_none_or(|history| {
+        history.count_failures(source) < 2 && !history.unreachable_holders.contains(&source)
+    })
 }
 
 /// Returns those `cells` of `region` that have holders, all of which `receiver` keeps failing to reach.

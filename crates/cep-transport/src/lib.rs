@@ -45,6 +45,7 @@ pub use local_address::{
     resolve_server_address,
 };
 pub use lookup::resolve_address;
+pub use path::count_undelivered_bytes;
 pub use ping::{answer_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use cep_messages::liveness::PATH_TIMEOUT;
@@ -40,4 +40,16 @@ pub(crate) fn set_keep_alive(socket: impl AsFd, is_enabled: bool) -> io::Result<
         sockopt::set_tcp_keepintvl(&socket, KEEP_ALIVE_INTERVAL)?;
     }
     Ok(sockopt::set_socket_keepalive(socket, is_enabled)?)
+}
+
+/// Returns the written bytes that a TCP peer has not acknowledged, or the memory of those that the
+/// peer of a Unix socket has not read.
+#[expect(unsafe_code, reason = "no safe binding has SIOCOUTQ")]
+pub fn count_undelivered_bytes(socket: impl AsFd) -> io::Result<u64> {
+    let (descriptor, mut byte_count) = (socket.as_fd().as_raw_fd(), 0 as libc::c_int);
+    // SAFETY: `SIOCOUTQ`, which equals `TIOCOUTQ`, writes one `int`.
+    match unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut byte_count) } {
+        0 => Ok(byte_count.unsigned_abs().into()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cep_layout::VersionId;
+use cep_layout::{NodeId, VersionId};
 use cep_messages::dispatch::{Holdings, Progress, Snapshot, UploadLoad, WorkerReport};
 use cep_messages::session::{HolderReport, Report};
 use rustc_hash::FxHashMap;
@@ -67,6 +67,7 @@ struct MergedReports {
     earlier_progress: Option<Progress>,
     snapshot: Option<Snapshot>,
     progress: Option<Progress>,
+    unreachable: Option<Vec<NodeId>>,
     holdings: BTreeMap<VersionId, Holdings>,
     upload_load: Option<UploadLoad>,
     cache: MergedCacheReports,
@@ -173,6 +174,7 @@ impl<A> Mailbox<A> {
                 }
                 reports.snapshot = Some(snapshot);
             }
+            Report::Worker(WorkerReport::Unreachable(nodes)) => reports.unreachable = Some(nodes),
             Report::Holder(HolderReport::Holdings(holdings)) => {
                 reports.holdings.insert(holdings.version, holdings);
             }
@@ -186,7 +188,8 @@ impl<A> Mailbox<A> {
         let worker_reports = (reports.earlier_progress.map(WorkerReport::Progress))
             .into_iter()
             .chain(reports.snapshot.map(WorkerReport::Snapshot))
-            .chain(reports.progress.map(WorkerReport::Progress));
+            .chain(reports.progress.map(WorkerReport::Progress))
+            .chain(reports.unreachable.map(WorkerReport::Unreachable));
         let holder_reports = (reports.holdings.into_values().map(HolderReport::Holdings))
             .chain(reports.upload_load.map(HolderReport::UploadLoad))
             .chain(reports.cache.into_reports().map(HolderReport::Cache));

@@ -31,6 +31,15 @@ impl Leader {
         }
     }
 
+    /// Routes the cells of `session_id` around a partition, and tells it if it has such a route.
+    pub(super) fn maintain_routes(&mut self, now: Duration, session_id: SessionId) {
+        let peer = self.sessions[&session_id].peer;
+        if self.planner.reroute_cells(now, peer) {
+            let notice = Notice::Worker(WorkerCommand::Rerouting);
+            self.outputs.push_back(Output::Notice(session_id, notice));
+        }
+    }
+
     /// Schedules the next list for the receiver `session_id`.
     pub(super) fn schedule_lost_cells(&mut self, now: Duration, session_id: SessionId) {
         let time_ms = (now + HEARTBEAT_INTERVAL).as_millis() as u64;
@@ -74,10 +83,7 @@ impl Leader {
                 }
                 let notice = Notice::Worker(WorkerCommand::LostCells(cells));
                 self.outputs.push_back(Output::Notice(session_id, notice));
-                if self.planner.reroute_cells(now, session.peer) {
-                    let notice = Notice::Worker(WorkerCommand::Rerouting);
-                    self.outputs.push_back(Output::Notice(session_id, notice));
-                }
+                self.maintain_routes(now, session_id);
             }
             self.schedule_lost_cells(now, session_id);
             // One search can take milliseconds.

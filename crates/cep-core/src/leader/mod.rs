@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use cep_layout::{Location, NodeId, PeerId, Placement, VersionId};
 use cep_messages::cache::derive_cache_peer;
-use cep_messages::dispatch::{Holdings, WorkerReport};
+use cep_messages::dispatch::{Holdings, WorkerCommand, WorkerReport};
 use cep_messages::log::RequestCommand;
 use cep_messages::session::{CloseReason, HolderReport, Notice, Report, Subject};
 use cep_planner::Planner;
@@ -164,6 +164,10 @@ impl Leader {
                 }
                 if is_first && let WorkerReport::Snapshot(snapshot) = &report {
                     self.answer_snapshot(now, session_id, snapshot);
+                } else if let WorkerReport::Unreachable(nodes) = report {
+                    self.maintain_routes(now, session_id);
+                    let notice = Notice::Worker(WorkerCommand::RoutesChecked(nodes));
+                    self.outputs.push_back(Output::Notice(session_id, notice));
                 }
             }
             (Report::ChecksumFailures(count), SessionKind::Receiver { .. }) => {

@@ -36,6 +36,7 @@ impl Worker {
 
     /// Ends a pull. A delivery for a pull that has already ended is ignored.
     pub fn handle_delivery(&mut self, now: Duration, delivery: &Delivery) {
+        self.skip_pause(now);
         let late = self.late_pulls.remove(&delivery.id);
         let late = late.inspect(|pull| self.end_late_pull(pull));
         let Some(pull) = late.or_else(|| self.end_pull(delivery.id)) else {

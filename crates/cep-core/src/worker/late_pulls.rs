@@ -9,10 +9,10 @@ use std::net::SocketAddr;
 use cep_layout::RangeSet;
 use cep_messages::dispatch::ShortfallCause;
 
-use super::Worker;
 use super::assignment::AssignedSource;
 use super::coverage::ClaimedBlock;
 use super::pulls::OutstandingPull;
+use super::{Action, Worker};
 
 impl Worker {
     /// Returns whether the driver may store the response to pull `id`. If so, it must then call
@@ -34,7 +34,7 @@ impl Worker {
             .iter()
             .all(|block| self.coverage.is_missing(block))
             && !others.any(|other| other.is_accepted && overlaps(other));
-        if !is_first {
+        if !is_first || pull.is_cancelled {
             self.end_late_pull(&pull);
             return false;
         }
@@ -52,6 +52,20 @@ impl Worker {
         pull.is_accepted = true;
         self.late_pulls.insert(id, pull);
         true
+    }
+
+    /// Cancels the late pulls with leaves that have arrived from elsewhere. Their responses would be
+    /// dropped, and those of many workers can fill a slow link for minutes.
+    pub(super) fn cancel_superseded_pulls(&mut self) {
+        for (&id, pull) in &mut self.late_pulls {
+            let is_needed = pull
+                .blocks
+                .iter()
+                .all(|block| self.coverage.is_missing(block));
+            if !is_needed && !pull.is_accepted && !std::mem::replace(&mut pull.is_cancelled, true) {
+                self.actions.push_back(Action::Cancel(pull.address, id));
+            }
+        }
     }
 
     /// Returns whether a late pull prevents another one from `address`. A node's cache or stage does

@@ -61,6 +61,8 @@ const REROUTING_TIMEOUT: Duration = Duration::from_secs(60);
 pub enum Action {
     /// Send a pull, after connecting if necessary.
     Pull(PlannedPull),
+    /// Cancel the pull with this ID. It still gets a response.
+    Cancel(SocketAddr, u64),
     /// Send a probe on the connection that has pulls.
     Probe(SocketAddr),
     /// Ask the holder what it lacks of the version, after connecting if necessary.
@@ -116,6 +118,8 @@ pub struct Worker {
     upload_load: UploadLoad,
     /// Whether a leader has acknowledged the request, in this run or an earlier one.
     is_acknowledged: bool,
+    /// The start of the current or last session. Each leader needs its own time for routes.
+    attached_at: Duration,
     checked_at: Duration,
     /// The moving average of the time by which the periodic check is late.
     timer_delay: Duration,
@@ -158,6 +162,7 @@ impl Worker {
             reporter: Reporter::new(now),
             upload_load: UploadLoad::default(),
             is_acknowledged: false,
+            attached_at: now,
             checked_at: now,
             timer_delay: Duration::ZERO,
             progress_at: started_at,
@@ -216,6 +221,7 @@ impl Worker {
     pub fn handle_attached(&mut self) {
         let is_first = !std::mem::replace(&mut self.is_acknowledged, true);
         self.availability.handle_attached(self.checked_at, is_first);
+        self.attached_at = self.checked_at;
         self.reporter.set_attached(true);
     }
 
@@ -238,10 +244,11 @@ impl Worker {
             }
             WorkerCommand::Unrelayed => {}
             WorkerCommand::Rerouting => {
-                if self.get_idle_time() < REROUTING_TIMEOUT {
+                if self.checked_at < self.progress_at.max(self.attached_at) + REROUTING_TIMEOUT {
                     self.availability.handle_rerouting(now);
                 }
             }
+            WorkerCommand::RoutesChecked(nodes) => self.availability.handle_checked_routes(nodes),
             WorkerCommand::Assign {
                 assignments,
                 revocations,

@@ -45,6 +45,7 @@ pub(super) struct OutstandingPull {
     pub byte_count: u64,
     pub sent_at: Duration,
     pub is_deferred: bool,
+    pub is_cancelled: bool,
     /// Whether the driver is storing the response.
     pub is_accepted: bool,
 }
@@ -111,6 +112,7 @@ impl Worker {
             byte_count: 0,
             sent_at: now,
             is_deferred: false,
+            is_cancelled: false,
             is_accepted: false,
         })
     }
@@ -175,6 +177,7 @@ impl Worker {
             byte_count,
             sent_at: now,
             is_deferred: false,
+            is_cancelled: false,
             is_accepted: false,
         })?;
         Some(byte_count)

@@ -55,6 +55,11 @@ impl Reporter {
         self.needs_snapshot = true;
     }
 
+    /// Returns whether the current session has had its snapshot.
+    pub fn is_synchronized(&self) -> bool {
+        self.is_attached && !self.needs_snapshot
+    }
+
     pub fn set_interval(&mut self, interval: Duration) {
         self.interval = interval;
     }
@@ -102,6 +107,7 @@ impl Reporter {
                     (self.synchronized_at, self.snapshot_interval) = (now, MIN_SNAPSHOT_INTERVAL);
                 }
             }
+            WorkerReport::Unreachable(_) => return,
             WorkerReport::Snapshot(_) => {
                 self.synchronized_at = now;
                 self.snapshot_interval = if self.needs_snapshot {

@@ -17,6 +17,9 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// The unanswered probes after which a source gets one per [`PROBE_INTERVAL`], so that they cannot
 /// fill a slow link. They never end: only sending reveals a connection that the source has dropped.
 const MAX_PROBE_COUNT: u32 = 5;
+/// Probes are this many of their own round trips apart, up to [`PROBE_INTERVAL`]. The replies to
+/// many waiting workers would otherwise take all of a slow link.
+const PROBE_SPACING_ROUND_TRIPS: u32 = 4;
 /// A relay or a cache that answers probes is slow after this long without a block. It exceeds the
 /// time for which a correct relay defers a pull.
 const RELAY_DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -34,6 +37,9 @@ pub(super) struct SourceState {
     /// The probes and requests for holdings that it has not answered.
     probe_count: u32,
     probed_at: Duration,
+    /// When `probe_count` last became positive, and the time from then to the last reply.
+    unanswered_since: Duration,
+    probe_round_trip: Duration,
     /// When the source last sent anything, or started to owe a response.
     pub heard_at: Duration,
     /// When a relay, a stage or a cache at this address last answered a pull. Those share the
@@ -49,6 +55,9 @@ impl SourceState {
         let is_allowed =
             self.probe_count < MAX_PROBE_COUNT || now >= self.probed_at + PROBE_INTERVAL;
         if is_allowed {
+            if self.probe_count == 0 {
+                self.unanswered_since = now;
+            }
             (self.probe_count, self.probed_at) = (self.probe_count + 1, now);
         }
         is_allowed
@@ -56,6 +65,7 @@ impl SourceState {
 
     pub fn handle_probe_reply(&mut self, now: Duration) {
         (self.probe_count, self.heard_at) = (self.probe_count.saturating_sub(1), now);
+        self.probe_round_trip = now.saturating_sub(self.unanswered_since);
     }
 
     /// Returns whether the unanswered pull that a relay got at `sent_at` makes the source slow.
@@ -160,7 +170,9 @@ impl Sources {
                 state.slow_at = now;
                 return Some(Silence::Slow);
             }
-            let is_probed = state.probe_count > 0 && state.probed_at > state.slow_at;
+            let spacing = (state.probe_round_trip * PROBE_SPACING_ROUND_TRIPS).min(PROBE_INTERVAL);
+            let is_probed = state.probe_count > 0 && state.probed_at > state.slow_at
+                || now < state.probed_at + spacing;
             (silence >= timeout / 3 && !is_probed && state.take_probe(now))
                 .then_some(Silence::NeedsProbe)
         };
@@ -181,4 +193,20 @@ fn silent_source_is_probed_without_end() {
     };
     let late_times = (0..200).filter(is_probed).filter(|&time_s| time_s >= 100);
     assert!((10..=13).contains(&late_times.count()));
+}
+
+#[test]
+fn source_with_slow_replies_gets_one_probe_per_interval() {
+    let (mut sources, address) = (Sources::default(), SocketAddr::from(([127, 0, 0, 1], 1)));
+    sources.open(Duration::ZERO, address).late_pull_count = 1;
+    let mut reply_times = Vec::new();
+    for now in (0..80).map(Duration::from_secs) {
+        if reply_times.contains(&now) {
+            sources.get_mut(address).unwrap().handle_probe_reply(now);
+        }
+        if let [(_, Silence::NeedsProbe)] = sources.take_silent(now, Duration::ZERO)[..] {
+            reply_times.push(now + Duration::from_secs(2));
+        }
+    }
+    assert!((8..=10).contains(&reply_times.len()));
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cep_messages::dispatch::WorkerReport;
 use cep_messages::liveness::LivenessReply;
 use cep_messages::pull::{Absences, ProbeReply};
 
@@ -59,6 +60,7 @@ impl Worker {
 
     /// The holder at `address` has answered an [`Action::ListHoldings`].
     pub fn handle_absences(&mut self, now: Duration, address: SocketAddr, absences: &Absences) {
+        self.skip_pause(now);
         let absences = self.coverage.positions.locate_absences(absences);
         self.availability
             .handle_absences(now, address, &absences, &self.coverage);
@@ -88,21 +90,29 @@ impl Worker {
         self.checked_at + CHECK_INTERVAL
     }
 
+    /// Excludes a pause that has ended at `now` from every timeout. The check stays due.
+    pub(super) fn skip_pause(&mut self, now: Duration) {
+        let delay = now.saturating_sub(self.get_next_check());
+        if delay >= PAUSE_THRESHOLD {
+            self.checked_at += delay;
+            self.progress_at = now.min(self.progress_at + delay);
+            self.sources.skip_pause(now, delay);
+            self.availability.skip_pause(now, delay);
+        }
+    }
+
     /// Runs the check if it is due.
     pub(super) fn check_sources(&mut self, now: Duration) {
         let Some(delay) = now.checked_sub(self.get_next_check()) else {
             return;
         };
+        self.skip_pause(now);
         self.checked_at = now;
         self.timer_delay = (self.timer_delay * 3 + delay.min(MAX_TIMER_DELAY)) / 4;
-        if delay >= PAUSE_THRESHOLD {
-            self.progress_at = now.min(self.progress_at + delay);
-            self.sources.skip_pause(now, delay);
-            self.availability.skip_pause(now, delay);
-        }
         if self.has_readable_bytes() {
             self.progress_at = now;
         }
+        self.cancel_superseded_pulls();
         if self.coverage.is_complete() {
             return;
         }
@@ -138,6 +148,12 @@ impl Worker {
             while self.issue_samples(now, node, address).is_some() {}
         }
         self.update_direct_pulls(plan.direct_pulls);
+        if self.reporter.is_synchronized()
+            && let Some(nodes) = self.availability.take_unreachable_nodes(now)
+        {
+            self.actions
+                .push_back(Action::Report(WorkerReport::Unreachable(nodes)));
+        }
         if self.is_acknowledged {
             self.update_report(now);
         }

@@ -175,6 +175,8 @@ fn queue_request(
         // Any unsent request has the effect of a probe.
         SourceRequest::Probe if writer.get_queued_bytes() > 0 => Ok(()),
         SourceRequest::Probe => writer.queue(&ToSource::Probe),
+        SourceRequest::Cancel(id) if !sent_pulls.contains_key(&id) => Ok(()),
+        SourceRequest::Cancel(id) => writer.queue(&ToSource::Cancel { id }),
         SourceRequest::ListHoldings => writer.queue(&ToSource::ListHoldings {
             version: receiver.version,
         }),

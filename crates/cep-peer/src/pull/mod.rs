@@ -53,6 +53,7 @@ pub(crate) enum ReceiverEvent {
 /// A request for the task of one connection.
 enum SourceRequest {
     Pull(PlannedPull),
+    Cancel(u64),
     Probe,
     ListHoldings,
 }
@@ -219,6 +220,12 @@ impl Receiver {
             match action {
                 Action::Pull(pull) => {
                     self.send_request(&mut state, pull.address, SourceRequest::Pull(pull));
+                }
+                Action::Cancel(address, id) => {
+                    let source = state.sources.get(&address).into_iter();
+                    for connection in source.flat_map(|source| &source.connections).flatten() {
+                        let _ = connection.requests.send(SourceRequest::Cancel(id));
+                    }
                 }
                 Action::Probe(address) => {
                     self.send_request(&mut state, address, SourceRequest::Probe);

@@ -248,6 +248,7 @@ impl<'a> Responder<'a> {
                 check_size(&pull.blocks)?;
                 self.refer_or_accept_pull(Arc::new(pull), now)?;
             }
+            ToSource::Cancel { id } => self.cancel_pull(id)?,
             ToSource::Probe => {
                 let reply = FromSource::ProbeReply(self.state.get_probe_reply());
                 self.writer.queue(&reply)?;
@@ -272,6 +273,21 @@ impl<'a> Responder<'a> {
             }
         }
         Ok(None)
+    }
+
+    fn cancel_pull(&mut self, id: u64) -> Result<(), ServeError> {
+        for pending in self.pulls.extract_if(.., |pending| pending.pull.id == id) {
+            if let Stage::Waiting(operation) = pending.stage {
+                operation.abort();
+            }
+            let blocks = Response::absent(&pending.pull, Absence::Unready).headers;
+            self.writer.queue(&FromSource::Blocks {
+                id,
+                blocks,
+                wait_us: 0,
+            })?;
+        }
+        Ok(())
     }
 
     /// Records the demand for a holder's bytes, and refers a direct read to its caches.

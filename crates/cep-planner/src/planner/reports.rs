@@ -47,6 +47,13 @@ impl Planner {
             }
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
+            WorkerReport::Unreachable(nodes) => {
+                let State {
+                    peers, histories, ..
+                } = &mut self.state;
+                let holders = nodes.iter().filter_map(|&node| peers.find_node(node));
+                histories[key].unreachable_holders = holders.collect();
+            }
         }
     }
 
@@ -58,7 +65,8 @@ impl Planner {
             return false;
         };
         let state = &mut self.state;
-        let is_rerouted = state.now < state.histories[key].rerouted_until
+        let is_rerouted = (state.now < state.histories[key].rerouted_until
+            || !state.histories[key].unreachable_holders.is_empty())
             && self.stages.stage_unreachable_cells(state, key);
         if is_rerouted {
             state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;

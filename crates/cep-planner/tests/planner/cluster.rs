@@ -332,7 +332,10 @@ impl Cluster {
                 receiver.assignments.extend(assignments);
             }
             Output::Worker(
-                WorkerCommand::LostCells(_) | WorkerCommand::Rerouting | WorkerCommand::Unrelayed,
+                WorkerCommand::LostCells(_)
+                | WorkerCommand::Rerouting
+                | WorkerCommand::RoutesChecked(_)
+                | WorkerCommand::Unrelayed,
             ) => {
                 panic!("the leader sends these")
             }

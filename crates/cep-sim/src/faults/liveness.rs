@@ -102,20 +102,24 @@ impl World {
         self.send_to_replicas(process, &ToScheduler::QueryLiveness(NO_SESSION, query));
     }
 
+    /// A real stage uses the connections of its node, so it needs no handshake.
+    pub fn connect_replica(&mut self, process: ProcessId, replica: ProcessId) -> ConnectionId {
+        match self.hosts[self.network.get_host(process)].process == process {
+            true => self.network.connect(process, replica),
+            false => self.network.connect_plain(process, replica),
+        }
+    }
+
     fn send_to_replicas(&mut self, process: ProcessId, message: &ToScheduler) {
-        let Liveness {
-            replicas, links, ..
-        } = &mut self.liveness;
-        for &replica in replicas.keys() {
-            // The model has no handshake here, but a real one cannot cross a partition.
-            let [from, to] = [process, replica].map(|process| self.network.get_host(process));
-            let is_connectable = self.network.get_blockage_end(from, to) <= self.network.now;
-            if self.network.is_alive(replica)
-                && (is_connectable || links.contains_key(&(process, replica)))
-            {
-                let link = links.entry((process, replica));
-                let connection =
-                    *link.or_insert_with(|| self.network.connect_plain(process, replica));
+        for replica in Vec::from_iter(self.liveness.replicas.keys().copied()) {
+            if !self.network.is_alive(replica) {
+                continue;
+            }
+            let link = self.liveness.links.get(&(process, replica)).copied();
+            let connection = link.unwrap_or_else(|| self.connect_replica(process, replica));
+            self.liveness.links.insert((process, replica), connection);
+            // A real peer creates these messages only after its handshake.
+            if self.network.is_established(connection) {
                 self.network
                     .send(connection, process, Message::ToScheduler(message.clone()));
             }

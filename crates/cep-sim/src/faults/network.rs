@@ -47,6 +47,7 @@ pub enum Message {
 #[derive(Debug)]
 pub enum ToSource {
     Pull(PlannedPull),
+    Cancel(u64),
     Probe,
     ListHoldings,
     /// A block with these leaves has failed verification.
@@ -162,6 +163,19 @@ impl Network {
     /// Makes `hosts` share `capacity`. An event passes the resources in the order of these calls.
     pub fn add_resource(&mut self, hosts: Range<HostId>, capacity: Capacity) {
         self.resources.push(Resource::new(hosts, capacity));
+    }
+
+    /// Returns the time from which the uplink of `host` takes another response.
+    ///
+    /// A real source admits responses only as fast as its link drains. The model allows the longest
+    /// queue that a connection survives, so that other messages are still late.
+    pub fn get_admission_time(&self, host: HostId) -> Duration {
+        let resources = self.resources.iter();
+        let free_times = resources.filter_map(|resource| resource.get_uplink_free_time(host));
+        free_times
+            .max()
+            .unwrap_or_default()
+            .saturating_sub(PATH_TIMEOUT)
     }
 
     pub fn schedule(&mut self, time: Duration, event: Event) {
@@ -314,6 +328,10 @@ impl Network {
         self.send(id, client, Message::ClientHello);
         self.connections[id].backlog = Some(Vec::new());
         id
+    }
+
+    pub fn is_established(&self, id: ConnectionId) -> bool {
+        self.connections[id].backlog.is_none()
     }
 
     pub fn get_client(&self, id: ConnectionId) -> ProcessId {

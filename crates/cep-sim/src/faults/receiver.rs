@@ -201,6 +201,9 @@ impl World {
                 );
             }
             Action::Ping(address) => self.start_ping(process, address),
+            Action::Cancel(address, id) => {
+                self.send_to_source(process, address, ToSource::Cancel(id))
+            }
             Action::Probe(address) => self.send_to_source(process, address, ToSource::Probe),
             Action::ListHoldings(address) => {
                 self.send_to_source(process, address, ToSource::ListHoldings)

@@ -50,6 +50,7 @@ impl World {
         let host = self.network.get_host(process);
         match request {
             ToSource::Pull(pull) => self.enqueue_pull(process, connection, pull),
+            ToSource::Cancel(id) => self.cancel_pull(process, connection, id),
             ToSource::Probe => {
                 self.network.send(
                     connection,
@@ -63,6 +64,27 @@ impl World {
                     .send(connection, process, Message::FromSource(reply));
             }
             ToSource::Check(leaves) => self.check_leaves(host, &leaves),
+        }
+    }
+
+    fn cancel_pull(&mut self, process: ProcessId, connection: ConnectionId, id: u64) {
+        let queue = &mut self.hosts[self.network.get_host(process)].send_queue;
+        for queued in queue.extract_if(.., |queued| {
+            (queued.connection, queued.pull.id) == (connection, id)
+        }) {
+            let delivery = Delivery {
+                id,
+                outcomes: vec![BlockOutcome::absent(Absence::Unready); queued.blocks.len()],
+                selected_bytes: 0,
+                wire_bytes: RESPONSE_HEADER_BYTES,
+                source_wait: Duration::ZERO,
+            };
+            let reply = FromSource::Blocks {
+                delivery,
+                corrupt: Leaves::new(),
+            };
+            self.network
+                .send(connection, process, Message::FromSource(reply));
         }
     }
 
@@ -139,7 +161,11 @@ impl World {
                     }
                 };
         }
-        let get_free_time = |world: &Self| world.hosts[host].uplink_free_at;
+        let get_free_time = |world: &Self| {
+            world.hosts[host]
+                .uplink_free_at
+                .max(world.network.get_admission_time(host))
+        };
         let ready = queue
             .iter()
             .enumerate()

@@ -52,7 +52,7 @@ impl World {
             && link.is_none_or(|(_, linked)| linked != leader)
         {
             self.close_link(process);
-            self.get_session(process).link = Some((self.network.connect(process, leader), leader));
+            self.get_session(process).link = Some((self.connect_replica(process, leader), leader));
             self.request_attachment(process);
         }
         if self.network.now >= self.sessions[&process].sent_at + HEARTBEAT_INTERVAL {

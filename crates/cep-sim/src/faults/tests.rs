@@ -173,9 +173,18 @@ fn seeds_with_rare_faults_keep_every_promise() {
 }
 
 #[test]
-#[ignore = "expected to fail: the model's unbounded queue delays some messages by minutes"]
+fn superseded_pulls_do_not_fill_a_slow_holder_link() {
+    run_holder_link_seeds([5_000_061, 5_000_145, 5_000_164, 5_000_174, 5_000_193]);
+}
+
+#[test]
+#[ignore = "takes four minutes"]
 fn every_seed_of_a_slow_holder_link_keeps_every_promise() {
-    for seed in 5_000_000..5_000_200 {
+    run_holder_link_seeds(5_000_000..5_000_200);
+}
+
+fn run_holder_link_seeds(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
         let overload = Some(Overload::HolderLink);
         run_simulation(Options {
             seed,

@@ -137,7 +137,7 @@ impl Simulation<'_> {
                 }
                 Action::Disconnect(address) => drop(receiver.connections.remove(&address)),
                 Action::Report(report) => self.send_report(peer, Report::Worker(report)),
-                Action::RefreshHolders | Action::AnnounceUnavailable => {}
+                Action::Cancel(..) | Action::RefreshHolders | Action::AnnounceUnavailable => {}
             }
         }
         let Receiver { worker, timer, .. } = self.peers[peer].get_receiver();

@@ -52,6 +52,8 @@ pub(super) struct Holder {
     pub address: Option<SocketAddr>,
     pub positions: RangeSet,
     pub negative_replies: NegativeReplies,
+    /// When the last of those arrived.
+    pub refused_at: Duration,
     /// Those of `positions` that its last list of absences had, and when that arrived.
     pub listed_absent: RangeSet,
     listed_at: Duration,
@@ -219,11 +221,13 @@ impl Holder {
     }
 
     /// A negative reply is final at once if the holder has served nothing since a long, recent outage,
-    /// so that the two waits do not add up.
+    /// so that the two waits do not add up. A blocked file is only overdue then: a first read is often slow.
     pub fn handle_negative_reply(&mut self, now: Duration, positions: &RangeSet, reason: Absence) {
-        let outage_limit = self
-            .get_outage_start(now)
-            .map(|time| time + UNAVAILABLE_THRESHOLD);
+        self.refused_at = now;
+        let mut outage_limit = self.get_outage_limit(now);
+        if reason == Absence::Blocked && outage_limit.take().is_some() {
+            self.mark_unserved(now, now);
+        }
         let mut final_at = outage_limit
             .unwrap_or(Duration::MAX)
             .min(now + CONFIRMATION_DELAY);
@@ -260,7 +264,11 @@ impl Holder {
     pub fn select_overdue(&self, now: Duration) -> RangeSet {
         let is_answering = now < self.listed_at + 2 * PROBE_TIMEOUT;
         let due_at = now.checked_sub(PROBE_TIMEOUT).filter(|_| !is_answering);
-        self.negative_replies.select_final(due_at)
+        let overdue = self.negative_replies.select_final(due_at);
+        if self.get_outage_limit(now).is_some_and(|time| now >= time) {
+            return overdue.union(&self.negative_replies.select_by_reason(Absence::Blocked));
+        }
+        overdue
     }
 
     /// A kernel delivers responses after their process has stopped, so one that directly precedes a
@@ -312,6 +320,10 @@ impl Holder {
         (now < outage.end + UNAVAILABLE_THRESHOLD).then_some(outage.start)
     }
 
+    fn get_outage_limit(&self, now: Duration) -> Option<Duration> {
+        Some(self.get_outage_start(now)? + UNAVAILABLE_THRESHOLD)
+    }
+
     /// Postpones the report by `pause` and no more: the probes that have failed stay failed.
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         let shift = |time: Duration| now.min(time + pause);
@@ -322,6 +334,7 @@ impl Holder {
             *since = shift(*since);
         }
         self.probe_deadline += pause;
+        self.negative_replies.skip_pause(pause);
         // Errors only confirm a report, and this process may have caused them by not reading.
         self.error_count = 0;
     }
@@ -336,6 +349,11 @@ impl Holder {
 
     pub fn has_path_error(&self) -> bool {
         self.error_count > 0
+    }
+
+    /// Returns whether it may be running, and only the path from this worker has failed.
+    pub fn needs_route(&self, now: Duration) -> bool {
+        self.has_path_error() && self.count_failed_probes(now) > 0 && !self.is_silent()
     }
 
     pub fn has_failed_pull(&self) -> bool {

@@ -81,6 +81,9 @@ pub(super) struct Availability {
     refreshed: RangeSet,
     /// When a byte of `unsupported` last arrived, or a leader last had a route for one.
     relayed_at: Duration,
+    /// The unreachable holders as last sent in this session, and as last echoed by its leader.
+    announced_nodes: Vec<NodeId>,
+    checked_nodes: Vec<NodeId>,
 }
 
 impl Availability {
@@ -124,6 +127,22 @@ impl Availability {
         self.relayed_at = now;
     }
 
+    /// Returns the holders whose paths have failed, unless the leader has had that list.
+    pub fn take_unreachable_nodes(&mut self, now: Duration) -> Option<Vec<NodeId>> {
+        let holders = self.holders.iter();
+        let failed = holders.filter(|(_, holder)| holder.needs_route(now));
+        let nodes = Vec::from_iter(failed.map(|(&node, _)| node));
+        (nodes != self.announced_nodes).then(|| {
+            self.announced_nodes.clone_from(&nodes);
+            nodes
+        })
+    }
+
+    /// Records that the leader has looked for routes around the holders `nodes`.
+    pub fn handle_checked_routes(&mut self, nodes: Vec<NodeId>) {
+        self.checked_nodes = nodes;
+    }
+
     /// Iterates over the holders that store any of `positions`.
     pub fn iter_holders(&self, positions: &RangeSet) -> impl Iterator<Item = NodeId> {
         let holders = self.holders.iter();
@@ -144,6 +163,8 @@ impl Availability {
     /// Records a leader's acknowledgement, which `is_first` in this run or not.
     pub fn handle_attached(&mut self, now: Duration, is_first: bool) {
         self.handle_lost_cells(now, RangeSet::new());
+        (self.announced_nodes, self.checked_nodes) = Default::default();
+        self.refreshed = RangeSet::new();
         if is_first && now >= self.started_at + PROBE_INTERVAL {
             for holder in self.holders.values_mut() {
                 holder.mark_unserved(now, self.started_at);
@@ -160,6 +181,8 @@ impl Availability {
     pub fn handle_lost_cells(&mut self, now: Duration, lost: RangeSet) {
         self.planned_at = now;
         self.repeatedly_lost = lost.intersect(&self.lost);
+        // The holder that has ended their loss may be a new one.
+        self.refreshed = self.refreshed.subtract(&self.lost.subtract(&lost));
         self.lost = lost;
     }
 

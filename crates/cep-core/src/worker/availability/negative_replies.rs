@@ -72,6 +72,14 @@ impl NegativeReplies {
         }
     }
 
+    /// Postpones the deadlines by `pause`: a reply that is read after it may be as old as its start.
+    pub fn skip_pause(&mut self, pause: Duration) {
+        for (range, mut reply) in std::mem::take(&mut self.0) {
+            reply.final_at_s = reply.final_at_s.map(|time_s| time_s + pause.as_secs());
+            self.0.insert(range, reply);
+        }
+    }
+
     pub fn remove(&mut self, positions: &RangeSet) {
         positions.iter().for_each(|range| self.0.remove(range));
     }

@@ -6,8 +6,11 @@ use cep_layout::RangeSet;
 use cep_messages::pull::Absence;
 
 use super::holder::Holder;
-use super::{Availability, PROBE_INTERVAL};
+use super::{Availability, PROBE_INTERVAL, PROBE_TIMEOUT};
 use crate::worker::coverage::Coverage;
+
+/// The time after a pause in which this process reads the replies from before it.
+const BACKLOG_DURATION: Duration = Duration::from_secs(1);
 
 /// Why a range is unavailable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,13 +72,24 @@ impl Availability {
             ReportState::Pending
         } else if self.find_confirmed(now, coverage) != reported {
             ReportState::Unconfirmed
-        } else if reported.subtract(&self.refreshed).is_empty() {
+        } else if now < self.planned_at + PROBE_TIMEOUT
+            && reported.subtract(&self.refreshed).is_empty()
+            && self.has_checked_routes(now)
+        {
             ReportState::Confirmed
         } else if self.has_leader(now) {
             ReportState::Pending
         } else {
             ReportState::Unconfirmed
         }
+    }
+
+    /// Returns whether the leader has looked for routes around every unreachable holder that runs.
+    fn has_checked_routes(&self, now: Duration) -> bool {
+        let holders = self.holders.iter();
+        holders
+            .filter(|(_, holder)| holder.is_unreachable(now) && holder.needs_route(now))
+            .all(|(node, _)| self.checked_nodes.contains(node))
     }
 
     /// Returns the missing positions of which every holder has a final or overdue negative reply,
@@ -104,6 +118,10 @@ impl Availability {
                 let unready = holder.negative_replies.select_by_reason(Absence::Unready);
                 let lacking = match is_lost(holder) {
                     true => holder.select_overdue(now),
+                    // The bytes may have returned during a pause of this process.
+                    false if holder.refused_at < self.resumed_at + BACKLOG_DURATION => {
+                        RangeSet::new()
+                    }
                     false => holder.negative_replies.select_final(None),
                 };
                 lacking.subtract(&unready)

@@ -103,3 +103,79 @@ fn slow_ping_before_a_response_does_not_delay_the_confirmation_of_a_partition() 
     scenario.run(Duration::from_secs(30), &serve_all);
     assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
 }
+
+#[test]
+fn partition_ends_a_request_only_after_the_current_leader_has_looked_for_routes() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.assign(1, SECOND_CELLS, &[1]);
+    scenario.run(2 * REROUTING_TIMEOUT, &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+
+    scenario.checks_routes = false;
+    scenario.worker.handle_attached();
+    scenario.run(Duration::from_secs(20), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
+
+    let checked = WorkerCommand::RoutesChecked(vec![cep_layout::NodeId(1)]);
+    for command in [WorkerCommand::Rerouting, checked] {
+        scenario.worker.handle_command(scenario.now, command);
+    }
+    scenario.run(PROBE_INTERVAL / 2, &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
+    scenario.run(PROBE_INTERVAL, &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}
+
+#[test]
+fn confirmation_ends_with_the_leader_that_has_named_the_holders() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Dead);
+    scenario.run(Duration::from_secs(30), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+
+    scenario.lost_cells = None;
+    scenario.run(Duration::from_secs(30), &serve_all);
+    assert_eq!(scenario.worker.get_completion(), None);
+    scenario.provide_leader(&serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}
+
+#[test]
+fn slow_first_read_after_an_outage_ends_no_request() {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.set_fault(1, Fault::Dead);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    scenario.run(Duration::from_secs(15), &serve_all);
+    scenario.set_fault(1, Fault::BlockedDisk);
+    scenario.assign(3, SECOND_CELLS, &[1]);
+    scenario.wait_for_report(&serve_all);
+    scenario.run(Duration::from_secs(7), &serve_all);
+    assert_eq!(scenario.worker.get_completion(), None);
+
+    scenario.run(Duration::from_secs(10), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+    assert_eq!(count_reports(&scenario), 1);
+}
+
+#[test]
+fn negative_reply_from_before_a_pause_is_neither_final_nor_a_confirmation() {
+    for (duration_s, report_count) in [(5, 0), (20, 1)] {
+        let mut scenario = Scenario::new();
+        scenario.absences.segments = [(Absence::NotHeld, (1..2).into())].into();
+        scenario.assign(1, SECOND_CELLS, &[1]);
+        scenario.run(Duration::from_secs(duration_s), &lack_second_segment);
+        scenario.now += Duration::from_secs(30);
+        let (now, address) = (scenario.now, get_source(1).address);
+        scenario
+            .worker
+            .handle_absences(now, address, &scenario.absences);
+        scenario.run(TICK, &lack_second_segment);
+        assert_eq!(count_reports(&scenario), report_count);
+        assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
+
+        scenario.run(Duration::from_secs(12), &lack_second_segment);
+        assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+    }
+}

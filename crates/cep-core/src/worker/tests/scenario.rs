@@ -84,6 +84,8 @@ pub struct Scenario {
     pub served: [RangeSet; 2],
     /// The list that the leader sends, or `None` without a leader.
     pub lost_cells: Option<RangeSet>,
+    /// Whether the leader answers a list of unreachable holders.
+    pub checks_routes: bool,
     /// The round trip to the replica, or `None` if it does not answer.
     pub replica_round_trip: Option<Duration>,
     /// What every holder lists as absent.
@@ -143,6 +145,7 @@ impl Scenario {
             now: Duration::ZERO,
             served: Default::default(),
             lost_cells: Some(RangeSet::new()),
+            checks_routes: true,
             replica_round_trip: Some(Duration::ZERO),
             absences: Absences::default(),
             faults: BTreeMap::new(),
@@ -264,6 +267,10 @@ impl Scenario {
             }
             Action::RefreshHolders if self.lost_cells.is_some() => {
                 return self.worker.set_holders(&[], []);
+            }
+            Action::Report(WorkerReport::Unreachable(nodes)) if self.checks_routes => {
+                let command = WorkerCommand::RoutesChecked(nodes.clone());
+                return self.worker.handle_command(self.now, command);
             }
             _ => return,
         };

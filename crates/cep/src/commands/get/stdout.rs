@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cep_peer::{Error, StreamReader};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, fstat};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -22,9 +23,10 @@ const PIPE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub async fn write_stream(mut reader: StreamReader) -> Result<(), Error> {
     // This fails for a file or a terminal, and beyond the user's quota of pipe buffers.
     let _ = rustix::pipe::fcntl_setpipe_size(io::stdout(), PIPE_BYTES);
-    let is_pipe = rustix::pipe::fcntl_getpipe_size(io::stdout()).is_ok();
+    let mode = fstat(io::stdout()).map_or(0, |status| status.st_mode);
+    let file_type = FileType::from_raw_mode(mode);
     let copy = async move {
-        while let Some(block) = read_block(&mut reader, is_pipe).await? {
+        while let Some(block) = read_block(&mut reader, file_type).await? {
             StandardStream::Stdout
                 .write_blocking(&block)
                 .map_err(|error| Error::failed("write to stdout", error))?;
@@ -39,12 +41,12 @@ pub async fn write_stream(mut reader: StreamReader) -> Result<(), Error> {
     result.await.expect("a panic ends the process")
 }
 
-/// Returns the next block. The consumer needs it only once it has emptied the pipe.
+/// Returns the next block. The consumer needs it only once it has emptied the pipe or the socket.
 async fn read_block(
     reader: &mut StreamReader,
-    is_pipe: bool,
+    file_type: FileType,
 ) -> Result<Option<impl Deref<Target = [u8]> + use<>>, Error> {
-    while is_pipe && has_unread_bytes() {
+    while has_unread_bytes(file_type) {
         if let Ok(result) = timeout(PIPE_POLL_INTERVAL, reader.prefetch_block()).await {
             return result;
         }
@@ -52,16 +54,17 @@ async fn read_block(
     reader.read_block().await
 }
 
-/// Returns whether the pipe of stdout has bytes, and a consumer that can still read them.
-fn has_unread_bytes() -> bool {
+/// Returns whether stdout, of `file_type`, buffers bytes for a consumer that can still read them.
+fn has_unread_bytes(file_type: FileType) -> bool {
     let stdout = io::stdout();
-    // A pipe without a reader has the event `ERR`, which needs no flag.
-    let event_count = poll(
-        &mut [PollFd::new(&stdout, PollFlags::empty())],
-        Some(&Default::default()),
-    );
-    event_count != Ok(1)
-        && rustix::io::ioctl_fionread(&stdout).is_ok_and(|byte_count| byte_count > 0)
+    let byte_count = match file_type {
+        FileType::Fifo => rustix::io::ioctl_fionread(&stdout).unwrap_or(0),
+        FileType::Socket => cep_transport::count_undelivered_bytes(&stdout).unwrap_or(0),
+        _ => 0,
+    };
+    // Without a reader it has the event `ERR` or `HUP`, which need no flag.
+    let mut events = [PollFd::new(&stdout, PollFlags::empty())];
+    byte_count > 0 && poll(&mut events, Some(&Default::default())) != Ok(1)
 }
 
 /// Lets the consumer see the end of the stream while this process goes on relaying.
