@@ -27,6 +27,7 @@ struct Entry {
     sent_at: Duration,
     received_at: Duration,
     is_saturated: bool,
+    damage_id: Option<u32>,
 }
 
 pub struct HeartbeatTable {
@@ -57,6 +58,7 @@ impl HeartbeatTable {
         };
         let entry = self.entries.entry(heartbeat.node).or_default();
         (entry.sent_at, entry.received_at) = (entry.sent_at.max(sent_at.min(now)), now);
+        entry.damage_id = heartbeat.damage_id;
         entry.is_saturated = heartbeat.is_saturated || now >= sent_at + OVERDUE_AGE;
     }
 
@@ -108,7 +110,12 @@ impl HeartbeatTable {
         }
         let is_saturated = |node: &NodeId| self.entries.get(node).is_some_and(|e| e.is_saturated);
         let failed_nodes = query.failed_nodes.iter().copied();
+        let find_damage = |&node: &NodeId| {
+            let entry = query.needs_damage.then(|| self.entries.get(&node))??;
+            (now < entry.sent_at + OVERDUE_AGE).then_some((node, entry.damage_id?))
+        };
         LivenessReply {
+            damaged_nodes: query.watched_nodes.iter().filter_map(find_damage).collect(),
             sent_at: query.sent_at,
             watched_count: query.watched_nodes.len(),
             heartbeat_age,
@@ -145,6 +152,7 @@ mod tests {
             node: NodeId(node),
             sent_at: Some(Duration::from_secs(time_s)),
             is_saturated: true,
+            damage_id: None,
         }
     }
 
@@ -153,6 +161,7 @@ mod tests {
             sent_at: Duration::ZERO,
             watched_nodes: [1, 2, 3].map(NodeId).into(),
             failed_nodes: vec![NodeId(2)],
+            needs_damage: false,
         };
         table.answer_query(Duration::from_secs(now_s), &query)
     }

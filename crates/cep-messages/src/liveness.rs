@@ -21,6 +21,8 @@ pub struct NodeHeartbeat {
     pub sent_at: Option<Duration>,
     /// Whether responses have waited for the holder's link since the previous heartbeat.
     pub is_saturated: bool,
+    /// Set if the holder may lack bytes that the catalog places on it. It changes when those do.
+    pub damage_id: Option<u32>,
 }
 
 /// From a receiver to a replica.
@@ -32,6 +34,8 @@ pub struct LivenessQuery {
     pub watched_nodes: Vec<NodeId>,
     /// The holders to which the receiver's path has failed.
     pub failed_nodes: Vec<NodeId>,
+    /// Whether no leader tells the receiver of lost cells.
+    pub needs_damage: bool,
 }
 
 /// From a replica to a receiver. Ages are measured after `sent_at`, so a delay of the query or of
@@ -47,6 +51,8 @@ pub struct LivenessReply {
     pub late_nodes: Vec<(NodeId, Option<HeartbeatAges>)>,
     /// Those of the query's `failed_nodes` whose links are saturated.
     pub saturated_nodes: Vec<NodeId>,
+    /// If the query `needs_damage`, the watched nodes with a `damage_id` in a timely heartbeat.
+    pub damaged_nodes: Vec<(NodeId, u32)>,
     /// The time for which the replica has been running with timely timers.
     pub healthy_duration: Duration,
     /// The time since a client, which may be a holder without CPU time, was last in a slow handshake.

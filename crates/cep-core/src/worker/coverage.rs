@@ -257,9 +257,14 @@ impl Coverage {
         let missing = self.intersect_missing(pending);
         for (segment, range) in missing.iter().flat_map(|range| self.positions.split(range)) {
             let (id, leaves) = (segment.record.id, segment.to_leaves(&range));
+            let find_leaf = |start| {
+                let leaf = self.positions.layout().find_selected_leaf(id, start);
+                leaf.filter(|&leaf| leaf < leaves.end)
+            };
+            // A header, and the read-ahead of received leaves, are likely to be in the page cache.
+            let starts = [leaves.start.midpoint(leaves.end), leaves.start];
             if blocks.last().is_none_or(|block| block.segment != id)
-                && let Some(leaf) = self.positions.layout().find_selected_leaf(id, leaves.start)
-                && leaf < leaves.end
+                && let Some(leaf) = starts.into_iter().find_map(find_leaf)
             {
                 if blocks.len() == block_limit {
                     end = range.start;

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::damage::DamageTracker;
 use crate::server::RangeServer;
 use crate::{Error, SchedulerClient};
 
@@ -58,6 +59,7 @@ pub(super) fn start_heartbeats(
     client: &SchedulerClient,
     server: RangeServer,
     node: NodeId,
+    damage: Arc<DamageTracker>,
 ) -> Result<AbortOnDropHandle<()>, Error> {
     let create_sample = move |is_saturated| {
         (
@@ -66,6 +68,7 @@ pub(super) fn start_heartbeats(
                 node,
                 sent_at: None,
                 is_saturated,
+                damage_id: damage.get_damage_id(),
             },
         )
     };

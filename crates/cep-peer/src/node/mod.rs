@@ -1,5 +1,6 @@
 //! The holder process: a store, its range server, its session with the leader, and its tasks.
 
+mod damage;
 mod fetcher;
 mod heartbeats;
 mod revocations;
@@ -90,7 +91,8 @@ async fn serve_store(
 
     let client = SchedulerClient::with_endpoint(config, endpoint.clone())
         .with_location(options.peer.location.clone());
-    let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node)?;
+    let damage = Arc::new(damage::DamageTracker::new());
+    let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node, damage.clone())?;
     let cache = Cache::new(
         Demand::new(store.clone()),
         open_cache_store(&options, node).await?,
@@ -115,6 +117,7 @@ async fn serve_store(
         options.peer.download_limit,
     );
     let mut holder = session::Holder {
+        damage,
         store,
         server,
         stages,

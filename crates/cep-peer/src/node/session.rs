@@ -9,6 +9,7 @@ use cep_messages::session::{HolderRegistration, HolderReport, Registration, Repo
 use cep_store::holder::HolderStore;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::damage::DamageTracker;
 use super::tasks::TaskRunner;
 use crate::cache::Cache;
 use crate::server::RangeServer;
@@ -24,6 +25,7 @@ pub(super) struct Holder {
     pub server: RangeServer,
     pub stages: Stages,
     pub cache: Arc<Cache>,
+    pub damage: Arc<DamageTracker>,
     pub address: SocketAddr,
 }
 
@@ -53,6 +55,7 @@ impl Holder {
                 Some(SessionEvent::Attached { peer }) => {
                     self.store.request_announcement(None);
                     self.cache.set_attached(true);
+                    self.damage.handle_attachment();
                     tasks.handle_attachment();
                     attachment = Some((peer, UploadLoad::default()));
                 }
@@ -73,6 +76,12 @@ impl Holder {
                 Some(SessionEvent::Worker(_)) | None => {}
             }
             self.server.update_blocked_files();
+            for holdings in self.store.take_announcements() {
+                self.damage.handle_holdings(&holdings);
+                if attachment.is_some() {
+                    session.send(Report::Holder(HolderReport::Holdings(holdings)));
+                }
+            }
             if let Some((_, reported_load)) = &mut attachment {
                 self.report_changes(&session, reported_load);
             }
@@ -81,9 +90,6 @@ impl Holder {
 
     fn report_changes(&self, session: &Session, reported_load: &mut UploadLoad) {
         let send = |report| session.send(Report::Holder(report));
-        for holdings in self.store.take_announcements() {
-            send(HolderReport::Holdings(holdings));
-        }
         let reports = [self.cache.take_report(), self.cache.demand.take_report()];
         for report in reports.into_iter().flatten() {
             send(HolderReport::Cache(report));

@@ -51,6 +51,7 @@ impl Sessions {
     fn add_heartbeat_liveness(&self, nodes: &mut [NodeStatus]) {
         let query = LivenessQuery {
             sent_at: Duration::ZERO,
+            needs_damage: false,
             watched_nodes: nodes.iter().map(|node| node.id).collect(),
             failed_nodes: Vec::new(),
         };

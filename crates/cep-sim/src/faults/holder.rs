@@ -55,6 +55,11 @@ impl World {
         absences
     }
 
+    pub fn get_damage_id(&self, host: HostId) -> Option<u32> {
+        let cell_count = self.get_holdings(host).damaged_cells.count();
+        (cell_count > 0).then_some(cell_count as u32)
+    }
+
     fn get_holdings(&self, host: HostId) -> Holdings {
         let is_blocked = self.hosts[host].is_blocked(self.network.now);
         let store = &self.hosts[host].store;

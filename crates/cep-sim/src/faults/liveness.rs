@@ -92,6 +92,7 @@ impl World {
             // All clocks are equal here, so the replicas need not answer with theirs.
             sent_at: Some(now),
             is_saturated: !self.hosts[host].send_queue.is_empty(),
+            damage_id: self.get_damage_id(host),
         };
         self.send_to_replicas(process, &ToScheduler::NodeHeartbeat(heartbeat));
         self.network

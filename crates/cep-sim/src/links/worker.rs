@@ -131,6 +131,7 @@ impl Simulation<'_> {
                         heartbeat_age: Duration::ZERO,
                         late_nodes: Vec::new(),
                         saturated_nodes: Vec::new(),
+                        damaged_nodes: Vec::new(),
                         healthy_duration: now,
                     };
                     receiver.worker.handle_liveness(now, &reply);

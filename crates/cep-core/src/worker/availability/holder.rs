@@ -17,6 +17,8 @@ use super::{
 
 /// The consecutive failed probes that a report needs, and the errors that confirm it.
 const FAILURE_COUNT: u32 = 2;
+/// The number of blocked segments from which their whole disk is suspected.
+const MIN_BLOCKED_DISK_SEGMENT_COUNT: usize = 4;
 /// How long a slow ping reply shows congestion if nothing else arrives.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -64,12 +66,18 @@ pub(super) struct Holder {
     /// The blocked positions that have caused samples, and since when it has had any blocked ones.
     pub sample_causes: RangeSet,
     pub blocked_since: Duration,
+    /// The segments that have blocked since then.
+    pub blocked_segment_count: usize,
     /// When a blocked file last recovered, which shows that its disk is only slow.
     pub recovered_at: Option<Duration>,
     /// The end of its current or last period as a source of direct transfers.
     pub direct_until: Duration,
     /// When it was last asked for its absences.
     pub queried_at: Option<Duration>,
+    /// The last ID of its damage in a heartbeat: now, at that query, and at the last answered one.
+    pub damage_id: Option<u32>,
+    pub queried_damage_id: Option<u32>,
+    pub listed_damage_id: Option<u32>,
     /// When it may next get a pull for the positions that it lacks.
     pub next_test_at: Duration,
     path: PathState,
@@ -235,7 +243,7 @@ impl Holder {
         let lacking = positions.intersect(&self.positions);
         let is_slow = self
             .recovered_at
-            .is_some_and(|time| now < time + UNAVAILABLE_THRESHOLD);
+            .is_some_and(|time| now < time + CONFIRMATION_DELAY);
         // The wait for a sample counts from its read, since it follows the wait that has caused it.
         let is_sampled =
             now < self.sampled_at + PROBE_INTERVAL && lacking.subtract(&self.sampled).is_empty();
@@ -257,6 +265,7 @@ impl Holder {
         }
         self.negative_replies.remove(&recovered);
         (self.listed_absent, self.listed_at) = (absent, now);
+        self.listed_damage_id = self.queried_damage_id;
     }
 
     /// Returns the positions with a final negative reply, and with one that the holder has had time
@@ -265,10 +274,22 @@ impl Holder {
         let is_answering = now < self.listed_at + 2 * PROBE_TIMEOUT;
         let due_at = now.checked_sub(PROBE_TIMEOUT).filter(|_| !is_answering);
         let overdue = self.negative_replies.select_final(due_at);
-        if self.get_outage_limit(now).is_some_and(|time| now >= time) {
+        let is_outage = self.get_outage_limit(now).is_some_and(|time| now >= time);
+        if is_outage || self.has_blocked_disk(now) {
             return overdue.union(&self.negative_replies.select_by_reason(Absence::Blocked));
         }
         overdue
+    }
+
+    /// Returns whether many of its segments are blocked, and none has recovered for as long as a
+    /// report takes. Each further one is then reported with its first reply, so no waits add up.
+    pub fn has_blocked_disk(&self, now: Duration) -> bool {
+        let since = self
+            .blocked_since
+            .max(self.recovered_at.unwrap_or_default());
+        self.blocked_segment_count >= MIN_BLOCKED_DISK_SEGMENT_COUNT
+            && now >= since + CONFIRMATION_DELAY
+            && self.negative_replies.has_final(Absence::Blocked)
     }
 
     /// A kernel delivers responses after their process has stopped, so one that directly precedes a

@@ -197,6 +197,11 @@ impl Availability {
                 self.congested_until.min(Some(sent_at))
             };
         }
+        for (node, damage_id) in &reply.damaged_nodes {
+            if let Some(holder) = self.holders.get_mut(node) {
+                holder.damage_id = Some(*damage_id);
+            }
+        }
         let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
         let first_timeout = match reply.slow_handshake_age {
             Some(age) if age < CONFIRMATION_DELAY => FIRST_HEARTBEAT_TIMEOUT,

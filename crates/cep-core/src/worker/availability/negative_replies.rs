@@ -90,6 +90,11 @@ impl NegativeReplies {
             .any(|(_, reply)| reply.reason == Absence::Blocked)
     }
 
+    pub fn has_final(&self, reason: Absence) -> bool {
+        let mut replies = self.0.iter();
+        replies.any(|(_, reply)| reply.reason == reason && reply.final_at_s.is_none())
+    }
+
     pub fn select_all(&self) -> RangeSet {
         self.select(|_| true)
     }

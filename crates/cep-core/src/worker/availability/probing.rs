@@ -58,7 +58,9 @@ impl Availability {
         );
         // In one list, cells may be lost only because their holders have yet to attach.
         let unplanned = if self.has_leader(now) {
-            coverage.intersect_missing(&self.repeatedly_lost)
+            coverage
+                .intersect_missing(&self.repeatedly_lost)
+                .union(&self.find_on_blocked_disks(now, coverage))
         } else {
             coverage.get_missing()
         };
@@ -84,8 +86,8 @@ impl Availability {
 
     /// Returns the holders that are due for a query, those that have waited longest first.
     ///
-    /// The direct `sources` are asked, and the holders whose negative replies decide a report. Other
-    /// holders of `unplanned` positions are asked less often, in case they lack some.
+    /// The direct `sources` are asked, the holders whose negative replies decide a report, and those
+    /// whose heartbeats show new damage. Other holders of `unplanned` positions are asked less often.
     fn select_queried_holders(
         &mut self,
         now: Duration,
@@ -112,7 +114,12 @@ impl Availability {
                 break;
             }
             let refused = holder.negative_replies.select_all();
-            if !sources.contains(node) && refused.intersect(&self.unsupported).is_empty() {
+            let has_new_damage =
+                holder.damage_id != holder.listed_damage_id && is_due(PROBE_INTERVAL);
+            if !has_new_damage
+                && !sources.contains(node)
+                && refused.intersect(&self.unsupported).is_empty()
+            {
                 if survey_count == 0
                     || !is_due(PROBE_INTERVAL)
                     || holder.is_suspect(now)
@@ -133,8 +140,9 @@ impl Availability {
 
     /// Records that the holder at `address` has been asked for its absences.
     pub fn record_query(&mut self, now: Duration, address: SocketAddr) {
-        self.find_holders(address)
-            .for_each(|holder| holder.queried_at = Some(now));
+        self.find_holders(address).for_each(|holder| {
+            (holder.queried_at, holder.queried_damage_id) = (Some(now), holder.damage_id)
+        });
     }
 
     fn take_query(&mut self, now: Duration) -> Option<Action> {
@@ -146,6 +154,7 @@ impl Availability {
                 sent_at: now,
                 watched_nodes: self.watched_nodes.clone(),
                 failed_nodes: failed.map(|(&node, _)| node).collect(),
+                needs_damage: now >= self.planned_at + PROBE_TIMEOUT,
             })
         })
     }

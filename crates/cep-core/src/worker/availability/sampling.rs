@@ -48,14 +48,15 @@ impl Availability {
             causes = positions.subtract(&holder.sample_causes);
             holder.sample_causes = holder.sample_causes.union(&causes);
         }
-        let Some(bounds) = blocked.union(&causes).bounds() else {
-            return;
-        };
         let split = |range| {
             coverage
                 .positions
                 .split(range)
                 .map(|(segment, _)| segment.get_range())
+        };
+        holder.blocked_segment_count += blocked.iter().flat_map(split).count();
+        let Some(bounds) = blocked.union(&causes).bounds() else {
+            return;
         };
         // The other holders of the sampled segments are sampled at the same time.
         let mut suspected = blocked;
@@ -86,6 +87,24 @@ impl Availability {
                 (holder.sampled, holder.sampled_at) = (holder.sampled.union(&added), now);
             }
         }
+    }
+
+    /// Returns the missing positions whose holders all have a blocked disk, lack them or are failing.
+    ///
+    /// A sample from the page cache says nothing about the rest of its segment, and the leader paces
+    /// its assignments by the holder's rate. So the worker pulls these itself.
+    pub(super) fn find_on_blocked_disks(&self, now: Duration, coverage: &Coverage) -> RangeSet {
+        let holders = self.holders.values();
+        let blocked = holders.filter(|holder| holder.has_blocked_disk(now));
+        let positions: RangeSet = blocked.flat_map(|holder| &holder.positions).collect();
+        if positions.is_empty() {
+            return positions;
+        }
+        positions.intersect(&self.find_without_holder(
+            coverage,
+            |holder| holder.has_blocked_disk(now) || holder.is_failing(),
+            |holder| holder.negative_replies.select_all(),
+        ))
     }
 
     /// Returns the holders with queued samples that are not failing.

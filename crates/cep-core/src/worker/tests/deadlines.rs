@@ -2,6 +2,7 @@
 
 use cep_layout::NodeId;
 use cep_messages::dispatch::Source;
+use cep_messages::liveness::NodeHeartbeat;
 
 use super::availability::*;
 use super::*;
@@ -171,4 +172,29 @@ fn old_outage_does_not_make_a_short_stall_of_the_disk_final() {
     let block_all = |_, _: &ClaimedBlock| Some(BlockOutcome::absent(Absence::Blocked));
     scenario.run(Duration::from_secs(8), &block_all);
     assert_eq!(count_reports(&scenario), report_count);
+}
+
+#[test]
+fn stream_without_a_leader_reports_the_damage_that_400_heartbeats_show() {
+    let mut scenario = Scenario::new();
+    scenario.worker.start_stream(1 << 14);
+    scenario.add_replicas(2..402);
+    scenario.lost_cells = None;
+    scenario.set_fault(1, Fault::Dead);
+    scenario.absences.segments = [(Absence::Damaged, (1..2).into())].into();
+    for _ in 0..28 {
+        for node in (2..402).map(NodeId) {
+            let heartbeat = NodeHeartbeat {
+                node,
+                sent_at: Some(scenario.now),
+                is_saturated: false,
+                damage_id: Some(7),
+            };
+            scenario
+                .heartbeats
+                .handle_heartbeat(scenario.now, heartbeat);
+        }
+        scenario.run(Duration::from_secs(1), &serve_all);
+    }
+    assert_second_segment_reported(&scenario, UnavailableReason::Corrupt);
 }

@@ -241,6 +241,7 @@ impl Scenario {
                         node,
                         sent_at,
                         is_saturated,
+                        damage_id: None,
                     },
                 );
             }
