@@ -26,13 +26,16 @@ const MAX_RESERVED_BYTES: u64 = 4 << 30;
 const ALLOCATION_BYTES: u64 = 16 << 10;
 /// A cache with less free space than this counts as full.
 const MIN_FREE_BYTES: u64 = 1 << CHUNK_SHIFT;
+/// One check for lost files ends after this many intact ones.
+const MAX_CHECKED_FILE_COUNT: usize = 64;
 
 /// The chunk files of one node. Methods block on disk I/O unless they say otherwise.
 pub struct CacheStore {
     directory: PathBuf,
     capacity_bytes: u64,
-    /// Held while files change, and before `index`.
-    writer: Mutex<()>,
+    /// Held while files change, and before `index`. It has the chunks whose files
+    /// [`Self::enforce_limits`] has yet to check in its current pass.
+    writer: Mutex<Vec<Chunk>>,
     index: Mutex<Index>,
 }
 
@@ -199,8 +202,10 @@ impl CacheStore {
     }
 
     /// Deletes lines until the cache is within its capacity and leaves enough of the disk free.
+    /// Also checks some files, and forgets those that another program has deleted or truncated.
     pub fn enforce_limits(&self) {
-        let _writer = self.writer.lock();
+        let mut unchecked_chunks = self.writer.lock();
+        self.forget_lost_files(&mut unchecked_chunks);
         self.update_disk_limit();
         self.evict_lines(0, Duration::ZERO);
     }
@@ -236,6 +241,25 @@ impl CacheStore {
             _ if index.used_bytes + MIN_FREE_BYTES <= limit_bytes => Duration::MAX,
             Some((_, idle_time)) if limit_bytes >= MIN_FREE_BYTES => idle_time,
             _ => Duration::ZERO,
+        }
+    }
+
+    fn forget_lost_files(&self, unchecked_chunks: &mut Vec<Chunk>) {
+        if unchecked_chunks.is_empty() {
+            let index = self.index.lock();
+            let lines = index.lines.iter();
+            unchecked_chunks.extend(lines.flat_map(|(_, line)| line.file_lengths.keys()));
+        }
+        let mut kept_count = 0;
+        while kept_count < MAX_CHECKED_FILE_COUNT
+            && let Some(chunk) = unchecked_chunks.pop()
+        {
+            let expected_length = self.index.lock().get_file_length(&chunk);
+            let metadata = ignore_not_found(fs::metadata(self.get_path(&chunk)));
+            match metadata.map(|metadata| metadata.map_or(0, |metadata| metadata.len())) {
+                Ok(length) if length < expected_length => self.remove_chunk(chunk),
+                _ => kept_count += 1,
+            }
         }
     }
 
@@ -395,6 +419,22 @@ mod tests {
         append_body(&store, 1, 0);
         store.append_record(create_chunk(1, 1), Duration::ZERO, &[b"small"]);
         assert_eq!(list_indexes(directory.path()), [0].into());
+    }
+
+    #[test]
+    fn deleted_files_leave_the_size_without_a_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path(), 8 * MIB);
+        for (version, index) in (0..200).map(|index| (1, index)).chain([(2, 0)]) {
+            store.append_record(create_chunk(version, index), Duration::ZERO, &[b"body"]);
+        }
+        store.take_changes(usize::MAX);
+        fs::remove_dir_all(directory.path().join("1.20")).unwrap();
+
+        store.enforce_limits();
+
+        assert_eq!(store.get_size().used_bytes, ALLOCATION_BYTES);
+        assert_eq!(store.take_changes(usize::MAX).1.len(), 200);
     }
 
     #[test]

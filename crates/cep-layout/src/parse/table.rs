@@ -239,11 +239,28 @@ fn is_comment_or_empty(row: &[&str]) -> bool {
     first.is_none_or(|field| parse_comment(field).is_some())
 }
 
+/// Returns whether `field` is the result of a failed formula, such as `#N/A`, `#REF!` or `#WERT!`.
+fn is_error_value(field: &str) -> bool {
+    field.starts_with('#')
+        && !field.contains(|c: char| c.is_lowercase() || c.is_whitespace())
+        && field.contains(char::is_alphabetic)
+        && (field.contains(['!', '?', '/']) || field == "#NV")
+}
+
 fn is_ignored(row: &[&str], may_be_title: bool, has_header: bool) -> bool {
     let mut fields = row.iter().filter(|field| !field.is_empty());
     let Some(first) = fields.next() else {
         return true;
     };
+    // A spreadsheet shows a number that is too wide for its column as `###`.
+    let is_overflow = |field: &str| field.len() >= 3 && field.bytes().all(|byte| byte == b'#');
+    let has_second_value = fields
+        .clone()
+        .next()
+        .is_some_and(|field| is_number(field) || is_overflow(field) || is_error_value(field));
+    if is_error_value(first) || (is_overflow(first) && has_second_value) {
+        return false;
+    }
     // Without a header, a row of several fields may name columns that mean something else, and a
     // single field may be a range with another delimiter.
     let is_single_text = fields.next().is_none()

@@ -141,6 +141,37 @@ fn note_or_synonym_of_the_standard_columns_is_skipped() {
 }
 
 #[test]
+fn error_value_of_a_spreadsheet_is_no_comment() {
+    for row in [
+        "#N/A,100",
+        "#REF!,#REF!",
+        "#DIV/0!,100",
+        "########,100",
+        "#NV",
+    ] {
+        for file in [
+            format!("0,1\n{row}"),
+            format!("{row}\n0,1"),
+            format!("offset,length\n{row}"),
+        ] {
+            assert!(parse_selection_file(file.as_bytes()).is_err(), "{file:?}");
+        }
+    }
+    for comment in [
+        "########",
+        "### basins ###",
+        "#TODO",
+        "#basin 3",
+        "#2020/07",
+    ] {
+        assert_eq!(
+            format_patterns(format!("0 1\n{comment}").as_bytes()),
+            "=0:1"
+        );
+    }
+}
+
+#[test]
 fn skipped_text_that_may_be_a_path_is_returned() {
     for file in [
         "a.nc\n0,1",
