@@ -25,6 +25,15 @@ seal still cannot know of a publisher that is killed before it has reached a lea
 **Test.** The cluster tests in `failed_publications.rs`, and `last_run_that_was_not_withdrawn_decides_about_its_source`
 in `cep-core`.
 
+## A publisher that dies early
+
+A directory with `--selection` was recorded only after its whole scan, because its description has a digest of the selected
+extents. These follow from the selection alone, so it is now recorded after 32 listed files, like any other
+(`large_directory_with_a_selection_is_described_before_its_scan_ends`).
+
+No fix is possible for a publisher that dies before its first message to a leader. The schedulers cannot tell it from one
+that never started. Only `--part` and the expected totals reveal either.
+
 ## A publisher that dies together with its node
 
 **Cause.** A node confirmed every marker without an outcome that it found at its start, also one that a power loss had

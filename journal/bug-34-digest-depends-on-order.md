@@ -18,3 +18,8 @@ did not depend on the order is unchanged.
 
 The tester's fuzzer, driven through the command line, still found two digests in 7 of 26 cases, and in none of 65 once no
 part covered another. A part that a later one replaces on its node is not among the sealed parts.
+
+**Open.** That remainder follows from two promises, so `tests/faults/publishing/covered_part_changes_digest.py` is expected to
+fail. To keep the cuts of the earlier part would break replacement, and change the digest after every corrected
+publication. To ignore the cuts of the later one would leave its file without a whole segment, and so unserved, as in bug 15.
+The seal leaves the version open, and publishing the covered part again restores the digest.

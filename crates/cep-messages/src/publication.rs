@@ -127,7 +127,8 @@ pub enum Task {
         version: VersionId,
         recorded: Vec<PublicationId>,
     },
-    /// Checks the files of the parts from `start` on, and lists them: [`TaskOutput::Parts`].
+    /// Checks the files of the parts from `start` on, and lists them: [`TaskOutput::Parts`]. Other
+    /// tasks overtake it.
     ListParts {
         version: VersionId,
         start: PartIndex,

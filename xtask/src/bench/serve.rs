@@ -78,7 +78,7 @@ fn create_store(directory: &Path) -> Result<Arc<HolderStore>> {
         source.scan(&node_directory)?,
     )?;
     writer.adopt_publication(VERSION, staged.id)?;
-    let parts = writer.list_parts(VERSION, 0)?.parts;
+    let parts = writer.list_parts(VERSION, 0)?.check_files()?.parts;
     let mut builder = ManifestBuilder::new();
     builder.add_file(
         "a",

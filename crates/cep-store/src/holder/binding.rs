@@ -129,6 +129,27 @@ impl SealedRecords<'_> {
         bindings
     }
 
+    /// Returns the segments that a part of `table` covers, except where it is known to differ.
+    pub(super) fn select_matching_segments(&self, table: &PartTable) -> Vec<SegmentRecord> {
+        let assignments = self.assign_segments(table).remove(0);
+        let parts = assignments.par_chunk_by(|left, right| std::ptr::eq(left.0, right.0));
+        let matching = parts.flat_map_iter(|assignments| {
+            let tree = PartTree::load(assignments[0].0).ok();
+            assignments
+                .iter()
+                .map(|&(_, segment)| segment)
+                .filter(move |segment| {
+                    let root = tree
+                        .as_ref()
+                        .and_then(|tree| tree.compute_root(&segment.extent).ok());
+                    root.is_none_or(|root| root == segment.root)
+                })
+        });
+        let mut segments: Vec<_> = matching.cloned().collect();
+        segments.sort_by_key(|segment| segment.id);
+        segments
+    }
+
     /// Returns the newest of `entries` that covers `segment`, for each file that has one.
     fn find_sources<'a>(
         &self,

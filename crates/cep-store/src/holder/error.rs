@@ -29,6 +29,14 @@ pub enum HolderError {
          file again"
     )]
     NotWrittenBack(PathBuf),
+    #[error(
+        "{path:?} has changed since its publication, from {published_length} to {length} bytes; publish it again"
+    )]
+    Extended {
+        path: PathBuf,
+        published_length: u64,
+        length: u64,
+    },
     #[error("the stored hashes of {0:?} are damaged; publish it again")]
     DamagedHashes(PathBuf),
     #[error(

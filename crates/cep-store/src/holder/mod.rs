@@ -14,6 +14,7 @@
 mod absences;
 mod binding;
 mod check;
+mod combined_block;
 mod directory;
 mod download;
 mod edges;
@@ -60,7 +61,7 @@ pub use scrub::SkippedCopies;
 pub use segment::{CacheMiss, UncachedBlock};
 pub use stage::StagedPublication;
 pub use store::HolderStore;
-pub use writer::HolderWriter;
+pub use writer::{HolderWriter, UncheckedParts};
 
 /// Runs `work` with a thread pool that ends with it, so that an idle node has no hashing threads.
 fn run_on_all_cores<T: Send>(

@@ -46,6 +46,7 @@ pub(super) struct Publication {
 }
 
 /// A part, and the hash file of its publication.
+#[derive(Clone)]
 pub(super) struct PartEntry {
     pub part: Part,
     pub hashes_path: Arc<Path>,
@@ -95,6 +96,16 @@ impl PartTable {
             }
         }
         Ok(table)
+    }
+
+    pub(super) fn list_file_names(&self) -> Vec<String> {
+        let mut names = Vec::from_iter(
+            self.entries
+                .iter()
+                .map(|entry| entry.part.summary.name.clone()),
+        );
+        names.dedup();
+        names
     }
 
     /// Reads the single publication at `path`.

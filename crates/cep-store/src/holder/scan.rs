@@ -64,7 +64,7 @@ impl PublicationSource {
     }
 
     /// Like [`Self::scan`]. Listing a large directory can take minutes, so its description is passed
-    /// to `report_description` early, unless it depends on the files.
+    /// to `report_description` early.
     pub fn scan_and_report(
         &self,
         directory: &NodeDirectory,
@@ -85,10 +85,11 @@ impl PublicationSource {
             vec![self.scan_file(&path, canonical_path.clone(), &metadata)?]
         };
         files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-        let description = self.describe(&canonical_path, metadata.is_dir(), &files);
+        let extents = Vec::from_iter(files.iter().map(|file| (&file.name, &file.extent)));
+        let description = self.describe(&canonical_path, metadata.is_dir(), &extents);
         let given_path = resolve_parent_components(&path).map_err(describe_failure)?;
         let link_description = (given_path != canonical_path)
-            .then(|| self.describe(&given_path, metadata.is_dir(), &files));
+            .then(|| self.describe(&given_path, metadata.is_dir(), &extents));
         Ok(Scan {
             description,
             link_description,
@@ -149,9 +150,15 @@ impl PublicationSource {
         }
         let mut selected = self.selection.as_deref().map(group_by_file).transpose()?;
         let prefix = trim_path(self.file_name.as_deref().unwrap_or_default());
+        let get_name = |relative: &str| {
+            format!("{prefix}/{relative}")
+                .trim_start_matches('/')
+                .to_owned()
+        };
         let mut entries = WalkDir::new(root).follow_links(true).into_iter();
         let mut files = Vec::new();
-        let mut report_description = selected.is_none().then_some(report_description);
+        let mut report_description = Some(report_description);
+        let mut listed_count = 0;
         // The canonical path of each ancestor of the current entry, by depth.
         let mut ancestors = Vec::new();
         while let Some(entry) = entries.next() {
@@ -171,6 +178,12 @@ impl PublicationSource {
                     .strip_prefix(root)
                     .map_err(create_input_error)?,
             )?;
+            listed_count += 1;
+            if let Some(report) =
+                report_description.take_if(|_| listed_count == LARGE_DIRECTORY_FILE_COUNT)
+            {
+                report(self.describe_directory(root, get_name)?);
+            }
             let patterns = match selected.as_mut().map(|selected| selected.remove(relative)) {
                 Some(None) => continue,
                 patterns => patterns.flatten(),
@@ -182,20 +195,13 @@ impl PublicationSource {
                     entry.path()
                 )));
             }
-            let name = format!("{prefix}/{relative}")
-                .trim_start_matches('/')
-                .to_owned();
+            let name = get_name(relative);
             let metadata = entry.metadata().map_err(create_input_error)?;
             let mut file = describe_whole_file(name, path, &metadata)?;
             if let Some(patterns) = patterns {
                 file.select(patterns)?;
             }
             files.push(file);
-            if let Some(report) =
-                report_description.take_if(|_| files.len() == LARGE_DIRECTORY_FILE_COUNT)
-            {
-                report(self.describe(root, true, &files));
-            }
             if files.len() > MAX_FILE_COUNT {
                 let (quantity, limit) = ("file count", MAX_FILE_COUNT as u64);
                 return Err(LayoutError::LimitExceeded { quantity, limit }.into());
@@ -214,12 +220,29 @@ impl PublicationSource {
         Ok(files)
     }
 
-    fn describe(&self, path: &Path, is_directory: bool, files: &[ScannedFile]) -> String {
+    /// Returns the description that a successful scan of the directory `root` will have.
+    fn describe_directory(
+        &self,
+        root: &Path,
+        get_name: impl Fn(&str) -> String,
+    ) -> Result<String, HolderError> {
+        let mut files = Vec::new();
+        for (relative, patterns) in group_by_file(self.selection.as_deref().unwrap_or_default())? {
+            files.push((
+                get_name(relative),
+                Extent::from_patterns(patterns.into_iter().cloned())?,
+            ));
+        }
+        let files = Vec::from_iter(files.iter().map(|(name, extent)| (name, extent)));
+        Ok(self.describe(root, true, &files))
+    }
+
+    fn describe(&self, path: &Path, is_directory: bool, files: &[(&String, &Extent)]) -> String {
         let mut description = format!("{path:?}");
         let name = if is_directory {
             self.file_name.as_ref()
         } else {
-            Some(&files[0].name)
+            Some(files[0].0)
         };
         if let Some(name) = name {
             description += &format!(" as {name:?}");
@@ -228,11 +251,7 @@ impl PublicationSource {
             description += &format!(" at offset {offset}");
         }
         if self.selection.is_some() {
-            let extents: Vec<_> = files
-                .iter()
-                .map(|file| (&file.name, &file.extent))
-                .collect();
-            let digest = blake3::hash(&cep_messages::encode(&extents)).to_hex();
+            let digest = blake3::hash(&cep_messages::encode(&files)).to_hex();
             description += &format!(" with selection {}", &digest[..16]);
         }
         if let Some(part) = self.part {

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::dispatch::Holdings;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
+use cep_proof::Anchors;
 use parking_lot::{Mutex, RwLock};
 
 use super::check::CheckScope;
+use super::combined_block::{BlockShares, read_combined_block};
 use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::file_cache::FileCache;
@@ -218,6 +220,36 @@ impl HolderStore {
         Ok(copy.bound.source.path.as_path().into())
     }
 
+    /// Returns the files besides [`Self::get_block_path`] from which `block` is read, each with its
+    /// part of `block`. Does no I/O.
+    pub fn list_further_files(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+    ) -> Vec<(Arc<Path>, BlockRequest)> {
+        let Ok(best) = self.find_best_copy(version, block) else {
+            return Vec::new();
+        };
+        let shares = self
+            .split_block(version, block, &best)
+            .into_iter()
+            .flatten();
+        shares
+            .filter(|(copy, _)| copy.bound.source.path != best.bound.source.path)
+            .map(|(copy, leaves)| {
+                let (segment, anchors) = (block.segment, Anchors::root());
+                (
+                    copy.bound.source.path.as_path().into(),
+                    BlockRequest {
+                        segment,
+                        leaves,
+                        anchors,
+                    },
+                )
+            })
+            .collect()
+    }
+
     /// Does what [`BlockSource::read_block`] does, or leaves `payload` unchanged if that would
     /// exceed `mode`.
     pub fn try_read_block(
@@ -231,6 +263,12 @@ impl HolderStore {
             Ok(copy) => copy,
             Err(reason) => return Ok(BlockOutcome::absent(reason)),
         };
+        if self.split_block(version, block, &copy).is_some() {
+            return match mode {
+                ReadMode::Blocking => Ok(self.read_block(version, block, payload)),
+                _ => Err(CacheMiss::MayBlock),
+            };
+        }
         match copy.read_block(&self.files, block, mode, payload) {
             Ok(outcome) => Ok(outcome),
             Err(_) if mode == ReadMode::Nonblocking => Err(CacheMiss::MayBlock),
@@ -265,6 +303,32 @@ impl HolderStore {
         copy.cloned().ok_or(reason)
     }
 
+    /// Divides `block` among the copies of its segment, unless `best` serves as much as all of them.
+    fn split_block(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+        best: &Arc<HeldSegment>,
+    ) -> Option<BlockShares> {
+        let BlockOutcome::Partial { served, .. } = best.select_intact_leaves(&block.leaves) else {
+            return None;
+        };
+        let mut remaining = block.leaves.subtract(&served);
+        let mut shares = vec![(best.clone(), served)];
+        for copy in self.get_version(version)?.iter_copies(block.segment).rev() {
+            let leaves = copy
+                .select_intact_leaves(&block.leaves)
+                .get_served(block)
+                .intersect(&remaining);
+            if !leaves.is_empty() && !self.is_blocked(copy) {
+                remaining = remaining.subtract(&leaves);
+                shares.push((copy.clone(), leaves));
+            }
+        }
+        shares.retain(|(_, leaves)| !leaves.is_empty());
+        (shares.len() > 1).then_some(shares)
+    }
+
     fn is_blocked(&self, copy: &HeldSegment) -> bool {
         let path = copy.bound.source.path.as_path();
         self.blocked_files.lock().contains(path)
@@ -280,7 +344,10 @@ impl HolderStore {
             Ok(copy) => copy,
             Err(reason) => return Ok(BlockOutcome::absent(reason)),
         };
-        let result = copy.read_block(&self.files, block, ReadMode::Blocking, payload);
+        let result = match self.split_block(version, block, &copy) {
+            Some(shares) => read_combined_block(&shares, &self.files, block, payload),
+            None => copy.read_block(&self.files, block, ReadMode::Blocking, payload),
+        };
         Ok(result.context("read a block of", &copy.bound.source.path)?)
     }
 }

@@ -147,13 +147,12 @@ impl HolderWriter {
         discard_publications(&paths)
     }
 
-    /// Lists the current parts from `start` on. Fails if the bytes of one have changed, or if the
-    /// node lacks the space to bind them.
+    /// Lists the current parts from `start` on. Fails if the node lacks the space to bind them.
     pub fn list_parts(
         &mut self,
         version: VersionId,
         start: PartIndex,
-    ) -> Result<PartPage, HolderError> {
+    ) -> Result<UncheckedParts, HolderError> {
         let directory = self.store.directory.get_version_directory(version);
         let table = self.get_table(version)?;
         let remaining = table.entries.get(start as usize..).unwrap_or_default();
@@ -164,19 +163,11 @@ impl HolderWriter {
             has_capacity
         });
         let entries = &remaining[..entries.count()];
-        run_on_all_cores(|| {
-            entries
-                .par_iter()
-                .try_for_each(|entry| check_part(entry, has_reliable_timestamps))
-        })?;
         if start == 0 {
             check_binding_space(table, &directory)?;
         }
-        Ok(PartPage {
-            parts: entries
-                .iter()
-                .map(|entry| entry.part.summary.clone())
-                .collect(),
+        Ok(UncheckedParts {
+            entries: entries.to_vec(),
             is_last: entries.len() == remaining.len(),
         })
     }
@@ -239,15 +230,34 @@ impl HolderWriter {
         Ok(())
     }
 
+    /// Discards the failed publications of `version`, and returns the file names of the others.
+    pub fn list_unbound_files(&mut self, version: VersionId) -> Result<Vec<String>, HolderError> {
+        let states = self.store.markers.list_unconfirmed()?;
+        self.discard_publications(version, |id| {
+            states
+                .get(id)
+                .is_some_and(|&state| state != PublicationState::Undecided)
+        })?;
+        Ok(self.get_table(version)?.list_file_names())
+    }
+
+    /// Like [`Self::bind_parts`], for a node on which the catalog places nothing, as after the loss of
+    /// its identity. Serves those segments in `records` whose sealed roots its parts yield.
+    pub fn bind_matching_parts(&mut self, records: &SealedRecords) -> Result<(), HolderError> {
+        let table = self.get_table(records.version.id)?;
+        let segments = run_on_all_cores(|| Ok(records.select_matching_segments(table)))?;
+        self.bind_parts(&SealedRecords {
+            segments: &segments,
+            ..*records
+        })
+    }
+
     /// Returns the names of the files of a staged publication.
     pub fn list_staged_files(
         &self,
         publication: PublicationId,
     ) -> Result<Vec<String>, HolderError> {
-        let entries = self.load_staged(publication)?.entries.into_iter();
-        let mut names: Vec<_> = entries.map(|entry| entry.part.summary.name).collect();
-        names.dedup();
-        Ok(names)
+        Ok(self.load_staged(publication)?.list_file_names())
     }
 
     /// Keeps a staged publication as a replica if it equals the sealed content. `records` describes
@@ -358,6 +368,25 @@ impl HolderWriter {
     }
 }
 
+/// A page of parts. Their check may read all their bytes, so it does not occupy the writer.
+pub struct UncheckedParts {
+    entries: Vec<PartEntry>,
+    is_last: bool,
+}
+
+impl UncheckedParts {
+    /// Returns the page, unless the bytes of a part have changed.
+    pub fn check_files(self) -> Result<PartPage, HolderError> {
+        let check = |entry| check_part(entry, has_reliable_timestamps);
+        run_on_all_cores(|| self.entries.par_iter().try_for_each(check))?;
+        let parts = self.entries.into_iter().map(|entry| entry.part.summary);
+        Ok(PartPage {
+            parts: parts.collect(),
+            is_last: self.is_last,
+        })
+    }
+}
+
 /// Fails if the bytes of a part differ from its publication. They are read unless the file has its
 /// earlier fingerprint, and `trusts_fingerprint` accepts that as proof.
 fn check_part(entry: &PartEntry, trusts_fingerprint: fn(&File) -> bool) -> Result<(), HolderError> {
@@ -367,6 +396,18 @@ fn check_part(entry: &PartEntry, trusts_fingerprint: fn(&File) -> bool) -> Resul
     let metadata = file.metadata().context("access", &source.path)?;
     if source.fingerprint == (&metadata).into() && trusts_fingerprint(&file) {
         return Ok(());
+    }
+    let (published_length, length) = (source.fingerprint.length, metadata.len());
+    // The version's file would lack the new bytes, without a gap that shows it.
+    if length > published_length
+        && source.offset + published_length == entry.part.summary.file_length
+    {
+        let path = source.path.clone();
+        return Err(HolderError::Extended {
+            path,
+            published_length,
+            length,
+        });
     }
     if sync_changed_file(source)? {
         // After a failed sync, the pages stay cached and every later sync succeeds.

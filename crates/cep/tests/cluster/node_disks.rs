@@ -178,12 +178,19 @@ fn seal_and_publication_fail_while_a_disk_blocks() {
         outcome.stderr.contains("blocked for 1s")
     });
     let publish = "publish ocean@v1 b --node cluster/node-0 --as a";
+    cluster.cep(publish).expect_success();
+    cluster.cep("seal ocean@v1 --dry-run").expect_success();
+
+    let block = "mkfifo fifo && ln fifo $(echo cluster/node-0/versions/*)/3.hashes";
+    cluster.build_script(block).expect_success();
     cluster.cep(publish).expect_failure(1, &["blocked for 1s"]);
 
+    let unblock = "rm cluster/node-0/versions/*/3.hashes";
+    cluster.build_script(unblock).expect_success();
     let _writer = fs::File::options()
         .read(true)
         .write(true)
-        .open(cluster.get_path(PUBLISHED_PATH))
+        .open(cluster.get_path("fifo"))
         .unwrap();
     wait_until("a publication after the disk has recovered", || {
         cluster.cep(publish).run().status == Some(0)

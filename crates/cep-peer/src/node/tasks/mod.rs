@@ -1,8 +1,8 @@
 //! Runs the leader's tasks, and keeps the node's versions in step with the catalog.
 //!
 //! One loop polls the leader without pause, which shows that the node is alive. Another runs the
-//! jobs strictly in order, so a seal never overtakes an earlier publication. The checks and
-//! downloads of [`copies`] take long, and run beside both.
+//! jobs strictly in order, so a seal never overtakes an earlier publication. The checks of a
+//! seal's files and the tasks of [`copies`] take long, and run beside both.
 
 mod copies;
 mod reconciliation;
@@ -97,7 +97,7 @@ impl TaskRunner {
         let (copy_sender, mut copy_receiver) = mpsc::unbounded_channel();
         let enqueue = |id, task| {
             let queue = match task {
-                Task::Copies { .. } => &copy_sender,
+                Task::Copies { .. } | Task::ListParts { .. } => &copy_sender,
                 _ => &sender,
             };
             // The receivers live as long as this function.
@@ -228,10 +228,14 @@ impl TaskRunner {
                 .write(move |writer| writer.retain_publications(version, &recorded))
                 .await
                 .map(TaskOutput::Publications),
-            Task::ListParts { version, start } => self
-                .write(move |writer| writer.list_parts(version, start))
-                .await
-                .map(TaskOutput::Parts),
+            Task::ListParts { version, start } => {
+                let parts = self
+                    .write(move |writer| writer.list_parts(version, start))
+                    .await?;
+                self.run_disk_operation(async {}, &ProgressClock::start(), |()| parts.check_files())
+                    .await
+                    .map(TaskOutput::Parts)
+            }
             Task::ComputeRoots { version, segments } => {
                 let roots = self.write(move |writer| writer.compute_roots(version, &segments));
                 roots.await.map(TaskOutput::Roots)
@@ -273,8 +277,20 @@ impl TaskRunner {
             start: start.segment,
         };
         let page = catalog::fetch_pages(&self.client, create_call).await?;
-        self.write(move |writer| writer.bind_parts(&borrow_records(&page)))
-            .await
+        if !page.segments.is_empty() {
+            return self
+                .write(move |writer| writer.bind_parts(&borrow_records(&page)))
+                .await;
+        }
+        // The seal may know this node under an identity that it has lost since.
+        let names = self
+            .write(move |writer| writer.list_unbound_files(version))
+            .await?;
+        let page = self.fetch_file_records(page.version, &names).await?;
+        self.write(move |writer| writer.bind_matching_parts(&borrow_records(&page)))
+            .await?;
+        self.placement_changed.notify_one();
+        Ok(())
     }
 
     /// Removes the markers of the failed publications that no seal will ask about.
@@ -294,6 +310,27 @@ impl TaskRunner {
             .await
     }
 
+    /// Returns the records of those files of `version` that have one of `names`.
+    async fn fetch_file_records(
+        &self,
+        version: VersionInfo,
+        names: &[String],
+    ) -> Result<RecordPage, Error> {
+        let entries = catalog::resolve(&self.client, &version.name, names)
+            .await?
+            .entries;
+        let files = entries
+            .into_iter()
+            .flatten()
+            .filter(|entry| entry.length.is_some());
+        match Selection::new(files.map(|file| SelectionItem::new(file.files, None))) {
+            Ok(selection) => {
+                catalog::fetch_records(&self.client, version.id, &selection.into()).await
+            }
+            Err(_) => Ok(RecordPage::new(version)),
+        }
+    }
+
     async fn add_replica(
         &self,
         version: VersionInfo,
@@ -303,19 +340,7 @@ impl TaskRunner {
         let names = self
             .write(move |writer| writer.list_staged_files(publication))
             .await?;
-        let entries = catalog::resolve(&self.client, &version.name, &names)
-            .await?
-            .entries;
-        let files = entries
-            .into_iter()
-            .flatten()
-            .filter(|entry| entry.length.is_some());
-        let page = match Selection::new(files.map(|file| SelectionItem::new(file.files, None))) {
-            Ok(selection) => {
-                catalog::fetch_records(&self.client, version.id, &selection.into()).await?
-            }
-            Err(_) => RecordPage::new(version),
-        };
+        let page = self.fetch_file_records(version, &names).await?;
         let mut fetcher = BlockFetcher::new(
             self.endpoint.clone(),
             Handle::current(),

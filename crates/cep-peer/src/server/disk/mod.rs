@@ -218,6 +218,18 @@ impl DiskSource {
                 return Ok(result);
             }
         }
+        // Each further file is first read by itself, so that it cannot make this one count as blocked.
+        for (path, block) in self
+            .store
+            .list_further_files(pull.version, &pull.blocks[index])
+        {
+            let (store, version) = (self.store.clone(), pull.version);
+            let read = move || store.read_block(version, &block, &mut Vec::new());
+            let lane = self.get_lane(version, &path);
+            if self.calls.run_call(&lane, &path, read).await.is_err() {
+                self.update_blocked_files();
+            }
+        }
         let (lane, block) = (self.get_lane(pull.version, &path), &pull.blocks[index]);
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_or_locate(&store, &request, index);

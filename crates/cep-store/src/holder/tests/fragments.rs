@@ -342,3 +342,27 @@ fn part_is_verified_although_other_groups_are_lost_everywhere() {
     fs::write(pair.replica.get_version_path("1.trees"), "").unwrap();
     assert_eq!(pair.find_missing_bytes(), get_other_groups(5..9));
 }
+
+#[test]
+fn interleaved_fragments_serve_a_block_together() {
+    let mut pair = Pair::with_one_segment();
+    for index in 0..4 {
+        let pattern = format!(
+            "{}:{GROUP_BYTES}:{}:10",
+            index * GROUP_BYTES,
+            4 * GROUP_BYTES
+        );
+        pair.add_replica(&[&pattern]).unwrap();
+    }
+    assert_eq!(pair.replica.get_outcome(3..2_000), BlockOutcome::Complete);
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(0..40));
+
+    flip_byte(&pair.replica.path, 0);
+
+    assert_eq!(pair.find_missing_bytes(), get_other_groups(1..40));
+    let (served, reason) = ((64..2_000).into(), Absence::Damaged);
+    assert_eq!(
+        pair.replica.get_outcome(3..2_000),
+        BlockOutcome::Partial { served, reason }
+    );
+}

@@ -143,7 +143,7 @@ impl Fixture {
     }
 
     fn list_parts(&mut self) -> Result<Vec<PartSummary>, HolderError> {
-        Ok(self.writer.list_parts(VERSION, 0)?.parts)
+        Ok(self.writer.list_parts(VERSION, 0)?.check_files()?.parts)
     }
 
     fn get_version_path(&self, name: &str) -> PathBuf {

@@ -532,3 +532,65 @@ fn scrub_reads_an_earlier_file_only_if_the_later_one_is_damaged() {
     flip_byte(&fixture.path, 0);
     assert_eq!(count_checked_bytes(), 2 * FILE_BYTES);
 }
+
+#[test]
+fn large_directory_with_a_selection_is_described_before_its_scan_ends() {
+    let fixture = Fixture::new();
+    let path = create_directory(&fixture, "run", &[]);
+    (0..40).for_each(|index| fs::write(path.join(index.to_string()), [0; 99]).unwrap());
+    let selection =
+        [("9", "0:1:3:5"), ("/10", "4:2"), ("9", "50:7")].map(|(name, text)| NamedPattern {
+            file: Some(name.into()),
+            pattern: text.parse().unwrap(),
+        });
+    let source = PublicationSource {
+        path,
+        file_name: Some("prefix/".into()),
+        selection: Some(selection.into()),
+        ..Default::default()
+    };
+    let mut reported = None;
+
+    let scan = source.scan_and_report(&fixture.store.directory, |text| reported = Some(text));
+
+    assert_eq!(reported, Some(scan.unwrap().description));
+}
+
+#[test]
+fn seal_refuses_a_grown_file_unless_its_size_was_announced() {
+    for file_size in [None, Some(FILE_BYTES + 1)] {
+        let mut fixture = Fixture::new();
+        let source = PublicationSource {
+            file_size,
+            ..fixture.describe_source(&[])
+        };
+        fixture.publish(&source).unwrap();
+        let file = File::options().write(true).open(&fixture.path).unwrap();
+        file.set_len(FILE_BYTES + 1).unwrap();
+
+        assert_eq!(fixture.list_parts().is_ok(), file_size.is_some());
+    }
+}
+
+#[test]
+fn node_without_a_placement_binds_only_the_segments_that_it_has() {
+    let mut fixture = Fixture::new();
+    let sealed = Sealed::new(
+        &fixture.content,
+        &[(0..1_000).into(), (1_000..FILE_BYTES).into()],
+    );
+    flip_byte(&fixture.path, 999);
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+    assert_eq!(fixture.writer.list_unbound_files(VERSION).unwrap(), ["a"]);
+
+    fixture
+        .writer
+        .bind_matching_parts(&sealed.get_records())
+        .unwrap();
+
+    assert_eq!(
+        fixture.store.list_published_segments(VERSION, true),
+        (1..2).into()
+    );
+    assert_eq!(fixture.find_missing_bytes(&sealed), vec![0..1_000; 1]);
+}
