@@ -34,6 +34,4 @@ truncate may spread such a move; the replica that exits can then return with an 
 (`excluded_leader_recruits_empty_replica.py`). A running replica without a leader now compares histories too, and exits
 if its own is superseded. A recovering replica counts neither of two peers that diverge from each other.
 
-**Open.** A diverged disk dials a moved replica at its abandoned address, and then may never see the leader or a
-majority (`diverged_disk_never_reaches_leader.py`). It waits until the operator empties it. Dialing the configured
-address too needs care, since a retired machine may answer there.
+The abandoned moves of a diverged disk are the subject of `bug-j7-moves-outlive-their-log.md`.

@@ -15,9 +15,6 @@ that the retired machine then formed a second majority and lost a sealed version
 (`retired_machine_forms_second_majority.py`), or ended its healthy successor (`retired_machine_evicts_successor.py`).
 The argument had assumed that all replicas hear of a move, but pooled connections exchange none.
 
-**Cost.** A backup at a former address is still refused, because it looks exactly like the replaced machine.
-
 **Tests.** `replaced_leader_returns_to_its_former_address_in_a_rebuild`, `rebuild_at_former_address_is_refused.py`.
 
-**Open.** Two replicas cannot return in one rebuild, because each dials the other at its successor's address
-(`two_replicas_cannot_return.py`). Addresses that they have never had are not affected.
+`bug-j7-moves-outlive-their-log.md` covers backups, and two replicas that return at once.

@@ -27,7 +27,11 @@ pub enum Error {
     Raft(String),
     #[error("the leader thread has failed: {0}")]
     LeaderThread(io::Error),
-    #[error("scheduler {replica} has been replaced by the one at {successor_address}")]
+    #[error(
+        "scheduler {replica} has been replaced by the one at {successor_address}; to move it back, run \
+         `cep replace-scheduler`, or in a rebuild, restart all replicas with this address in their \
+         configurations, and this one with an empty data directory"
+    )]
     Replaced {
         replica: SchedulerAddress,
         successor_address: String,

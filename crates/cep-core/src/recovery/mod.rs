@@ -51,6 +51,8 @@ pub struct Recovery {
     all_peers: BTreeSet<ReplicaId>,
     /// The replicas that must reply in every round.
     peers: BTreeSet<ReplicaId>,
+    /// The excluded peers that have since shown the same history as the other replicas.
+    returned_peers: BTreeSet<ReplicaId>,
     round: u64,
     /// The incarnations that have replied in the current round.
     incarnations: BTreeMap<ReplicaId, Incarnation>,
@@ -70,6 +72,7 @@ impl Recovery {
             all_peers: peers.clone(),
             bound: peers.is_empty().then(ReplicaPosition::default),
             peers,
+            returned_peers: BTreeSet::new(),
             round: 0,
             incarnations: BTreeMap::new(),
             highest: ReplicaPosition::default(),
@@ -112,7 +115,7 @@ impl Recovery {
     /// Returns whether `peer` may lead this replica. A log that has not caught up cannot show that
     /// the log of an excluded peer has diverged.
     pub fn allows_leader(&self, peer: ReplicaId) -> bool {
-        self.has_caught_up || !self.is_excluded(peer)
+        self.has_caught_up || !self.is_excluded(peer) || self.returned_peers.contains(&peer)
     }
 
     /// Returns whether this replica may vote for `candidate`, which may be itself.
@@ -123,9 +126,15 @@ impl Recovery {
     }
 
     /// Handles a reply from `peer`. Replies may be delayed, repeated or reordered.
+    ///
+    /// Unless it has a commit, its history must agree with those of all peers that are not excluded.
     pub fn handle_reply(&mut self, peer: ReplicaId, reply: ProbeReply) {
         if reply.probe.incarnation != self.incarnation || self.has_caught_up {
             return;
+        }
+        // Without a bound or a commit, the history that contradicts it may not have arrived yet.
+        if self.is_excluded(peer) && (self.bound.is_some() || reply.committed.is_some()) {
+            self.returned_peers.insert(peer);
         }
         // With a bound, this replica accepts entries and may itself be part of the commit quorum.
         if let (Some(last_log), None) = (reply.committed, self.bound) {
@@ -161,6 +170,7 @@ impl Recovery {
             check_majority(remaining.len() + 1, self.all_peers.len() + 1).map(|()| remaining)
         };
         self.peers = subtract(&self.peers).or_else(|_| subtract(&self.all_peers))?;
+        self.returned_peers.clear();
         self.incarnations.clear();
         self.start_round();
         Ok(())

@@ -124,3 +124,17 @@ fn an_excluded_peer_cannot_lead_before_the_log_has_caught_up() {
     recovery.handle_local_log(position.last_log);
     assert!(recovery.allows_leader(2));
 }
+
+#[test]
+fn an_excluded_peer_can_lead_once_it_agrees_with_the_peers_of_the_bound() {
+    let mut recovery = create_recovery();
+    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
+    let position = create_position(4, 4, 4);
+    run_round(&mut recovery, &[position; 2]);
+    run_round(&mut recovery, &[position]);
+    assert!(!recovery.allows_leader(2));
+    run_round(&mut recovery, &[position; 2]);
+    assert!(recovery.allows_leader(2));
+    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
+    assert!(!recovery.allows_leader(2));
+}

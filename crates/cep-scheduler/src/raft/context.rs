@@ -89,8 +89,7 @@ impl ReplicaContext {
     /// Returns the address of this replica's successor, if it has been replaced.
     pub fn find_successor(&self) -> Option<String> {
         self.storage
-            .identity
-            .get_metadata()
+            .get_known_metadata()
             .find_successor(&self.own_address)
     }
 

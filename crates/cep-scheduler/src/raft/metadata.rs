@@ -23,7 +23,7 @@ pub(super) enum MetadataChange {
 }
 
 /// Committed facts that a replica needs before it has caught up with the log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct ClusterMetadata {
     /// Random, and committed by the first leader.
     pub cluster_id: Option<u64>,
@@ -44,24 +44,76 @@ impl ClusterMetadata {
                 history.extend([old_address, new_address]);
                 history.dedup();
             }
-            MetadataChange::MergeAddresses(other) => self.merge_addresses(&other),
+            MetadataChange::MergeAddresses(other) => {
+                self.adopt_addresses(&other, |own, other| other.len() > own.len());
+            }
         }
     }
 
     /// Adopts the cluster ID and the moves of this replica's own `applied` state.
     pub fn merge_applied(&mut self, applied: &ClusterMetadata) {
         self.cluster_id = applied.cluster_id.or(self.cluster_id);
-        self.merge_addresses(applied);
+        self.adopt_addresses(applied, |own, other| !own.starts_with(other));
     }
 
-    /// Adopts the moves that `other` has and this metadata lacks.
-    pub fn merge_addresses(&mut self, other: &ClusterMetadata) {
+    /// Adopts the moves of `other` that continue those of this metadata.
+    pub fn extend_addresses(&mut self, other: &ClusterMetadata) {
+        self.adopt_addresses(other, |own, other| other.starts_with(own));
+    }
+
+    fn adopt_addresses(&mut self, other: &Self, is_newer: fn(&[String], &[String]) -> bool) {
         for (name, other_history) in &other.address_histories {
-            let history = self.address_histories.entry(name.clone()).or_default();
-            if other_history.len() > history.len() {
-                history.clone_from(other_history);
+            if is_newer(self.get_addresses(name), other_history) {
+                self.address_histories
+                    .insert(name.clone(), other_history.clone());
             }
         }
+    }
+
+    /// Records the moves of `replica` that `known` has, and then one to its address.
+    pub fn record_return(&mut self, known: &Self, replica: &SchedulerAddress) {
+        let mut history = known.get_addresses(&replica.name).to_vec();
+        history.push(replica.address.clone());
+        history.dedup();
+        self.extend_addresses(&Self {
+            cluster_id: None,
+            address_histories: [(replica.name.clone(), history)].into(),
+        });
+    }
+
+    /// Drops the moves that `logged` lacks, except for returns to a `configured` address.
+    pub fn retain_moves(&mut self, logged: &Self, configured: &[SchedulerAddress]) {
+        self.address_histories.retain(|name, history| {
+            let is_return = history.split_last().is_some_and(|(last, former)| {
+                let mut replicas = configured.iter();
+                former.contains(last)
+                    && replicas.any(|replica| replica.name == *name && replica.address == *last)
+            });
+            if !is_return {
+                let pairs = history.iter().zip(logged.get_addresses(name));
+                history.truncate(pairs.take_while(|(own, other)| own == other).count());
+            }
+            !history.is_empty()
+        });
+    }
+
+    pub fn has_moves(&self) -> bool {
+        !self.address_histories.is_empty()
+    }
+
+    /// Returns whether this metadata has every move of `other`.
+    pub fn contains_moves(&self, other: &Self) -> bool {
+        let mut histories = other.address_histories.iter();
+        histories.all(|(name, history)| self.get_addresses(name).starts_with(history))
+    }
+
+    /// Returns the number of addresses that replica `name` has had, or 0 if it has never moved.
+    pub fn count_addresses(&self, name: &str) -> usize {
+        self.get_addresses(name).len()
+    }
+
+    fn get_addresses(&self, name: &str) -> &[String] {
+        self.address_histories.get(name).map_or(&[], Vec::as_slice)
     }
 
     pub fn clear_addresses(&mut self) {
@@ -102,8 +154,8 @@ mod tests {
         stale.apply(create_move("x:1", "y:1"));
         let mut current = stale.clone();
         current.apply(create_move("y:1", "z:1"));
-        current.merge_addresses(&stale);
-        stale.merge_addresses(&current);
+        current.extend_addresses(&stale);
+        stale.extend_addresses(&current);
         for metadata in [stale, current] {
             assert_eq!(metadata.resolve_address("a", "x:1"), "z:1");
             assert_eq!(metadata.resolve_address("a", "y:1"), "z:1");

@@ -8,6 +8,7 @@ mod context;
 mod handle;
 mod metadata;
 mod monitor;
+mod moves;
 mod network;
 mod operator;
 mod probing;
@@ -67,10 +68,11 @@ impl RaftNode {
                 .map(|replica| replica.name.clone())
                 .collect(),
         };
-        let storage = Storage::open(data_directory, owner).map_err(|cause| Error::Storage {
-            path: data_directory.to_owned(),
-            cause,
-        })?;
+        let storage =
+            Storage::open(data_directory, owner, &replicas).map_err(|cause| Error::Storage {
+                path: data_directory.to_owned(),
+                cause,
+            })?;
         revocations::enforce_stored_revocations(&endpoint, &storage);
         let context = ReplicaContext::new(id as u64, &replicas, &endpoint, storage);
         let mut builder = runtime::Builder::new_multi_thread();

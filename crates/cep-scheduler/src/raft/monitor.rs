@@ -152,7 +152,7 @@ fn create_identifier(storage: &Storage, term: u64) -> LogCommand {
     }
     let applied = state_machine.read(|state| state.metadata.clone());
     let mut merged = applied.clone();
-    merged.merge_addresses(&storage.identity.get_metadata());
+    merged.extend_addresses(&storage.get_known_metadata());
     if merged != applied {
         return LogCommand::ClusterMetadata(MetadataChange::MergeAddresses(merged));
     }

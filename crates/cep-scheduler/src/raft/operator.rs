@@ -34,8 +34,14 @@ pub async fn force_recovery(config: &Config, excluded: &[String]) -> Result<(), 
     cep_core::recovery::check_majority(remaining.len(), config.schedulers.len())?;
     let endpoint = Endpoint::new(config)?;
     let request = Request::ExcludeReplicas(excluded.to_vec());
-    for replica in remaining {
-        let result = call_replica(config, &endpoint, replica, &request).await;
+    // A replica that is down must fail the command before any other has applied it.
+    let mut connections = Vec::new();
+    for &replica in &remaining {
+        let result = connect_replica(config, &endpoint, replica).await;
+        connections.push(result.map_err(|cause| Error::from_replica(replica, cause))?);
+    }
+    for (replica, mut connection) in remaining.into_iter().zip(connections) {
+        let result = connection.call(&request, COMMAND_TIMEOUT).await;
         result.map_err(|cause| Error::from_replica(replica, cause))?;
     }
     Ok(())
@@ -76,6 +82,15 @@ async fn call_replica(
     replica: &SchedulerAddress,
     request: &Request,
 ) -> Result<(), RpcError> {
+    let mut connection = connect_replica(config, endpoint, replica).await?;
+    connection.call(request, COMMAND_TIMEOUT).await.map(drop)
+}
+
+async fn connect_replica(
+    config: &Config,
+    endpoint: &Endpoint,
+    replica: &SchedulerAddress,
+) -> Result<RpcConnection, RpcError> {
     let replicas = super::sort_replicas(config);
     let hello = Hello {
         sender: None,
@@ -84,6 +99,7 @@ async fn call_replica(
         metadata: ClusterMetadata::default(),
         history: History::default(),
     };
-    let (mut connection, ..) = RpcConnection::open(endpoint, &replica.address, hello).await?;
-    connection.call(request, COMMAND_TIMEOUT).await.map(drop)
+    Ok(RpcConnection::open(endpoint, &replica.address, hello)
+        .await?
+        .0)
 }

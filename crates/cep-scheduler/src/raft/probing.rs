@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 
 use super::{
     context::ReplicaContext,
-    network::{PeerClient, Request, Response},
+    network::{PeerClient, Request, Response, RpcError},
     replica::Replica,
 };
 use crate::Error;
@@ -19,6 +19,14 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval between probes while the log is behind the bound.
 const CATCH_UP_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct ProbeResult {
+    history: History,
+    /// Whether the peer has committed an entry as the leader of that history.
+    has_commit: bool,
+    /// `None` if one of the two replicas is at a former address.
+    reply: Option<ProbeReply>,
+}
 
 /// Returns when the durable local log has reached the recovery bound, or cannot be written.
 pub(super) async fn probe_until_caught_up(context: &ReplicaContext) -> io::Result<()> {
@@ -49,21 +57,25 @@ pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
         if replica.leadership.borrow().leader.is_some() {
             continue;
         }
-        let request = Request::Probe(Probe {
+        let probe = Probe {
             incarnation: context.incarnation,
             round: 0,
             requests_commit,
-        });
+        };
         let peers = context.peers.values();
-        let responses = join_all(peers.map(|peer| peer.call(&request, PROBE_TIMEOUT))).await;
+        let responses = join_all(peers.map(|peer| send_probe(context, peer, probe))).await;
         let own_history = context.storage.get_history();
         let (mut diverged, mut has_commit) = (Vec::new(), false);
         for response in &responses {
-            if let Ok(Response::Probe(reply, history)) = response
+            if let Some(ProbeResult {
+                history,
+                has_commit: is_leader,
+                ..
+            }) = response
                 && history.diverges_from(&own_history)
             {
                 diverged.push(history);
-                has_commit |= reply.committed.is_some();
+                has_commit |= is_leader;
             }
         }
         if has_commit || own_history.is_superseded(&diverged, context.peers.len() + 1) {
@@ -73,6 +85,37 @@ pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
         }
         requests_commit = !diverged.is_empty();
     }
+}
+
+/// Sends `probe` to one peer.
+///
+/// Diverged replicas can disagree on each other's addresses, so it also compares the histories with
+/// a peer at a former address, and with one that refuses this replica as replaced.
+async fn send_probe(
+    context: &ReplicaContext,
+    client: &PeerClient,
+    probe: Probe,
+) -> Option<ProbeResult> {
+    let request = Request::Probe(probe);
+    let (history, committed, reply) = match client.call(&request, PROBE_TIMEOUT).await {
+        Ok(Response::Probe(reply, metadata, history)) => {
+            let name = &client.target().name;
+            context.storage.learn_addresses(name, metadata, &history);
+            (history, reply.committed, Some(reply))
+        }
+        result => match client.call_former_address(&request, PROBE_TIMEOUT).await {
+            Some(Ok(Response::Probe(reply, _, history))) => (history, reply.committed, None),
+            _ if matches!(result, Err(RpcError::Refused(_))) => {
+                (client.exchange_hello().await.ok()?.1, None, None)
+            }
+            _ => return None,
+        },
+    };
+    Some(ProbeResult {
+        history,
+        has_commit: committed.is_some(),
+        reply,
+    })
 }
 
 async fn track_local_log(context: &ReplicaContext) -> io::Result<()> {
@@ -97,9 +140,8 @@ async fn probe_peer(
     histories: &Mutex<BTreeMap<ReplicaId, History>>,
 ) -> io::Result<()> {
     while let Some(probe) = get_probe(context) {
-        let result = client.call(&Request::Probe(probe), PROBE_TIMEOUT).await;
-        if let Ok(Response::Probe(reply, history)) = result {
-            handle_reply(context, peer, reply, history, &mut *histories.lock().await).await?;
+        if let Some(result) = send_probe(context, client, probe).await {
+            handle_reply(context, peer, result, &mut *histories.lock().await).await?;
         } else {
             context.diverged_peers.lock().remove(&peer);
         }
@@ -113,19 +155,28 @@ async fn probe_peer(
 async fn handle_reply(
     context: &ReplicaContext,
     peer: ReplicaId,
-    reply: ProbeReply,
-    history: History,
+    result: ProbeResult,
     peer_histories: &mut BTreeMap<ReplicaId, History>,
 ) -> io::Result<()> {
-    peer_histories.insert(peer, history.clone());
+    let ProbeResult {
+        history,
+        has_commit,
+        reply,
+    } = result;
+    if reply.is_some() {
+        peer_histories.insert(peer, history.clone());
+    }
     let own_history = context.storage.get_history();
     if !history.diverges_from(&own_history) {
         context.diverged_peers.lock().remove(&peer);
+        let Some(reply) = reply else {
+            return Ok(());
+        };
         context.recovery.send_modify(|recovery| {
             // An empty or old log agrees with both of two diverged peers, and must not elect either.
             let is_contested = (peer_histories.iter())
                 .any(|(&id, other)| !recovery.is_excluded(id) && other.diverges_from(&history));
-            if !is_contested || reply.committed.is_some() {
+            if !is_contested || has_commit {
                 recovery.handle_reply(peer, reply);
             }
         });
@@ -143,9 +194,7 @@ async fn handle_reply(
         own_history.is_superseded(&Vec::from_iter(diverged.values()), context.peers.len() + 1)
     };
     // A commit shows that a majority serves the other history.
-    if (is_superseded || reply.committed.is_some())
-        && context.recovery.borrow().get_bound().is_none()
-    {
+    if (is_superseded || has_commit) && context.recovery.borrow().get_bound().is_none() {
         let archive = context.storage.archive_history().await?;
         context.diverged_peers.lock().clear();
         tracing::warn!(

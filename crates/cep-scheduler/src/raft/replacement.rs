@@ -1,25 +1,27 @@
 //! Moves of a replica to another address.
 //!
 //! A move takes effect by a commit. The exception is a rebuild, in which no leader can exist before
-//! an empty replica has returned to a former address. That needs the consent of all other replicas,
+//! a replica has returned to a former address. That needs the consent of all other replicas,
 //! none of which may have recovered, and the first leader commits it before it serves.
 
-use std::{convert::Infallible, time::Duration};
+use std::time::Duration;
 
+use cep_messages::raft::Probe;
 use cep_transport::SchedulerAddress;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 
 use super::{
     context::ReplicaContext,
     metadata::{ClusterMetadata, MetadataChange},
-    network::{Refusal, Request, RpcError},
-    replica::Replica,
+    moves::{check_return, may_request_return},
+    network::{PeerClient, Refusal, Request, Response, RpcError},
 };
 use crate::Error;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Includes a peer's attempt to connect to the successor.
 const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the local metadata with a move of `replica` from `old_address`.
 pub(super) fn plan_move(
@@ -27,13 +29,45 @@ pub(super) fn plan_move(
     replica: SchedulerAddress,
     old_address: String,
 ) -> ClusterMetadata {
-    let mut metadata = context.storage.identity.get_metadata();
+    let mut metadata = context.storage.get_known_metadata();
     metadata.apply(MetadataChange::MoveReplica {
         name: replica.name,
         old_address,
         new_address: replica.address,
     });
     metadata
+}
+
+/// Waits until a majority has stored the move to `replacement`. A follower learns of a commit after
+/// the leader, and the replaced machine must be refused also after the loss of the leader's disk.
+pub(super) async fn confirm_move(
+    context: &ReplicaContext,
+    replacement: &str,
+) -> Result<(), Refusal> {
+    let address_count = context
+        .storage
+        .get_known_metadata()
+        .count_addresses(replacement);
+    let request = &Request::Probe(Probe {
+        incarnation: context.incarnation,
+        round: 0,
+        requests_commit: false,
+    });
+    let confirmations = FuturesUnordered::new();
+    for peer in context.peers.values() {
+        confirmations.push(async move {
+            while !matches!(peer.call(request, CONFIRMATION_TIMEOUT).await,
+                Ok(Response::Probe(_, stored, _)) if stored.count_addresses(replacement) >= address_count)
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        });
+    }
+    let majority = confirmations
+        .take(context.peers.len().div_ceil(2))
+        .collect::<()>();
+    let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, majority).await;
+    result.map_err(|_| Refusal::NotLeader)
 }
 
 /// Returns once this replica has learned that another has taken over its name for good.
@@ -54,83 +88,81 @@ pub(super) async fn wait_for_replacement(context: &ReplicaContext) -> Error {
 }
 
 /// Asks all peers to accept this replica at its former address. Returns false if that is refused.
+/// This replica learns the result from their reports.
 async fn request_return(context: &ReplicaContext) -> bool {
-    if context.storage.identity.get_metadata().cluster_id.is_some() {
+    let (storage, own_address) = (&context.storage, &context.own_address);
+    if context.recovery.borrow().get_bound().is_some() {
         return false;
     }
+    if !may_request_return(&storage.identity.get_metadata(), own_address) {
+        // The history of another peer may show that a restore has undone the move.
+        join_all(context.peers.values().map(PeerClient::connect)).await;
+        return false;
+    }
+    let address_count = storage
+        .get_known_metadata()
+        .count_addresses(&own_address.name);
     for is_unanimous in [false, true] {
-        let request = Request::ReturnToAddress { is_unanimous };
+        let request = Request::ReturnToAddress {
+            address_count,
+            is_unanimous,
+        };
         let peers = context.peers.values();
-        let results = join_all(peers.map(|peer| peer.call(&request, RETURN_TIMEOUT))).await;
-        if (results.iter()).any(|result| matches!(result, Err(RpcError::Refused(_)))) {
+        let results = join_all(peers.map(|peer| request_consent(peer, &request))).await;
+        if (results.iter())
+            .any(|result| matches!(result, Err(RpcError::Refused(Refusal::Invalid(_)))))
+        {
             return false;
         }
         if results.iter().any(Result::is_err) {
             return true;
         }
     }
-    record_return(context, &context.own_address).await;
     true
+}
+
+/// A peer that does not answer at its latest address may be returning too.
+async fn request_consent(peer: &PeerClient, request: &Request) -> Result<Response, RpcError> {
+    match peer.call(request, RETURN_TIMEOUT).await {
+        result @ (Ok(_) | Err(RpcError::Refused(_))) => result,
+        error => (peer.call_former_address(request, RETURN_TIMEOUT).await).unwrap_or(error),
+    }
 }
 
 /// Answers [`Request::ReturnToAddress`] of `sender`.
 pub(super) async fn handle_return(
     context: &ReplicaContext,
     sender: &SchedulerAddress,
+    address_count: usize,
     is_unanimous: bool,
 ) -> Result<(), Refusal> {
-    let identity = &context.storage.identity;
-    let is_replaced = || identity.get_metadata().find_successor(sender).is_some();
+    let storage = &context.storage;
     let client = &context.peers[&context.find_peer(&sender.name)?];
-    let is_rebuild = is_replaced()
+    let is_rebuild = storage
+        .get_known_metadata()
+        .find_successor(sender)
+        .is_some()
         && client.target() == sender
         && client.connect().await.is_err()
         && context.recovery.borrow().get_bound().is_none();
-    if !is_rebuild && is_replaced() {
-        return Err(Refusal::Invalid(format!(
-            "replica {sender} has been replaced"
-        )));
-    }
+    let known = storage.get_known_metadata();
+    check_return(&known, sender, address_count, is_rebuild)?;
     if is_unanimous {
-        record_return(context, sender).await;
+        record_return(context, known, sender).await?;
     }
     Ok(())
 }
 
-async fn record_return(context: &ReplicaContext, replica: &SchedulerAddress) {
-    let identity = &context.storage.identity;
-    if let Some(successor) = identity.get_metadata().find_successor(replica) {
-        tracing::warn!(%replica, "a replica returns to its configured address");
-        identity
-            .learn_addresses(plan_move(context, replica.clone(), successor))
-            .await;
-    }
-}
-
-/// Makes the log the only source of addresses while this replica is up to date. That discards the
-/// moves which a restore has undone.
-pub(super) async fn follow_committed_addresses(replica: &Replica) -> Infallible {
-    let (context, storage) = (&replica.context, &replica.context.storage);
-    loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        let leadership = replica.leadership.borrow().clone();
-        let is_current = leadership.leader.is_some()
-            && context.recovery.borrow().get_probe().is_none()
-            && storage
-                .state_machine
-                .read(|state| state.history.has_marker(leadership.term));
-        storage.identity.set_current(is_current);
-        let applied = storage.state_machine.read(|state| state.metadata.clone());
-        if is_current && applied != storage.identity.get_metadata() {
-            let storage = storage.clone();
-            let update = move || {
-                let get_applied = || storage.state_machine.read(|state| state.metadata.clone());
-                storage
-                    .identity
-                    .update_metadata(|metadata| *metadata = get_applied())
-            };
-            // The next iteration repeats a failed write.
-            let _ = tokio::task::spawn_blocking(update).await;
-        }
-    }
+async fn record_return(
+    context: &ReplicaContext,
+    known: ClusterMetadata,
+    replica: &SchedulerAddress,
+) -> Result<(), Refusal> {
+    tracing::warn!(%replica, "a replica returns to its configured address");
+    let (identity, replica) = (context.storage.identity.clone(), replica.clone());
+    let update = move || identity.update_metadata(|stored| stored.record_return(&known, &replica));
+    let result = tokio::task::spawn_blocking(update).await;
+    result
+        .map_err(Refusal::from_failure)?
+        .map_err(Refusal::from_failure)
 }

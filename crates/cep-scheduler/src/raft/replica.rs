@@ -17,7 +17,7 @@ use super::{
     monitor,
     network::{NetworkFactory, PeerClient, Refusal},
     probing::{fetch_revocations, probe_until_caught_up, wait_until_superseded},
-    replacement::{follow_committed_addresses, plan_move, wait_for_replacement},
+    replacement::{confirm_move, plan_move, wait_for_replacement},
     types::{LogCommand, Raft, decode_term, get_log_position},
 };
 use crate::Error;
@@ -75,7 +75,6 @@ impl Replica {
                 never = monitor::commit_identifiers(self, &raft) => Ok(never),
                 never = monitor::commit_credential_names(self, &raft) => Ok(never),
                 error = wait_until_superseded(self) => Err(error),
-                never = follow_committed_addresses(self) => Ok(never),
                 never = monitor::schedule_snapshots(self, &raft, snapshot_threshold_bytes) => Ok(never),
             }
         };
@@ -159,7 +158,7 @@ impl Replica {
         let raft = self
             .raft
             .get()
-            .filter(|raft| raft.is_leader())
+            .filter(|_| self.leadership.borrow().is_serving)
             .ok_or(Refusal::NotLeader)?;
         replacement
             .validate()
@@ -176,7 +175,7 @@ impl Replica {
         let client = &self.context.peers[&self.context.find_peer(&name)?];
         let old_address = client.get_address();
         if old_address == new_address {
-            return Ok(());
+            return confirm_move(&self.context, &name).await;
         }
         if (0..=self.context.peers.len() as u64)
             .any(|id| self.context.get_address(id) == new_address)
@@ -189,13 +188,14 @@ impl Replica {
             return Err(create_running_error());
         }
         let replacement = SchedulerAddress {
-            name,
+            name: name.clone(),
             address: new_address,
         };
         let change =
             MetadataChange::MergeAddresses(plan_move(&self.context, replacement, old_address));
         let result = raft.client_write(LogCommand::ClusterMetadata(change)).await;
-        result.map(drop).map_err(|_| Refusal::NotLeader)
+        result.map_err(|_| Refusal::NotLeader)?;
+        confirm_move(&self.context, &name).await
     }
 }
 

@@ -136,3 +136,37 @@ fn replaced_leader_returns_to_its_former_address_in_a_rebuild() {
 
     assert_readable(&cluster, "ocean@v1");
 }
+
+#[test]
+fn only_a_backup_from_after_a_move_returns_to_the_former_address() {
+    let cluster = start_cluster(3);
+    let [_, moved, _] = list_replicas(&cluster);
+    let mut config = Config::load(cluster.get_path("cluster/scheduler.toml")).unwrap();
+    cluster.kill(&moved);
+    cluster
+        .cep(&move_replica(&mut config, &moved))
+        .expect_success();
+    config.save(cluster.get_path("moved.toml")).unwrap();
+    let command = format!("scheduler --name {moved} --data successor/{moved} --config moved.toml");
+    let successor = cluster.cep(&command).spawn();
+    wait_until("the successor's recovery", || {
+        let status = cluster.cep("status --config moved.toml").run().stdout;
+        status.matches("follower").count() == 2
+    });
+    publish_version(&cluster, "ocean@v2");
+    drop(successor);
+    let others = NAMES.into_iter().filter(|name| *name != moved);
+    others.clone().for_each(|name| cluster.kill(name));
+    let _others = Vec::from_iter(others.map(|name| start_replica(&cluster, name, "")));
+
+    let command =
+        format!("scheduler --name {moved} --data cluster/{moved} --config cluster/scheduler.toml");
+    cluster
+        .cep(&command)
+        .expect_failure(1, &["has been replaced", "empty data directory"]);
+    restore_replicas(&cluster, "successor", &[&moved]);
+    let _returned = cluster.cep(&command).spawn();
+
+    wait_until_caught_up(&cluster, &moved);
+    assert_readable(&cluster, "ocean@v2");
+}

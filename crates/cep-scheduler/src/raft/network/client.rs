@@ -166,7 +166,7 @@ impl PeerClient {
 
     /// Returns the peer's current address, which differs from the configured one after a move.
     pub fn get_address(&self) -> String {
-        let metadata = self.storage.identity.get_metadata();
+        let metadata = self.storage.get_known_metadata();
         metadata
             .resolve_address(&self.target.name, &self.target.address)
             .to_owned()
@@ -196,21 +196,48 @@ impl PeerClient {
 
     /// Opens a connection outside the pool.
     pub async fn connect(&self) -> Result<RpcConnection, RpcError> {
-        let hello = Hello {
-            sender: Some(self.sender.clone()),
-            target_name: self.target.name.clone(),
-            replica_names: self.storage.identity.owner().replica_names.clone(),
-            history: self.storage.get_history(),
-            metadata: self.storage.identity.get_metadata(),
-        };
-        let result = self.open_connection(hello).await;
+        Ok(self.exchange_hello().await?.0)
+    }
+
+    /// Like [`Self::connect`], and also returns the peer's history.
+    pub async fn exchange_hello(&self) -> Result<(RpcConnection, History), RpcError> {
+        let result = self.open_connection(self.create_hello()).await;
         let is_refused = result.as_ref().is_err_and(RpcError::is_connection_refused);
         self.is_stopped.store(is_refused, Ordering::Relaxed);
         self.log_change(result.as_ref().err().map(RpcError::to_string));
         let (connection, metadata, history) = result?;
         *self.credential_name.lock() = Some(connection.connection.identity.name.clone());
-        self.storage.learn_addresses(metadata, &history).await;
-        Ok(connection)
+        self.storage
+            .learn_addresses(&self.target.name, metadata, &history);
+        Ok((connection, history))
+    }
+
+    /// Sends `request` to the configured address of a peer that has moved away from it.
+    ///
+    /// A replaced machine may answer there, so no response may count as a vote, as an acknowledgement
+    /// or towards a recovery bound.
+    pub async fn call_former_address(
+        &self,
+        request: &Request,
+        timeout: Duration,
+    ) -> Option<Result<Response, RpcError>> {
+        let address = &self.target.address;
+        if self.get_address() == *address {
+            return None;
+        }
+        let opened = RpcConnection::open(&self.endpoint, address, self.create_hello()).await;
+        Some(opened.ok()?.0.call(request, timeout).await)
+    }
+
+    fn create_hello(&self) -> Hello {
+        Hello {
+            sender: Some(self.sender.clone()),
+            target_name: self.target.name.clone(),
+            replica_names: self.storage.identity.owner().replica_names.clone(),
+            // The history is read last, so that it has the entry of each move.
+            metadata: self.storage.identity.get_metadata(),
+            history: self.storage.get_history(),
+        }
     }
 
     /// Sends `request`, which must be idempotent, on an idle connection or else on a new one.

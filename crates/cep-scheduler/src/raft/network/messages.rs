@@ -52,6 +52,8 @@ pub(in crate::raft) enum Request {
     ReplaceReplica(SchedulerAddress),
     /// Asks whether the replaced sender may return. Once that `is_unanimous`, it takes effect.
     ReturnToAddress {
+        /// The number of addresses that the sender has had.
+        address_count: usize,
         is_unanimous: bool,
     },
 }
@@ -65,7 +67,7 @@ pub(in crate::raft) enum Response {
     /// Another part of the request has arrived. The actual response follows.
     Receiving,
     Hello(ClusterMetadata, History),
-    Probe(ProbeReply, History),
+    Probe(ProbeReply, ClusterMetadata, History),
     Revocations(Revocations),
     Append(AppendResponse),
     Vote(VoteResponse<TypeConfig>),

@@ -67,15 +67,18 @@ impl RequestHandler<'_> {
         Ok(match request {
             Request::Hello(hello) => {
                 let storage = &context.storage;
-                storage
-                    .learn_addresses(hello.metadata, &hello.history)
-                    .await;
-                let history = storage.get_history();
-                Response::Hello(storage.identity.get_metadata(), history)
+                if let Some(sender) = hello.sender {
+                    context.find_peer(&sender.name)?;
+                    storage.learn_addresses(&sender.name, hello.metadata, &hello.history);
+                }
+                Response::Hello(storage.identity.get_metadata(), storage.get_history())
             }
-            Request::ReturnToAddress { is_unanimous } => {
+            Request::ReturnToAddress {
+                address_count,
+                is_unanimous,
+            } => {
                 if let Some(sender) = self.hello.as_ref().and_then(|hello| hello.sender.as_ref()) {
-                    handle_return(context, sender, is_unanimous).await?;
+                    handle_return(context, sender, address_count, is_unanimous).await?;
                 }
                 Response::Done
             }
@@ -84,7 +87,8 @@ impl RequestHandler<'_> {
             },
             Request::Probe(probe) => {
                 let reply = replica.answer_probe(probe).await;
-                Response::Probe(reply, context.storage.get_history())
+                let metadata = context.storage.identity.get_metadata();
+                Response::Probe(reply, metadata, context.storage.get_history())
             }
             Request::GetRevocations => {
                 Response::Revocations(context.endpoint.watch_revocations().borrow().clone())
@@ -158,8 +162,8 @@ impl RequestHandler<'_> {
             .hello
             .as_ref()
             .ok_or("the first request must be Hello")?;
-        let identity = &self.replica.context.storage.identity;
-        let (owner, metadata) = (identity.owner(), identity.get_metadata());
+        let storage = &self.replica.context.storage;
+        let (owner, metadata) = (storage.identity.owner(), storage.get_known_metadata());
         if hello.target_name != owner.name || hello.replica_names != owner.replica_names {
             return Err(format!(
                 "the address of {:?} of {:?} reaches {:?} of {:?}; the configurations differ",

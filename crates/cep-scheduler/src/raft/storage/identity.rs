@@ -3,10 +3,7 @@
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use cep_store::directory_lock::DirectoryLock;
@@ -49,7 +46,7 @@ pub(super) fn parse_identity(content: &[u8]) -> Result<(Owner, ClusterMetadata),
     record::take_record(&mut record::skip_version(content)?)
 }
 
-/// The owner and the latest known [`ClusterMetadata`], kept on disk.
+/// The owner and its own [`ClusterMetadata`], kept on disk.
 pub(in crate::raft) struct IdentityFile {
     directory_lock: Arc<DirectoryLock>,
     path: PathBuf,
@@ -57,7 +54,6 @@ pub(in crate::raft) struct IdentityFile {
     metadata: Mutex<ClusterMetadata>,
     /// Serializes updates, so that readers of `metadata` never wait for the disk.
     update_lock: Mutex<()>,
-    is_current: AtomicBool,
     pub(super) write_monitor: WriteMonitor,
 }
 
@@ -74,7 +70,6 @@ impl IdentityFile {
             owner,
             metadata: Mutex::new(metadata),
             update_lock: Mutex::new(()),
-            is_current: false.into(),
             write_monitor: WriteMonitor::default(),
         };
         file.write_metadata(&file.get_metadata())?;
@@ -100,24 +95,6 @@ impl IdentityFile {
             *self.metadata.lock() = metadata;
         }
         Ok(())
-    }
-
-    /// While the replica `is_current`, [`Self::learn_addresses`] has no effect.
-    pub fn set_current(&self, is_current: bool) {
-        self.is_current.store(is_current, Relaxed);
-    }
-
-    /// Adopts the moves in another replica's metadata. They are committed, and also reach this replica
-    /// through the log, so a failed write is only logged.
-    pub async fn learn_addresses(self: &Arc<Self>, other: ClusterMetadata) {
-        if self.is_current.load(Relaxed) || other == self.get_metadata() {
-            return;
-        }
-        let file = self.clone();
-        let update = move || file.update_metadata(|metadata| metadata.merge_addresses(&other));
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(update).await {
-            tracing::warn!(path = ?self.path, %error, "cannot save replica addresses");
-        }
     }
 
     fn write_metadata(&self, metadata: &ClusterMetadata) -> io::Result<()> {

@@ -28,7 +28,9 @@ use cep_store::directory_lock::{DirectoryLock, LockError};
 use cep_store::files::{
     append_suffix, create_directories, ignore_not_found, sync_directory, sync_file,
 };
+use cep_transport::SchedulerAddress;
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
+use parking_lot::Mutex;
 
 pub use self::record::FormatError;
 pub(super) use self::{
@@ -42,6 +44,7 @@ use self::{
 };
 use super::{
     metadata::ClusterMetadata,
+    moves::{MoveReplay, ReportedMoves},
     types::{Entry, LogId, decode_term, encode_term, extend_history, get_log_position},
 };
 
@@ -75,13 +78,20 @@ pub(super) struct Storage {
     pub identity: Arc<IdentityFile>,
     pub log: LogStore,
     pub state_machine: StateMachine,
+    reported_moves: Mutex<ReportedMoves>,
+    /// The last entry of a move that an earlier process has applied.
+    last_applied_move: Mutex<Option<LogId>>,
     directory: Directory,
     pub directory_lock: Arc<DirectoryLock>,
 }
 
 impl Storage {
     /// Opens or creates the data directory at `path`. Blocks.
-    pub fn open(path: &Path, owner: Owner) -> Result<Self, StorageError> {
+    pub fn open(
+        path: &Path,
+        owner: Owner,
+        configured: &[SchedulerAddress],
+    ) -> Result<Self, StorageError> {
         let directory = Directory {
             path: path.to_owned(),
             replica_count: owner.replica_names.len(),
@@ -93,6 +103,10 @@ impl Storage {
         metadata.merge_applied(&state.metadata);
         let mut content = directory.load_log(&metadata)?;
         directory.align_log(&mut content, state.meta.last_log_id)?;
+        let mut replay = MoveReplay::new(metadata, state.metadata.clone(), state.history.clone());
+        let entries = content.entries.range(state.meta.last_log_id.next_index()..);
+        entries.for_each(|(_, entry)| replay.handle_entry(entry));
+        let (metadata, last_applied_move) = replay.finish(configured);
 
         let identity = Arc::new(IdentityFile::create(
             lock.clone(),
@@ -117,6 +131,8 @@ impl Storage {
                 identity.clone(),
             ),
             identity,
+            reported_moves: Mutex::default(),
+            last_applied_move: Mutex::new(last_applied_move),
             directory,
             directory_lock: lock,
         })
@@ -131,21 +147,32 @@ impl Storage {
 
     /// Returns the history of the applied state and of the log entries that follow it.
     pub fn get_history(&self) -> History {
+        let last_applied_move = *self.last_applied_move.lock();
         // Only applied entries are purged, so the lock keeps the two contiguous.
         self.state_machine.read(|state| {
             let mut history = state.history.clone();
             let start = state.meta.last_log_id.next_index();
-            self.log
-                .visit_entries(start, |entry| extend_history(&mut history, entry));
+            self.log.visit_entries(start, |entry| {
+                extend_history(&mut history, entry);
+                if Some(entry.log_id) == last_applied_move {
+                    history.mark_committed();
+                }
+            });
             history
         })
     }
 
-    /// Adopts the moves in a peer's `metadata`, unless its `history` has diverged.
-    pub async fn learn_addresses(&self, metadata: ClusterMetadata, history: &History) {
-        if !history.diverges_from(&self.get_history()) {
-            self.identity.learn_addresses(metadata).await;
-        }
+    /// Returns the stored metadata with the moves that peers have reported.
+    pub fn get_known_metadata(&self) -> ClusterMetadata {
+        let stored = self.identity.get_metadata();
+        self.reported_moves.lock().extend_metadata(stored)
+    }
+
+    /// Handles the stored `metadata` of the replica `peer`, whose log has `history`.
+    pub fn learn_addresses(&self, peer: &str, metadata: ClusterMetadata, history: &History) {
+        let own_history = self.get_history();
+        let mut moves = self.reported_moves.lock();
+        moves.handle_report(peer, metadata, history, &own_history);
     }
 
     /// Moves the log and the snapshot into a new subdirectory, which it returns, and continues like
@@ -163,6 +190,7 @@ impl Storage {
         let first_entry = create_first_entry(self.directory.replica_count);
         self.log.replace_entries(first_entry).await?;
         self.state_machine.clear_state();
+        *self.last_applied_move.lock() = None;
         Ok(archive)
     }
 }

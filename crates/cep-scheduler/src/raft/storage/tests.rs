@@ -12,6 +12,9 @@ use super::{log_file::get_length_slot_offset, *};
 use crate::raft::metadata::MetadataChange;
 use crate::raft::types::{LogCommand, TypeConfig, Vote};
 
+/// The middle and the last byte of a file of a given length.
+const DAMAGE_OFFSETS: [fn(usize) -> usize; 2] = [|length| length / 2, |length| length - 1];
+
 fn create_owner(replica_count: usize) -> Owner {
     Owner {
         authority: vec![1],
@@ -70,7 +73,7 @@ impl Fixture {
     }
 
     fn open(&self) -> Result<Storage, StorageError> {
-        Storage::open(self.directory.path(), create_owner(self.replica_count))
+        Storage::open(self.directory.path(), create_owner(self.replica_count), &[])
     }
 
     fn get_last_index(&self) -> u64 {
@@ -89,9 +92,10 @@ impl Fixture {
         fs::write(self.get_path(file), content).unwrap();
     }
 
-    fn flip_last_byte(&self, file: &str) {
+    fn flip_byte(&self, file: &str, get_offset: fn(usize) -> usize) {
         let mut content = self.read_file(file);
-        *content.last_mut().unwrap() ^= 1;
+        let offset = get_offset(content.len());
+        content[offset] ^= 1;
         self.write_file(file, &content);
     }
 }
@@ -103,7 +107,7 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for EmptyStoreBui
         &self,
     ) -> Result<(TempDir, LogStore, StateMachine), openraft::StorageError<TypeConfig>> {
         let directory = tempfile::tempdir().unwrap();
-        let storage = Storage::open(directory.path(), create_owner(1)).unwrap();
+        let storage = Storage::open(directory.path(), create_owner(1), &[]).unwrap();
         let log = LogStore::create(
             &storage.directory_lock,
             &directory.path().join("empty-log"),
@@ -240,12 +244,15 @@ async fn any_flipped_byte_leaves_a_prefix_of_the_log() {
 
 #[tokio::test]
 async fn a_corrupt_snapshot_is_moved_aside_with_the_log_that_depends_on_it() {
-    let fixture = Fixture::with_snapshot(3).await;
-    fixture.flip_last_byte(SNAPSHOT_FILE);
-    assert_eq!(fixture.get_last_index(), 0);
-    assert!(
-        fixture.get_path("snapshot.corrupt").exists() && fixture.get_path("log.corrupt").exists()
-    );
+    for get_offset in DAMAGE_OFFSETS {
+        let fixture = Fixture::with_snapshot(3).await;
+        fixture.flip_byte(SNAPSHOT_FILE, get_offset);
+        assert_eq!(fixture.get_last_index(), 0);
+        assert!(
+            fixture.get_path("snapshot.corrupt").exists()
+                && fixture.get_path("log.corrupt").exists()
+        );
+    }
 }
 
 #[tokio::test]
@@ -257,13 +264,21 @@ async fn a_log_that_is_older_than_the_snapshot_continues_from_the_snapshot() {
 
 #[tokio::test]
 async fn a_single_replica_refuses_to_start_from_a_damaged_file() {
-    for file in [LOG_FILE, SNAPSHOT_FILE] {
+    // Each slot of the log's header can replace the other.
+    let slot_offsets = get_length_slot_offset(0) as usize..get_length_slot_offset(2) as usize;
+    for (file, redundant_offsets) in [(LOG_FILE, slot_offsets), (SNAPSHOT_FILE, 0..0)] {
         let fixture = Fixture::with_snapshot(1).await;
-        fixture.flip_last_byte(file);
-        for _attempt in 0..2 {
-            assert!(
-                matches!(fixture.open(), Err(StorageError::OnlyCopyDamaged(name)) if name == file)
-            );
+        let content = fixture.read_file(file);
+        for offset in (0..content.len()).filter(|offset| !redundant_offsets.contains(offset)) {
+            let mut damaged = content.clone();
+            damaged[offset] ^= 1;
+            fixture.write_file(file, &damaged);
+            for _attempt in 0..2 {
+                assert!(
+                    matches!(fixture.open(), Err(StorageError::OnlyCopyDamaged(name)) if name == file),
+                    "offset {offset} of {file}"
+                );
+            }
         }
     }
 }
@@ -287,7 +302,7 @@ async fn a_directory_in_use_of_another_owner_or_of_another_format_is_refused() {
         create_owner(5),
     ];
     for owner in other_owners {
-        let result = Storage::open(fixture.directory.path(), owner);
+        let result = Storage::open(fixture.directory.path(), owner, &[]);
         assert!(matches!(result, Err(StorageError::WrongOwner(_))));
     }
     fixture.write_file(
@@ -330,4 +345,31 @@ async fn replica_that_has_lost_its_directory_neither_confirms_nor_replaces_anyth
     assert!(storage.state_machine.build_snapshot().await.is_err());
 
     assert!(!fixture.get_path(SNAPSHOT_FILE).exists());
+}
+
+#[tokio::test]
+async fn an_applied_move_diverges_from_a_log_that_has_continued_without_it() {
+    for is_applied in [false, true] {
+        let fixture = Fixture::new(3).await;
+        let mut storage = fixture.open().unwrap();
+        let mut restored = storage.get_history();
+        extend_history(&mut restored, &create_entry(2, 6));
+        restored.mark_committed();
+        let change = MetadataChange::MoveReplica {
+            name: "1".to_owned(),
+            old_address: "old:1".to_owned(),
+            new_address: "new:1".to_owned(),
+        };
+        let entry = Entry {
+            payload: EntryPayload::Normal(LogCommand::ClusterMetadata(change)),
+            ..create_entry(1, 6)
+        };
+        storage.log.blocking_append([entry.clone()]).await.unwrap();
+        let entries = futures_util::stream::iter(is_applied.then_some(Ok((entry, None))));
+        storage.state_machine.apply(entries).await.unwrap();
+        drop(storage);
+
+        let history = fixture.open().unwrap().get_history();
+        assert_eq!(history.diverges_from(&restored), is_applied);
+    }
 }

@@ -1,0 +1,135 @@
+//! Which moves of replicas a replica believes. No I/O.
+//!
+//! A restore can undo a move, so a move is only as valid as the log that has committed it. A replica
+//! therefore stores and reports only the moves of its own log, and the returns to which it has
+//! consented. It keeps those of its peers in memory, until a history contradicts the reporter's.
+
+#[cfg(test)]
+mod model;
+
+use std::collections::BTreeMap;
+
+use cep_core::recovery::History;
+use cep_transport::SchedulerAddress;
+use openraft::EntryPayload;
+
+use super::{
+    metadata::{ClusterMetadata, MetadataChange},
+    network::Refusal,
+    types::{Entry, LogCommand, LogId, extend_history},
+};
+
+/// The moves that peers have reported to this process.
+#[derive(Default)]
+pub(super) struct ReportedMoves {
+    /// The latest history of each peer.
+    histories: BTreeMap<String, History>,
+    /// The latest report of each peer, and those with more moves, from before it lost its disk.
+    reports: BTreeMap<(String, ClusterMetadata), History>,
+}
+
+impl ReportedMoves {
+    /// Adds the report of `peer`, and drops each report that diverges from `own_history`, or from a
+    /// peer that agrees with it. An empty or old log agrees with both sides of a restore.
+    pub fn handle_report(
+        &mut self,
+        peer: &str,
+        metadata: ClusterMetadata,
+        history: &History,
+        own_history: &History,
+    ) {
+        self.histories.insert(peer.to_owned(), history.clone());
+        self.reports
+            .retain(|(name, former), _| name != peer || former.contains_moves(&metadata));
+        if metadata.has_moves() {
+            self.reports
+                .insert((peer.to_owned(), metadata), history.clone());
+        }
+        self.reports.retain(|_, reported| {
+            let mut histories = self.histories.values().chain([own_history]);
+            !histories
+                .any(|other| other.diverges_from(reported) && !other.diverges_from(own_history))
+        });
+    }
+
+    /// Returns `stored` with the reported moves that continue it.
+    pub fn extend_metadata(&self, mut stored: ClusterMetadata) -> ClusterMetadata {
+        for (_, reported) in self.reports.keys() {
+            stored.extend_addresses(reported);
+        }
+        stored
+    }
+}
+
+/// Compares the stored moves with the log, at a start.
+pub(super) struct MoveReplay {
+    stored: ClusterMetadata,
+    logged: ClusterMetadata,
+    history: History,
+    last_applied_move: Option<LogId>,
+}
+
+impl MoveReplay {
+    /// `logged` and `history` are those of the snapshot.
+    pub fn new(stored: ClusterMetadata, logged: ClusterMetadata, history: History) -> Self {
+        Self {
+            stored,
+            logged,
+            history,
+            last_applied_move: None,
+        }
+    }
+
+    /// Handles the next entry after the snapshot.
+    pub fn handle_entry(&mut self, entry: &Entry) {
+        extend_history(&mut self.history, entry);
+        let EntryPayload::Normal(LogCommand::ClusterMetadata(change)) = &entry.payload else {
+            return;
+        };
+        let previous = self.logged.clone();
+        self.logged.apply(change.clone());
+        // A return is stored before it is committed, and its entry precedes the term's marker.
+        let may_be_return = matches!(change, MetadataChange::MergeAddresses(_))
+            && !self.history.has_marker(self.history.last().term);
+        if !may_be_return
+            && !previous.contains_moves(&self.logged)
+            && self.stored.contains_moves(&self.logged)
+        {
+            self.last_applied_move = Some(entry.log_id);
+        }
+    }
+
+    /// Returns the stored moves that are valid, and the entry of the last that was applied.
+    ///
+    /// That entry is committed, so this log diverges from every log that has continued without it.
+    pub fn finish(mut self, configured: &[SchedulerAddress]) -> (ClusterMetadata, Option<LogId>) {
+        self.stored.retain_moves(&self.logged, configured);
+        (self.stored, self.last_applied_move)
+    }
+}
+
+/// Returns whether a replaced `replica` with the `stored` metadata may ask to return.
+///
+/// A disk from before the move may be that of the replaced machine, which has merely restarted.
+pub(super) fn may_request_return(stored: &ClusterMetadata, replica: &SchedulerAddress) -> bool {
+    stored.cluster_id.is_none() || stored.find_successor(replica).is_some()
+}
+
+/// Decides whether `sender`, which knows `address_count` of its addresses, may return. `is_rebuild` if
+/// the local configuration has its address, its successor does not answer, and there is no bound.
+pub(super) fn check_return(
+    known: &ClusterMetadata,
+    sender: &SchedulerAddress,
+    address_count: usize,
+    is_rebuild: bool,
+) -> Result<(), Refusal> {
+    if known.count_addresses(&sender.name) < address_count {
+        Err(Refusal::Recovering)
+    } else if known.find_successor(sender).is_some() && !is_rebuild {
+        Err(Refusal::Invalid(format!(
+            "replica {sender} has been replaced"
+        )))
+    } else {
+        Ok(())
+    }
+}
