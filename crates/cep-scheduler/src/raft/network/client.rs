@@ -56,6 +56,8 @@ impl RpcError {
 pub(in crate::raft) struct RpcConnection {
     connection: Connection,
     address: String,
+    /// The last term of the history in the latest [`Hello`].
+    history_term: u64,
 }
 
 impl RpcConnection {
@@ -85,16 +87,20 @@ impl RpcConnection {
                     .connect_resolved(targets, Service::Raft, MAX_FRAME_BYTES)
                     .await?,
                 address: address.to_owned(),
+                history_term: 0,
             };
-            match connection
-                .call(&Request::Hello(hello), CONNECT_TIMEOUT)
-                .await?
-            {
-                Response::Hello(metadata, history) => Ok((connection, metadata, history)),
-                _ => Err(RpcError::UnexpectedResponse),
-            }
+            let (metadata, history) = connection.send_hello(hello).await?;
+            Ok((connection, metadata, history))
         })
         .await
+    }
+
+    async fn send_hello(&mut self, hello: Hello) -> Result<(ClusterMetadata, History), RpcError> {
+        self.history_term = hello.history.last().term;
+        match self.call(&Request::Hello(hello), CONNECT_TIMEOUT).await? {
+            Response::Hello(metadata, history) => Ok((metadata, history)),
+            _ => Err(RpcError::UnexpectedResponse),
+        }
     }
 
     /// After any error but [`RpcError::Refused`], the connection must be dropped.
@@ -311,11 +317,22 @@ impl PeerClient {
         request: &Request,
         timeout: Duration,
     ) -> Result<Response, RpcError> {
-        let result = connection.call(request, timeout).await;
+        let result = async {
+            // The peer accepts or refuses entries by the history in the latest `Hello`.
+            if matches!(request, Request::Append(_))
+                && connection.history_term != self.storage.log.get_position().last_log.term
+            {
+                connection.send_hello(self.create_hello()).await?;
+            }
+            connection.call(request, timeout).await
+        };
+        let result = result.await;
         let mut idle_connections = self.idle_connections.lock();
-        // A peer may refuse this replica for lack of a move, which the next `Hello` tells it.
+        // A peer may refuse this replica for a stale move or history, which the next `Hello` updates.
         let is_reusable = match &result {
-            Err(RpcError::Refused(refusal)) => !matches!(refusal, Refusal::Invalid(_)),
+            Err(RpcError::Refused(refusal)) => {
+                !matches!(refusal, Refusal::Invalid(_) | Refusal::Diverged)
+            }
             result => result.is_ok(),
         };
         if !is_reusable {

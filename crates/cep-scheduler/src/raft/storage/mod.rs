@@ -226,8 +226,6 @@ impl Directory {
         };
         match owner.describe_mismatch(expected_owner) {
             Some(mismatch) => Err(StorageError::WrongOwner(mismatch)),
-            // A replica that has never joined asks the others again whether it was replaced.
-            None if metadata.cluster_id.is_none() => Ok(ClusterMetadata::default()),
             None => Ok(metadata),
         }
     }
