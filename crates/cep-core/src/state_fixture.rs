@@ -167,6 +167,7 @@ pub fn create_holdings(node: u64) -> Holdings {
     Holdings {
         version: VERSION,
         segments: (node - 1..2).into(),
+        partial_cells: Vec::new(),
         damaged_cells: RangeSet::new(),
     }
 }

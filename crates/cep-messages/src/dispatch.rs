@@ -13,7 +13,7 @@
 
 use std::net::SocketAddr;
 
-use cep_layout::{NodeId, PeerId, RangeSet, Selection, VersionId};
+use cep_layout::{CellId, NodeId, PeerId, RangeSet, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// Identifies an assignment. Ordered by the time of issue.
@@ -204,7 +204,13 @@ pub struct Holdings {
     pub segments: RangeSet,
     /// The cells of `segments` with retired or unpublished bytes. The holder serves the others.
     pub damaged_cells: RangeSet,
+    /// The damaged cells of which the holder serves a part, each with the groups that it does not
+    /// serve. The list ends before it exceeds [`MAX_PARTIAL_CELL_RUNS`].
+    pub partial_cells: Vec<(CellId, RangeSet)>,
 }
+
+/// The limit of the runs of groups in [`Holdings::partial_cells`].
+pub const MAX_PARTIAL_CELL_RUNS: usize = 1024;
 
 /// From the leader to a holder.
 ///

@@ -249,6 +249,7 @@ mod tests {
         Input::Report(Report::Holder(HolderReport::Holdings(Holdings {
             version: VersionId(version),
             segments: (0..segment_count).into(),
+            partial_cells: Vec::new(),
             damaged_cells: RangeSet::new(),
         })))
     }

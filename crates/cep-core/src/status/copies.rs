@@ -11,7 +11,7 @@ use cep_messages::dispatch::Holdings;
 
 /// Returns the availability of a version and, if `demand` is given, its map.
 ///
-/// A cell with any damaged byte does not count as a copy.
+/// A cell has as many copies as its group with the fewest.
 pub(super) fn count_copies<'a>(
     manifest: &Manifest,
     holdings: impl Iterator<Item = &'a Holdings>,
@@ -21,7 +21,7 @@ pub(super) fn count_copies<'a>(
     let slice_count = cell_count.min(demand.map_or(1, |_| MAX_MAP_SLICES as u64));
     // The change of the number of copies at each cell where it changes.
     let mut steps: BTreeMap<u64, i64> = BTreeMap::new();
-    for cells in holdings.flat_map(|holdings| list_intact_cells(manifest, holdings)) {
+    for cells in list_cell_copies(manifest, holdings) {
         *steps.entry(cells.start).or_default() += 1;
         *steps.entry(cells.end).or_default() -= 1;
     }
@@ -66,7 +66,7 @@ pub(super) fn find_lost_cells<'a>(
     manifest: &Manifest,
     holdings: impl Iterator<Item = &'a Holdings>,
 ) -> RangeSet {
-    let intact = holdings.flat_map(|holdings| list_intact_cells(manifest, holdings));
+    let intact = list_cell_copies(manifest, holdings).into_iter();
     RangeSet::from(0..manifest.cell_count().into()).subtract(&intact.collect())
 }
 
@@ -101,6 +101,52 @@ pub(super) fn count_damaged_bytes(manifest: &Manifest, holdings: &Holdings) -> u
         .iter_within(0..manifest.cell_count().into());
     runs.map(|cells| count_cell_bytes(manifest, cells.start as CellId..cells.end as CellId))
         .sum()
+}
+
+/// Returns runs that contain each cell once for each of its copies. Several holders of parts of a
+/// cell can form a copy together.
+fn list_cell_copies<'a>(
+    manifest: &Manifest,
+    holdings: impl Iterator<Item = &'a Holdings>,
+) -> Vec<Range<u64>> {
+    let (mut runs, mut partial_cells) = (Vec::new(), BTreeMap::<CellId, Vec<&RangeSet>>::new());
+    for holdings in holdings {
+        runs.extend(list_intact_cells(manifest, holdings));
+        for (cell, unserved_groups) in &holdings.partial_cells {
+            if *cell < manifest.cell_count()
+                && holdings
+                    .segments
+                    .contains(manifest.find_cell_segment(*cell).into())
+            {
+                partial_cells
+                    .entry(*cell)
+                    .or_default()
+                    .push(unserved_groups);
+            }
+        }
+    }
+    for (cell, unserved_groups) in partial_cells {
+        let copy_count = unserved_groups.len() - find_max_overlap(&unserved_groups);
+        runs.extend(std::iter::repeat_n(
+            cell.into()..u64::from(cell) + 1,
+            copy_count,
+        ));
+    }
+    runs
+}
+
+/// Returns the largest number of `sets` that contain one value.
+fn find_max_overlap(sets: &[&RangeSet]) -> usize {
+    let runs = sets.iter().flat_map(|set| set.iter());
+    let mut steps: Vec<_> = runs
+        .flat_map(|run| [(run.start, 1), (run.end, -1)])
+        .collect();
+    steps.sort_unstable();
+    let counts = steps.into_iter().scan(0, |count: &mut usize, (_, step)| {
+        *count = count.saturating_add_signed(step);
+        Some(*count)
+    });
+    counts.max().unwrap_or(0)
 }
 
 /// Returns the announced cells without damage. Segments that do not exist are ignored.

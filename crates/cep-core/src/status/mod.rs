@@ -210,6 +210,7 @@ fn list_placed_holdings(
             version: announced.version,
             segments: announced.segments.intersect(&placed),
             damaged_cells: announced.damaged_cells.clone(),
+            partial_cells: announced.partial_cells.clone(),
         };
         Some((node, holdings))
     };

@@ -142,10 +142,32 @@ fn loss_of_the_oldest_of_many_versions_is_counted_and_listed() {
 }
 
 #[test]
+fn holders_of_parts_of_a_cell_are_a_copy_if_they_serve_all_its_groups() {
+    let fixture = StateFixture::new();
+    let manifest = &fixture.state.catalog.get_sealed(VERSION).unwrap().manifest;
+    let cell = manifest.get_segment_cells(1).start;
+    for (second_unserved, is_available) in [(1..2, true), (0..1, false)] {
+        let holdings = [(1, 0..1), (2, second_unserved)].map(|(node, unserved)| {
+            let holdings = Holdings {
+                damaged_cells: (u64::from(cell)..u64::from(cell) + 1).into(),
+                partial_cells: vec![(cell, unserved.into())],
+                ..create_holdings(node)
+            };
+            (node, holdings)
+        });
+
+        let availability = create_overview(holdings.into()).versions[0].availability;
+
+        assert_eq!(availability.unwrap().unavailable_bytes == 0, is_available);
+    }
+}
+
+#[test]
 fn damaged_cells_and_unknown_segments_are_not_copies() {
     let holdings = Holdings {
         version: VERSION,
         segments: (0..u64::MAX).into(),
+        partial_cells: Vec::new(),
         damaged_cells: (0..1).into(),
     };
     let overview = create_overview(vec![(1, holdings), (2, create_holdings(2))]);
@@ -268,6 +290,7 @@ fn slice_names_the_lost_file_and_not_its_neighbor() {
     let holdings = Holdings {
         version: VERSION,
         segments: [0..1, 2..3].into_iter().collect(),
+        partial_cells: Vec::new(),
         damaged_cells: RangeSet::new(),
     };
 

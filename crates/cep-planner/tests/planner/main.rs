@@ -377,6 +377,7 @@ fn a_request_beyond_its_window_of_entries_is_assigned_every_cell_once() {
         now,
         holder,
         &Holdings {
+            partial_cells: Vec::new(),
             version,
             segments,
             damaged_cells,
@@ -429,6 +430,7 @@ fn cells_of_a_holder_outside_the_placement_are_lost() {
     let holdings = Holdings {
         version: VERSIONS[0],
         segments: (0..1).into(),
+        partial_cells: Vec::new(),
         damaged_cells: RangeSet::new(),
     };
     cluster

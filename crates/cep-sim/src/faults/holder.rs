@@ -72,6 +72,7 @@ impl World {
             segments: segments
                 .map(|segment| u64::from(segment)..u64::from(segment) + 1)
                 .collect(),
+            partial_cells: Vec::new(),
             damaged_cells: self.dataset.find_cells(if is_blocked {
                 &store.held
             } else {

@@ -97,6 +97,7 @@ impl Dataset {
         let holdings = Holdings {
             version: VERSION,
             segments: self.holdings[holder].clone(),
+            partial_cells: Vec::new(),
             damaged_cells: RangeSet::new(),
         };
         Report::Holder(HolderReport::Holdings(holdings))

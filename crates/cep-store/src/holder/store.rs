@@ -107,6 +107,7 @@ impl HolderStore {
                 None => is_bound.then(|| Holdings {
                     version,
                     segments: RangeSet::new(),
+                    partial_cells: Vec::new(),
                     damaged_cells: RangeSet::new(),
                 }),
             }

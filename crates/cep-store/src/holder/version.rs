@@ -6,8 +6,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cep_layout::{CellGrid, RangeSet, SegmentId, VersionInfo};
-use cep_messages::dispatch::Holdings;
+use cep_layout::{CellGrid, CellId, Extent, GROUP_BYTES, RangeSet, SegmentId, VersionInfo};
+use cep_messages::dispatch::{Holdings, MAX_PARTIAL_CELL_RUNS};
 use serde::de::DeserializeOwned;
 
 use super::binding::{
@@ -187,6 +187,7 @@ impl HeldVersion {
         };
         let mut segments = RangeSet::new();
         let mut damaged_cells = Vec::new();
+        let (mut partial_cells, mut partial_run_count) = (Vec::new(), 0);
         let mut copies = self.segments.values().peekable();
         while let Some(held) = copies.next() {
             let id = held.bound.id;
@@ -201,15 +202,26 @@ impl HeldVersion {
                 first_cell: bound.first_cell,
                 cell_shift,
             };
-            for groups in unserved_groups {
-                damaged_cells.extend(grid.find_cells(&get_group_bytes(groups).into()));
+            let cells = unserved_groups
+                .iter()
+                .flat_map(|groups| grid.find_cells(&get_group_bytes(groups).into()));
+            let cells: RangeSet = cells.collect();
+            for (cell, groups) in iter_partial_cells(&grid, &cells, &bound.extent, &unserved_groups)
+            {
+                partial_run_count += groups.ranges().len();
+                if partial_run_count > MAX_PARTIAL_CELL_RUNS {
+                    break;
+                }
+                partial_cells.push((cell, groups));
             }
+            damaged_cells.extend(cells);
         }
         let damaged_cells = damaged_cells.into_iter().collect();
         Holdings {
             version: self.info.id,
             segments,
             damaged_cells,
+            partial_cells,
         }
     }
 
@@ -264,6 +276,22 @@ impl HeldVersion {
     fn get_missing_path(&self) -> PathBuf {
         self.directory.join("missing")
     }
+}
+
+/// Iterates over those of `cells` in which `extent` has a served group, each with its unserved ones.
+fn iter_partial_cells(
+    grid: &CellGrid,
+    cells: &RangeSet,
+    extent: &Extent,
+    unserved_groups: &RangeSet,
+) -> impl Iterator<Item = (CellId, RangeSet)> {
+    cells.iter().flatten().filter_map(move |cell| {
+        let cell = cell as CellId;
+        let offsets = grid.get_offsets(cell..cell + 1);
+        let groups = extent.expand_blocks(offsets, GROUP_BYTES.ilog2());
+        let unserved = unserved_groups.clip(groups.bounds()?);
+        (unserved != groups).then_some((cell, unserved))
+    })
 }
 
 /// Like [`read_optional_index`], and also ignores a read error, so that the node still serves the
