@@ -8,7 +8,11 @@
 
 **Attempt, not kept.** With activation only on a repetition, the script stores nothing, and the 8 cluster tests of the cache pass.
 But a holder remembers the sent leaves of only 8 GiB. By the code, repeated passes over more would then never be cached; that was
-not measured. An untested alternative: the holder tells a cache which leaves of a fill it has never sent, and the cache keeps those
-in memory only.
+not measured.
+
+**Rejected on paper.** The holder could tell a cache which leaves of a fill it has never sent, and the cache keep those in memory
+only. That would pass the script, but not end the bug. With replicas, another holder may have sent them, so each fill would have
+to ask all holders. For a chunk beyond those 8 GiB, or after a restart, a holder cannot tell a first read from a second: storing
+it keeps this bug, and not storing it breaks the promise that hot bytes are sent only twice.
 
 **Test.** `worker/cache_stores_bytes_read_once.py`, expected to fail.

@@ -27,11 +27,12 @@ pub struct VerifiedOutput {
 /// Hashes the complete `output` again and compares it with the roots in its state directory. Needs
 /// no cluster and no lock, and modifies nothing.
 pub fn verify_output(output: &Path) -> Result<VerifiedOutput, StoreError> {
-    let paths = StatePaths::new(output)?;
+    let mut paths = StatePaths::new(output)?;
     if get_metadata(&paths.output)?.is_none() {
         let (path, reason) = (paths.output, "it does not exist");
         return Err(StoreError::InvalidOutput { path, reason });
     }
+    paths.journal = paths.find_journal()?;
     match verify_against_state(&paths) {
         Err(_) if paths.has_previous_state()? => verify_against_state(&paths.get_previous_paths()),
         result => result,
@@ -91,6 +92,7 @@ impl WorkerStore {
             return Err(StoreError::OtherRequest { path });
         }
         lock.check_output_type(&request.form)?;
+        paths.restore_journal()?;
         if has_other_request {
             lock.has_displaced_writer = lock.remove_earlier_token()?;
             lock.stored_request = paths
@@ -100,6 +102,15 @@ impl WorkerStore {
                 Some(_) => paths.restore_previous_state()?,
                 None => paths.discard_request()?,
             }
+        } else if lock.overwrite
+            && lock.stored_request.is_none()
+            && get_metadata(&paths.journal)?.is_none()
+            && let Some(previous) = paths.load_previous_request()?
+            && !is_other(&previous)
+        {
+            // The run that had set it aside was killed before it stored its own request.
+            paths.restore_previous_state()?;
+            lock.stored_request = Some(previous);
         }
         let stored = lock.stored_request.as_ref();
         let registered = stored.filter(|stored| stored.is_same_registration(&request));

@@ -4,7 +4,7 @@
 //! `journal.previous` are the files of that output's own request, if it had one.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::error::StoreError;
 use super::state::{StatePaths, StoredRequest, get_metadata, remove_path};
@@ -44,25 +44,55 @@ impl StatePaths {
     /// Discards the stored request with its data, but keeps what verifies the output.
     pub fn discard_request(&self) -> Result<(), StoreError> {
         let previous = self.get_previous_paths();
-        let has_payload = get_metadata(&self.payload)?.is_some();
-        if get_metadata(&self.output)?.is_none() {
+        // A run creates its journal after its payload, and removes it before.
+        let is_finished =
+            get_metadata(&self.payload)?.is_none() && get_metadata(&self.journal)?.is_some();
+        let has_output = get_metadata(&self.output)?.is_some();
+        if is_finished || !has_output {
             self.remove_previous_state()?;
-        } else if !has_payload || !self.has_previous_state()? {
+        }
+        if has_output && !self.has_previous_state()? {
             rename_if_present(&self.journal, &previous.journal)?;
             rename_if_present(&self.request, &previous.request)?;
         }
+        self.remove_request()
+    }
+
+    /// Discards the stored request with its data, and makes the previous one current again.
+    pub fn restore_previous_state(&self) -> Result<(), StoreError> {
+        let previous = self.get_previous_paths();
+        self.remove_request()?;
+        rename_if_present(&previous.request, &self.request)?;
+        rename_if_present(&previous.journal, &self.journal)
+    }
+
+    fn remove_request(&self) -> Result<(), StoreError> {
         // Unlinking, unlike truncating, does not disturb a finished run that still relays.
         remove_path(&self.journal)?;
         remove_path(&self.request)?;
         remove_path(&self.payload)
     }
 
-    /// Discards the stored request with its data, and makes the previous one current again.
-    pub fn restore_previous_state(&self) -> Result<(), StoreError> {
-        let previous = self.get_previous_paths();
-        remove_path(&self.payload)?;
-        rename_if_present(&previous.journal, &self.journal)?;
-        rename_if_present(&previous.request, &self.request)
+    /// Returns the journal of the stored request. It is `journal.previous` if a run was killed
+    /// between the renames of both files.
+    pub fn find_journal(&self) -> Result<PathBuf, StoreError> {
+        let previous_path = self.get_previous_paths().journal;
+        let is_renamed = get_metadata(&previous_path)?.is_some()
+            && get_metadata(&self.journal)?.is_none()
+            && !self.has_previous_state()?;
+        Ok(if is_renamed {
+            previous_path
+        } else {
+            self.journal.clone()
+        })
+    }
+
+    /// Gives the result of [`Self::find_journal`] its usual name.
+    pub fn restore_journal(&self) -> Result<(), StoreError> {
+        match self.find_journal()? {
+            path if path == self.journal => Ok(()),
+            path => rename_if_present(&path, &self.journal),
+        }
     }
 
     pub fn remove_previous_state(&self) -> Result<(), StoreError> {

@@ -364,3 +364,37 @@ fn complete_tree_with_a_damaged_state_yields_only_to_another_version() {
         assert_eq!(output.path.join("a").exists(), is_same_version);
     }
 }
+
+#[test]
+fn kill_at_any_step_of_an_overwrite_keeps_the_state_of_the_old_output() {
+    for (step, has_second_overwrite) in (0..3).flat_map(|step| [(step, false), (step, true)]) {
+        let (version, output) = create_complete_file();
+        let overwrite = |seed| {
+            drop(
+                output
+                    .try_open(&Version::generate_file(seed).select(None), true)
+                    .unwrap(),
+            )
+        };
+        let path = |name| output.get_state_path(name);
+        overwrite(2);
+        // Undoes the steps of that run from the last one on.
+        fs::remove_file(path("journal")).unwrap();
+        fs::remove_file(path("payload")).unwrap();
+        match step {
+            0 => {}
+            1 => fs::remove_file(path("request")).unwrap(),
+            _ => fs::rename(path("request.previous"), path("request")).unwrap(),
+        }
+        if has_second_overwrite {
+            overwrite(3);
+        }
+
+        let layout = version.select(None);
+        assert_eq!(
+            verify_output(&output.path).unwrap().version,
+            *layout.version()
+        );
+        assert!(output.try_open(&layout, true).unwrap().is_finished());
+    }
+}

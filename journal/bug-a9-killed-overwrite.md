@@ -1,0 +1,20 @@
+# A9: after a killed `--overwrite`, `verify` rejected the untouched output
+
+**Found by.** The model tester `core`.
+
+**How it showed.** A run was killed before it created its payload, and another `--overwrite` was interrupted. `cep verify`
+then said that the old output differs from its checksums.
+
+**Cause.** A request without a payload counted as finished, so it replaced `request.previous`. A kill between the renames
+of `journal` and `request` also separated the two.
+
+**Fix.** A request is finished only if it has a journal, which is created after the payload and removed before it. Both
+directions of the renames pass through one intermediate state, which `verify` and a rerun recognize.
+
+**Not changed.** A tree, or a file with an index, replaces the old output in two renames. After a kill between them there
+is no output until the rerun, which needs no holder.
+
+**Cost.** None.
+
+**Test.** `kill_at_any_step_of_an_overwrite_keeps_the_state_of_the_old_output`;
+`worker/killed_overwrite_breaks_verification.py`.
