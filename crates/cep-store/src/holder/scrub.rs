@@ -24,9 +24,27 @@ use super::store::HolderStore;
 use super::version::HeldVersion;
 use crate::io_error::IoContext;
 
-/// The older copies that a check has not read, because later ones were intact at that time.
+/// The copies that a check has not read. The default skips none.
 #[derive(Clone, Default)]
-pub struct SkippedCopies(BTreeSet<CopyKey>);
+pub struct SkippedCopies {
+    /// The copies that were unnecessary, because later ones were intact at that time.
+    older: BTreeSet<CopyKey>,
+    checked: Option<BTreeSet<CopyKey>>,
+}
+
+impl SkippedCopies {
+    /// A copy that was added after the check counts only if the node has verified it, which it has
+    /// not for one from `orphaned`.
+    fn contains(&self, copy: &HeldSegment) -> bool {
+        let key = copy.get_key();
+        self.older.contains(&key)
+            || self
+                .checked
+                .as_ref()
+                .is_some_and(|checked| !checked.contains(&key))
+                && copy.health.lock().fingerprint.is_none()
+    }
+}
 
 impl HolderStore {
     /// Hashes all bytes that the disks have of the necessary copies of `segments`, and retires or
@@ -38,7 +56,10 @@ impl HolderStore {
         checked_bytes: &AtomicU64,
     ) -> Result<SkippedCopies, HolderError> {
         let Some(held) = self.get_version(version) else {
-            return Ok(SkippedCopies::default());
+            return Ok(SkippedCopies {
+                older: BTreeSet::new(),
+                checked: Some(BTreeSet::new()),
+            });
         };
         let mut checked = BTreeSet::new();
         // Damage in one copy makes an older one necessary.
@@ -47,9 +68,10 @@ impl HolderStore {
             copies.retain(|copy| checked.insert(copy.get_key()));
             if copies.is_empty() {
                 let keys = held.select_copies(segments).map(HeldSegment::get_key);
-                return Ok(SkippedCopies(
-                    keys.filter(|key| !checked.contains(key)).collect(),
-                ));
+                return Ok(SkippedCopies {
+                    older: keys.filter(|key| !checked.contains(key)).collect(),
+                    checked: Some(checked),
+                });
             }
             self.scrub_copies(version, &copies, checked_bytes)?;
         }
@@ -151,9 +173,7 @@ impl HolderStore {
             let copies = held
                 .iter()
                 .flat_map(|held| held.iter_copies(id as SegmentId));
-            let copies: Vec<_> = copies
-                .filter(|copy| !skipped.0.contains(&copy.get_key()))
-                .collect();
+            let copies: Vec<_> = copies.filter(|copy| !skipped.contains(copy)).collect();
             let missing = copies.iter().map(|copy| copy.list_unserved_groups());
             let Some(missing) = intersect_all(missing) else {
                 for keys in get_group_keys(&(id..id + 1).into()) {

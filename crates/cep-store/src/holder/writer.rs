@@ -6,7 +6,7 @@ mod reload;
 mod removal;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 use self::index_check::CheckedBindings;
 use self::removal::Orphans;
-use super::binding::{Assignments, Binding, SealedRecords, check_binding_space};
+use super::binding::{Assignments, Binding, EDGES_EXTENSION, SealedRecords, check_binding_space};
 use super::error::HolderError;
 use super::file_sync::sync_changed_file;
 use super::fragment::FetchBlock;
@@ -361,7 +361,14 @@ impl HolderWriter {
         let (number, trees_path) = version.allocate_binding()?;
         let (output, binding) = run_on_all_cores(|| records.write_trees(assignments, &trees_path))
             .and_then(|mut binding| Ok((complete(&mut binding, &trees_path)?, binding)))
-            .inspect_err(|_| version.remove_binding_files(number))?;
+            .inspect_err(|_| {
+                // A process that has taken the directory over may have used this number.
+                if self.store.check_directory().is_ok() {
+                    let _ = fs::remove_file(trees_path.with_extension(EDGES_EXTENSION));
+                    let _ = fs::remove_file(&trees_path);
+                }
+            })?;
+        self.store.check_directory()?;
         version.commit_binding(number, binding)?;
         self.store.set_version(id, Some(version));
         Ok(output)

@@ -594,3 +594,37 @@ fn node_without_a_placement_binds_only_the_segments_that_it_has() {
     );
     assert_eq!(fixture.find_missing_bytes(&sealed), vec![0..1_000; 1]);
 }
+
+#[test]
+fn report_counts_no_copy_that_its_check_has_not_read() {
+    let (mut fixture, sealed) = Fixture::create_sealed();
+    fixture.writer.release_version(VERSION).unwrap();
+    for name in ["older", "newer"] {
+        fixture.path = create_directory(&fixture, name, &["a"]).join("a");
+        let staged = fixture.stage(&fixture.describe_source(&[])).unwrap();
+        fixture
+            .writer
+            .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
+            .unwrap();
+    }
+    let (store, segments) = (fixture.store.clone(), (0..1).into());
+    let skipped = store
+        .scrub_segments(VERSION, &segments, &Default::default())
+        .unwrap();
+    let has_copy = || {
+        store
+            .report_copies(VERSION, &segments, &skipped)
+            .missing_keys
+            .is_empty()
+    };
+    assert!(has_copy());
+
+    fs::remove_file(&fixture.path).unwrap();
+    let newer = store.get_segment(VERSION, (0, 2)).unwrap();
+    store.check_segment(VERSION, &newer, check::CheckScope::ChangedFile(None));
+    assert!(!has_copy());
+
+    let (orphan, _) = fixture.writer.list_orphans().unwrap().remove(0);
+    fixture.writer.restore_orphan(&orphan, VERSION).unwrap();
+    assert!(!has_copy());
+}
