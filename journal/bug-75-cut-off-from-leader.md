@@ -21,5 +21,4 @@ follower's word for the caller's identity.
 failed a seal (`tunnel_outlasts_partition.py` and `tunnel_load.py`, by the model tester `check-raft`). A client now
 tests the direct path every 2 s, reopens a tunnel at once, and also tries one after a failed handshake.
 
-**Open.** If the handshake passes and only larger packets are dropped, no tunnel is tried, and commands hang
-(`large_packets_dropped_after_handshake.py`).
+`bug-j8-dropped-replies.md` covers a path that passes the handshake.

@@ -8,7 +8,11 @@ connection. The silence before it was therefore not charged to the call.
 
 **Fix.** Only a message or a part of one counts. No attempt failed, and there is no cost.
 
-**Open.** The handshake fits such a path, so no tunnel through a follower is tried, and the command exits with 4.
+**The remainder.** The handshake fits such a path, so no tunnel was tried, and the command exited with 4. Now a link whose
+path has timed out, and whose next handshake passes within 2 s, continues through a follower. It stays there for 5 minutes,
+since the usual test of the direct path is a handshake. A padded echo would test it exactly. I did not build that, because it adds
+load to congested links, which time out too.
 
-**Test.** `tests/faults/scheduler/dropped_replies_hang_calls.py`. `large_packets_dropped_after_handshake.py` is expected
-to fail.
+**Cost.** Each process loses one timeout: `ls` took 10 s, and `get` 14 s. A long one loses another every 5 minutes.
+
+**Tests.** `dropped_replies_hang_calls.py`, `large_packets_dropped_after_handshake.py`.

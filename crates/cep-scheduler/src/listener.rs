@@ -10,11 +10,11 @@ use std::{
 
 use cep_transport::tunnel::{read_tunnel_request, serve_tunnel};
 use cep_transport::{
-    Endpoint, Error, HANDSHAKE_TIMEOUT, Service, is_loopback_text, resolve_local_address,
+    Endpoint, Error, HANDSHAKE_TIMEOUT, Role, Service, is_loopback_text, resolve_local_address,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
 };
 
 use crate::raft::RaftAcceptor;
@@ -26,9 +26,11 @@ const INITIAL_MAX_FRAME_BYTES: usize = 32 << 20;
 const MAX_CONNECTIONS: u64 = 131_072;
 /// Descriptors for files, outbound connections, the status page and overflow connections.
 const RESERVED_DESCRIPTORS: u64 = 192;
-/// Connections beyond the limit, which are served only if they belong to the Raft service.
+/// Connections beyond the limit, which are served only if they belong to a replica or a node.
 const OVERFLOW_CONNECTIONS: usize = 64;
-/// How long an overflow connection may take to name its service.
+/// The overflow connections that may be in a handshake, or those of nodes.
+const NODE_OVERFLOW_CONNECTIONS: usize = OVERFLOW_CONNECTIONS / 2;
+/// How long an overflow connection may take to name its service, and for its handshake.
 const OVERFLOW_TIMEOUT: Duration = Duration::from_millis(500);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The pause after a failed `accept`.
@@ -55,7 +57,7 @@ pub(crate) fn bind_address(address: &str) -> io::Result<TcpListener> {
 /// Accepts connections, and passes those of the session service to `sessions`.
 ///
 /// Clients cannot exhaust the descriptors that the log and the other replicas need: beyond the
-/// limit, only connections of the Raft service are served and others are closed at once.
+/// limit, only replicas and nodes are served. The workers that have the slots may be waiting for a node.
 pub(crate) async fn accept_connections(
     listener: TcpListener,
     endpoint: Endpoint,
@@ -66,6 +68,7 @@ pub(crate) async fn accept_connections(
     let slots = Arc::new(Semaphore::new(connection_limit));
     let router = Arc::new(Router {
         slots: slots.clone(),
+        node_overflow_slots: Semaphore::new(NODE_OVERFLOW_CONNECTIONS),
         endpoint,
         raft,
         sessions,
@@ -88,10 +91,9 @@ pub(crate) async fn accept_connections(
         }
         let router = router.clone();
         tokio::spawn(async move {
-            if let Err(error) = router.serve_socket(socket, is_overflow).await {
+            if let Err(error) = router.serve_socket(socket, slot, is_overflow).await {
                 tracing::debug!(%peer_address, %error, "connection failed");
             }
-            drop(slot);
         });
     }
 }
@@ -113,13 +115,19 @@ async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 struct Router {
     slots: Arc<Semaphore>,
+    node_overflow_slots: Semaphore,
     endpoint: Endpoint,
     raft: RaftAcceptor,
     sessions: Sessions,
 }
 
 impl Router {
-    async fn serve_socket(&self, mut socket: TcpStream, is_overflow: bool) -> Result<(), Error> {
+    async fn serve_socket(
+        &self,
+        mut socket: TcpStream,
+        slot: OwnedSemaphorePermit,
+        is_overflow: bool,
+    ) -> Result<(), Error> {
         let handshake = self.sessions.start_handshake();
         let peek_timeout = if is_overflow {
             OVERFLOW_TIMEOUT
@@ -146,7 +154,8 @@ impl Router {
             return Box::pin(self.raft.serve_socket(socket)).await;
         }
         if is_overflow {
-            return Ok(());
+            drop(handshake);
+            return Box::pin(self.serve_overflow(socket, slot)).await;
         }
         let connection = Box::pin(self.endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES)).await?;
         drop(handshake);
@@ -155,6 +164,33 @@ impl Router {
             Service::Raft => Box::pin(self.raft.serve_connection(connection)).await?,
             // A scheduler has no payload to serve.
             Service::Data => {}
+        }
+        Ok(())
+    }
+
+    /// Serves `socket` if it is a node's, and exchanges `overflow_slot` for the next regular one.
+    async fn serve_overflow(
+        &self,
+        socket: TcpStream,
+        overflow_slot: OwnedSemaphorePermit,
+    ) -> Result<(), Error> {
+        let Ok(node_slot) = self.node_overflow_slots.try_acquire() else {
+            return Ok(());
+        };
+        let accept = self.endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES);
+        let connection = tokio::time::timeout(OVERFLOW_TIMEOUT, accept)
+            .await
+            .map_err(io::Error::from)??;
+        if connection.service == Service::Session && connection.identity.role == Role::Node {
+            let exchange_slots = async {
+                let _slot = self.slots.acquire().await;
+                drop((overflow_slot, node_slot));
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = self.sessions.clone().serve(connection) => {}
+                () = exchange_slots => {}
+            }
         }
         Ok(())
     }

@@ -4,7 +4,8 @@
 //! routable from this host. Both are therefore tried. Terms only order the announced ones, since
 //! a restore of the schedulers lowers the term.
 //!
-//! A leader that accepts no TCP connection from this host is reached through a follower.
+//! A leader that accepts no TCP connection from this host is reached through a follower. So is one
+//! whose path passes a handshake right after it has failed: such a path drops only large packets.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,6 +33,8 @@ const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const TUNNEL_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The interval at which the user of a tunnel tests the direct path.
 const DIRECT_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a tunnel avoids a path that drops large packets. A handshake cannot test that path.
+const LOSSY_PATH_DURATION: Duration = Duration::from_secs(300);
 
 /// A session connection to a replica.
 pub(super) struct ReplicaConnection {
@@ -50,6 +53,8 @@ pub(crate) struct ReplicaAddresses {
     unreachable_since: Mutex<Vec<Option<Instant>>>,
     /// For each replica, whether its last connection was a tunnel.
     was_tunneled: Mutex<Vec<bool>>,
+    /// For each replica, when its last link has ended, if its path had failed.
+    path_failed_at: Mutex<Vec<Option<Instant>>>,
 }
 
 impl ReplicaAddresses {
@@ -59,6 +64,7 @@ impl ReplicaAddresses {
             announcements: watch::Sender::new(vec![Leadership::default(); configured.len()]),
             unreachable_since: Mutex::new(vec![None; configured.len()]),
             was_tunneled: Mutex::new(vec![false; configured.len()]),
+            path_failed_at: Mutex::new(vec![None; configured.len()]),
             configured,
         }
     }
@@ -80,6 +86,27 @@ impl ReplicaAddresses {
     /// Returns a receiver that changes with each later announcement of any replica.
     pub fn watch_announcements(&self) -> watch::Receiver<Vec<Leadership>> {
         self.announcements.subscribe()
+    }
+
+    /// Notes that a kernel has given up on the path of the direct link to the replica `index`.
+    pub(super) fn handle_path_failure(&self, index: usize) {
+        self.path_failed_at.lock()[index] = Some(Instant::now());
+    }
+
+    /// Like [`Self::connect`], for large messages. Also returns the minimum duration of a tunnel.
+    pub(super) async fn connect_link(
+        &self,
+        index: usize,
+    ) -> Result<(ReplicaConnection, Duration), Error> {
+        let failed_at = self.path_failed_at.lock()[index].take();
+        let connection = self.connect(index).await?;
+        if !connection.is_tunneled
+            && failed_at.is_some_and(|time| time.elapsed() < TUNNEL_DELAY)
+            && let Some(tunnel) = self.connect_tunnel(index).await
+        {
+            return Ok((tunnel, LOSSY_PATH_DURATION));
+        }
+        Ok((connection, Duration::ZERO))
     }
 
     /// Connects to the replica `index`, through a tunnel if necessary.
@@ -123,9 +150,14 @@ impl ReplicaAddresses {
         }
     }
 
-    /// Tries the replicas that name `index` as their leader, if that has been unreachable long enough.
+    /// Tries a tunnel if the replica `index` has been unreachable long enough.
     async fn connect_through_follower(&self, index: usize) -> Option<ReplicaConnection> {
         self.unreachable_since.lock()[index].filter(|time| time.elapsed() >= TUNNEL_DELAY)?;
+        self.connect_tunnel(index).await
+    }
+
+    /// Tries the replicas that name `index` as their leader.
+    async fn connect_tunnel(&self, index: usize) -> Option<ReplicaConnection> {
         let name = &self.configured[index].name;
         let attempts: Vec<_> = (self.configured.iter().zip(&*self.announcements.borrow()))
             .filter(|(replica, known)| replica.name != *name && known.leader.as_ref() == Some(name))

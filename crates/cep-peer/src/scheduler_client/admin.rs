@@ -1,5 +1,6 @@
 //! The operator's calls: cluster status, the list of requests, and cancellation.
 
+use std::io::ErrorKind::ConnectionReset;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -23,7 +24,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(1200);
 /// The merged answers of all replicas.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
-    /// The name of the replica that serves as leader, by its own account.
+    /// The name of the replica that serves as leader, by its own account. If it closes connections, as
+    /// at its connection limit, by that of a follower.
     pub leader: Option<String>,
     pub replicas: Vec<ReplicaEntry>,
     /// From the leader, or else from the most up-to-date replica that answered.
@@ -46,7 +48,18 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
         .schedulers
         .iter()
         .map(|scheduler| query_status(&endpoint, &scheduler.address));
-    let results = join_all(queries).await;
+    let answers = join_all(queries).await;
+    let closing_names: Vec<_> = (config.schedulers.iter().zip(&answers))
+        .filter(|(_, answer)| matches!(answer, Ok(None)))
+        .map(|(scheduler, _)| &scheduler.name)
+        .collect();
+    let describe_closure =
+        || Error::retry("it has closed the connection, as at its connection limit");
+    let results = Vec::from_iter(
+        answers
+            .into_iter()
+            .map(|answer| answer?.ok_or_else(describe_closure)),
+    );
     let is_leader = |status: &SchedulerStatus| status.replica.state == ReplicaState::Leader;
     let best = results.iter().flatten().max_by_key(|status| {
         (
@@ -69,15 +82,24 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
             error: result.as_ref().err().map(Error::to_string),
         });
     Ok(ClusterStatus {
-        leader: best
-            .filter(|status| is_leader(status))
-            .map(|status| status.replica.name.clone()),
+        leader: best.and_then(|status| {
+            let replica = &status.replica;
+            let followed = replica
+                .leader
+                .clone()
+                .filter(|name| closing_names.contains(&name));
+            is_leader(status).then(|| replica.name.clone()).or(followed)
+        }),
         replicas: replicas.collect(),
         overview: best.map(|status| status.overview.clone()),
     })
 }
 
-async fn query_status(endpoint: &Endpoint, address: &str) -> Result<SchedulerStatus, Error> {
+/// Returns `None` if the replica accepts the connection and closes it.
+async fn query_status(
+    endpoint: &Endpoint,
+    address: &str,
+) -> Result<Option<SchedulerStatus>, Error> {
     let deadline = Instant::now() + STATUS_TIMEOUT;
     let Ok(addresses) = timeout_at(deadline, resolve_address(address.to_owned())).await else {
         return Err(Error::retry(format_args!(
@@ -87,7 +109,8 @@ async fn query_status(endpoint: &Endpoint, address: &str) -> Result<SchedulerSta
     let addresses = addresses.map_err(Error::retry)?;
     let query = call_replica(endpoint, addresses, AdminCall::GetStatus);
     match timeout_at(deadline, query).await {
-        Ok(Ok(AdminReply::Status(status))) => Ok(*status),
+        Ok(Ok(Some(AdminReply::Status(status)))) => Ok(Some(*status)),
+        Ok(Ok(None)) => Ok(None),
         Ok(Ok(_)) => Err(describe_wrong_reply("status")),
         Ok(Err(error)) => Err(error),
         Err(_) => Err(Error::retry(format_args!(
@@ -101,7 +124,7 @@ async fn call_replica(
     endpoint: &Endpoint,
     addresses: Vec<SocketAddr>,
     call: AdminCall,
-) -> Result<AdminReply, Error> {
+) -> Result<Option<AdminReply>, Error> {
     let exchange = async {
         let mut connection = endpoint
             .connect_resolved(addresses, Service::Session, MAX_FRAME_BYTES)
@@ -121,15 +144,13 @@ async fn call_replica(
             }
         }
     };
-    let result = exchange.await.map_err(|error: cep_transport::Error| {
-        let kind = if error.is_permanent() {
-            ErrorKind::Other
-        } else {
-            ErrorKind::Retry
-        };
-        Error::new(kind, error)
-    })?;
-    unwrap_admin_reply(result?)
+    match exchange.await {
+        Ok(result) => unwrap_admin_reply(result?).map(Some),
+        Err(cep_transport::Error::Closed) => Ok(None),
+        Err(cep_transport::Error::Io(error)) if error.kind() == ConnectionReset => Ok(None),
+        Err(error) if error.is_permanent() => Err(Error::other(error)),
+        Err(error) => Err(Error::retry(error)),
+    }
 }
 
 fn unwrap_admin_reply(reply: Reply) -> Result<AdminReply, Error> {

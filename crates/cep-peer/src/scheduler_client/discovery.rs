@@ -121,19 +121,7 @@ impl Discovery {
             let report = |observation| drop(sender.send((index, observation)));
             let report_leadership =
                 |link: &Arc<Link>, leadership| report(Observation::Open(link.clone(), leadership));
-            let error = match addresses.connect(index).await {
-                Ok(connection) => {
-                    let direct_path = addresses.wait_for_direct_path(index);
-                    run_link(
-                        addresses.endpoint(),
-                        connection,
-                        direct_path,
-                        report_leadership,
-                    )
-                    .await
-                }
-                Err(error) => error,
-            };
+            let error = run_link(&addresses, index, report_leadership).await;
             let scheduler = &addresses.configured()[index];
             tracing::debug!("connection to scheduler {scheduler} ended: {error}");
             report(Observation::Failed(error));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_messages::liveness::LivenessReply;
+use cep_messages::liveness::{LivenessReply, PATH_TIMEOUT};
 use cep_messages::session::{
     Call, CallError, CallId, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership,
     MAX_CALL_WEIGHT, MAX_FRAME_BYTES, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::addresses::{ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
+use super::addresses::{ReplicaAddresses, ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
 
 /// The ID of a call whose reply is dropped.
 pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
@@ -203,18 +203,29 @@ pub(super) async fn start_session_tls(
         .unwrap_or(Err(Error::Idle(IDLE_TIMEOUT)))
 }
 
-/// Runs a link on `connection` until it fails. The first message of a replica is its leadership.
+/// Runs a link to the replica `index` until it fails. The first message of a replica is its leadership.
 ///
-/// A tunnel also ends when `direct_path` is ready.
+/// A tunnel also ends when the direct path works again.
 pub(super) async fn run_link(
-    endpoint: &Endpoint,
-    ReplicaConnection {
-        mut connection,
-        is_tunneled,
-    }: ReplicaConnection,
-    direct_path: impl Future<Output = ()>,
+    addresses: &ReplicaAddresses,
+    index: usize,
     report_leadership: impl Fn(&Arc<Link>, Leadership),
 ) -> Error {
+    let (
+        ReplicaConnection {
+            mut connection,
+            is_tunneled,
+        },
+        min_tunnel_duration,
+    ) = match addresses.connect_link(index).await {
+        Ok(connected) => connected,
+        Err(error) => return error,
+    };
+    let endpoint = addresses.endpoint();
+    let direct_path = async {
+        sleep(min_tunnel_duration).await;
+        addresses.wait_for_direct_path(index).await;
+    };
     let (queue, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
     let link = Arc::new(Link {
         local_ip: connection.local_address.ip(),
@@ -241,5 +252,16 @@ pub(super) async fn run_link(
         }
     };
     *link.pending_calls.lock() = None;
-    result.err().unwrap_or(Error::Closed)
+    let error = result.err().unwrap_or(Error::Closed);
+    if !is_tunneled && is_path_failure(&error, link.last_received().elapsed()) {
+        addresses.handle_path_failure(index);
+    }
+    error
+}
+
+/// Returns whether the kernel of either end has timed out. That of the replica then resets the
+/// connection, after a `silence` of about [`PATH_TIMEOUT`].
+fn is_path_failure(error: &Error, silence: Duration) -> bool {
+    matches!(error, Error::Io(cause) if cause.kind() == std::io::ErrorKind::TimedOut)
+        || (PATH_TIMEOUT / 2..PATH_TIMEOUT * 2).contains(&silence)
 }

@@ -159,7 +159,8 @@ impl Cluster {
     /// Returns whether the process `name` holds its lock.
     pub fn is_running(&self, name: &str) -> bool {
         let lock = fs::File::open(self.get_path(format!("cluster/run/{name}.lock"))).unwrap();
-        lock.try_lock().is_err()
+        // A child that another test is spawning shares the descriptor, so closing it may not unlock it.
+        lock.try_lock().map(|()| lock.unlock().unwrap()).is_err()
     }
 
     /// Starts the processes that are not running, and waits until the cluster is ready.
