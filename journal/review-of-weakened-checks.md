@@ -8,7 +8,7 @@ A model that wrote none of these checks reviewed K59 to K72. It ran the first se
 | K64: no report while other bytes arrive | Missed if the holder returned, or the worker was killed | New check. It still needs the lost bytes to exceed all that the worker has, since a record does not show which those are |
 | K65: a report could be withdrawn for 5 s | The promise has no such exception | Removed |
 | K66: seeks of at most 0.4 s | Reduced after failures | 1 s again |
-| K61: a partition counts from the first socket to the holder | Weaker than the promise. Of 20 reports in `relay-only`, 19 came 20.1 to 23.4 s after the start. One came after 35.5 s, with its first socket at 19.2 s | Open: the strict check fails |
+| K61: a partition counts from the first socket to the holder | Weaker than the promise. Of 20 reports in `relay-only`, 19 came 20.1 to 23.4 s after the start. One came after 35.5 s, with its first socket at 19.2 s | Restored after [a fix](bug-k61-partition-behind-relays.md) |
 | K62: a temporary report under overload | The promise demands a report of a holder that is silent for 30 s, and a starved one can be. The last run below had 121 such lines | Stays. An exit with 3 is a violation |
 | K62: `stalled` in place of progress; `retry` from an in-memory read | Neither is silence, and neither replaces a report that is due | Stays |
 | K59, K60 | The fixes of bug 56 and K50 have removed both exceptions. Since bug 36, the test of K59 provides a leader before it expects a confirmation | Restored |

@@ -76,6 +76,8 @@ pub enum WorkerCommand {
     /// A stage that has not failed is to carry cells whose holders the receiver cannot reach. It is
     /// sent periodically while that is so.
     Rerouting,
+    /// Some lost cells have a relay whose link is saturated, so their turn may be far away.
+    RelayBusy,
     /// Echoes a [`WorkerReport::Unreachable`]. If there is a route, [`Self::Rerouting`] precedes it.
     RoutesChecked(Vec<NodeId>),
     /// Answers a session's first snapshot if some missing cells have no attached holder, and no relay

@@ -184,6 +184,8 @@ pub struct ProbeReply {
     pub node: Option<NodeId>,
     /// Whether its connection limit has made it close a connection that was recently in use.
     pub is_full: bool,
+    /// Whether the receiver's host has just acknowledged a large response, on any connection.
+    pub has_recent_delivery: bool,
 }
 
 /// What a response has of one block.

@@ -61,9 +61,7 @@ fn find_unreported_loss(
     request: &RequestHistory,
     attempt: &AttemptHistory,
 ) -> Option<String> {
-    let (acknowledgement_s, _) = attempt.get_acknowledgement()?;
-    let connection_s = attempt.first_connection.as_ref().map(|(time_s, _)| *time_s);
-    let start_s = acknowledgement_s.max(connection_s.unwrap_or(0.0));
+    let (start_s, _) = attempt.get_acknowledgement()?;
     let lines = attempt.lines.iter();
     let reported: Ranges = lines
         .clone()
@@ -217,7 +215,6 @@ impl Report<'_> {
             let lost = source.list_lost(|loss| is_outage(loss) && loss.is_recent(self.time_s));
             losses.push((self.time_s, subtract_ranges(&impaired, &lost)));
         }
-        losses.extend(self.find_partition_loss());
         let pauses = self.history.faults.list_pauses(&self.request.request.host);
         let acknowledgement_s = self
             .attempt
@@ -253,17 +250,5 @@ impl Report<'_> {
             }
             remaining = subtract_ranges(&remaining, &ranges);
         }
-    }
-
-    /// Returns the first connection to a running holder, from which a partition between the two
-    /// counts, and that holder's bytes. It excuses nothing if the holder had a fault of its own.
-    fn find_partition_loss(&self) -> Option<(f64, Ranges)> {
-        let (time_s, holder) = self.attempt.first_connection.as_ref()?;
-        let (faults, window) = (&self.history.faults, self.attempt.lifetime.start..*time_s);
-        let is_running = faults.list_during(&window).all(|(_, fault)| {
-            matches!(fault.effect, Effect::CutFrom(_)) || !faults.covers(&fault.target, holder)
-        });
-        let stored = &self.sources.by_holder.get(holder.as_str())?.stored;
-        (is_running && *time_s <= self.time_s).then(|| (*time_s, stored.clone()))
     }
 }

@@ -81,6 +81,10 @@ impl Leader {
                 if needs_search {
                     self.planner.assign_lost_cells(now, session.peer);
                 }
+                if session.has_lost_cells && self.planner.has_busy_relay(session.peer) {
+                    let notice = Notice::Worker(WorkerCommand::RelayBusy);
+                    self.outputs.push_back(Output::Notice(session_id, notice));
+                }
                 let notice = Notice::Worker(WorkerCommand::LostCells(cells));
                 self.outputs.push_back(Output::Notice(session_id, notice));
                 self.maintain_routes(now, session_id);

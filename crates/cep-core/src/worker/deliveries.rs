@@ -28,6 +28,7 @@ impl Worker {
     pub fn handle_deferred(&mut self, now: Duration, id: u64) {
         if let Some(pull) = self.pulls.get_mut(&id) {
             pull.is_deferred = true;
+            self.availability.has_relay |= pull.node.is_none();
             let address = pull.address;
             self.handle_activity(now, address);
             self.may_pull = true;
@@ -59,6 +60,7 @@ impl Worker {
             }
             mean_round_trip = source.window.get_mean_round_trip();
         }
+        self.availability.has_relay |= pull.node.is_none();
         self.held_bytes += delivery.selected_bytes;
         let unserved_bytes = pull.byte_count.saturating_sub(delivery.wire_bytes);
         self.next_pull_at = self

@@ -248,6 +248,7 @@ impl Worker {
                     self.availability.handle_rerouting(now);
                 }
             }
+            WorkerCommand::RelayBusy => self.availability.handle_rerouting(now),
             WorkerCommand::RoutesChecked(nodes) => self.availability.handle_checked_routes(nodes),
             WorkerCommand::Assign {
                 assignments,

@@ -46,6 +46,8 @@ impl Worker {
         address: SocketAddr,
         result: Result<ProbeReply, PathError>,
     ) {
+        let error = result.err().filter(|&error| error != PathError::Local);
+        self.availability.handle_path_test(now, address, error);
         match result {
             Ok(reply) => self.availability.handle_ping(now, address, Some(reply)),
             Err(PathError::Local) => {}

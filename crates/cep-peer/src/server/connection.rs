@@ -24,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::contention::WaitingConnection;
+use super::deliveries::DeliveryMonitor;
 use super::listener::LastUse;
 use super::memory::{ConnectionMemory, Reservation};
 use super::response::Response;
@@ -104,6 +105,7 @@ struct Responder<'a> {
     operations: FuturesUnordered<Abortable<BoxFuture<'a, Outcome>>>,
     ticket: Ticket<'a>,
     memory: ConnectionMemory,
+    delivery_monitor: DeliveryMonitor,
     waiting: Option<WaitingConnection<'a>>,
     /// Since when the socket has not taken all queued frames.
     blocked_since: Option<Instant>,
@@ -126,7 +128,8 @@ async fn answer_requests(
     state: &ServerState,
     last_use: LastUse,
 ) -> Result<(), ServeError> {
-    let Some(socket) = answer_ping(socket, || state.get_probe_reply()).await? else {
+    let host = socket.peer_addr().ok().map(|address| address.ip());
+    let Some(socket) = answer_ping(socket, || state.get_probe_reply(host)).await? else {
         return Ok(());
     };
     let connection = state.endpoint.accept(socket, MAX_REQUEST_FRAME_BYTES);
@@ -182,6 +185,7 @@ impl<'a> Responder<'a> {
             pulls: Vec::new(),
             operations: FuturesUnordered::new(),
             memory: state.memory.add_connection(),
+            delivery_monitor: DeliveryMonitor::default(),
             waiting: None,
             blocked_since: None,
             timer: Box::pin(sleep_until(now)),
@@ -239,6 +243,8 @@ impl<'a> Responder<'a> {
         now: Instant,
     ) -> Result<Option<Check>, ServeError> {
         *self.last_use.lock() = Some(now.into_std());
+        self.delivery_monitor
+            .check_delivery(&self.writer, &self.state.deliveries);
         // An aborted operation remains until it is polled.
         if self.pulls.len().max(self.operations.len() / 2) >= MAX_PENDING_PULL_COUNT {
             return Err(ServeError::TooManyPulls);
@@ -250,7 +256,7 @@ impl<'a> Responder<'a> {
             }
             ToSource::Cancel { id } => self.cancel_pull(id)?,
             ToSource::Probe => {
-                let reply = FromSource::ProbeReply(self.state.get_probe_reply());
+                let reply = FromSource::ProbeReply(self.state.get_probe_reply(None));
                 self.writer.queue(&reply)?;
             }
             ToSource::ListHoldings { version } => {
@@ -440,6 +446,8 @@ impl<'a> Responder<'a> {
             }
             Stage::Waiting(_) => unreachable!("only a pull with its data is admitted"),
         };
+        self.delivery_monitor
+            .record_response(now, response.payload.len() as u64);
         admission.set_sent_bytes(response.payload.len() as u64);
         let message = FromSource::Blocks {
             id: pending.pull.id,

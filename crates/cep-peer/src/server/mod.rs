@@ -3,6 +3,7 @@
 pub mod address;
 mod connection;
 mod contention;
+mod deliveries;
 mod disk;
 mod drain_meter;
 mod interface_meter;
@@ -14,6 +15,7 @@ mod send_queue;
 mod socket;
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -32,6 +34,7 @@ use crate::PeerOptions;
 use crate::cache::Cache;
 use crate::pull::Receiver;
 use contention::Contention;
+use deliveries::Deliveries;
 use disk::DiskSource;
 use memory::ServerMemory;
 use send_queue::SendQueue;
@@ -51,6 +54,7 @@ struct ServerState {
     relays: Mutex<HashMap<Option<PeerId>, Arc<Receiver>>>,
     send_queue: SendQueue,
     contention: Contention,
+    deliveries: Deliveries,
     memory: ServerMemory,
     /// The last use of the connection that was last closed at the connection limit.
     evicted_use: Mutex<Option<Instant>>,
@@ -81,12 +85,14 @@ impl ServerState {
     async fn list_holdings(&self, version: VersionId) -> FromSource {
         match self.holder.get() {
             Some((_, disk)) => FromSource::Absences(disk.list_absences(version).await),
-            None => FromSource::ProbeReply(self.get_probe_reply()),
+            None => FromSource::ProbeReply(self.get_probe_reply(None)),
         }
     }
 
-    fn get_probe_reply(&self) -> ProbeReply {
+    /// Returns the reply to a probe, or to a ping from `host`.
+    fn get_probe_reply(&self, host: Option<IpAddr>) -> ProbeReply {
         ProbeReply {
+            has_recent_delivery: host.is_some_and(|host| self.deliveries.has_recent(host)),
             node: self.holder.get().map(|&(node, _)| node),
             is_full: self
                 .evicted_use
@@ -105,6 +111,7 @@ impl RangeServer {
             cache: OnceLock::new(),
             relays: Mutex::default(),
             contention: Contention::default(),
+            deliveries: Deliveries::default(),
             memory: ServerMemory::new(),
             evicted_use: Mutex::default(),
             send_queue: SendQueue::new(options.upload_limit),

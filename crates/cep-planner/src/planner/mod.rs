@@ -1,5 +1,6 @@
 //! The planner's interface, and the loop that runs its pending work in bounded steps.
 
+mod busy_relays;
 mod caches;
 mod membership;
 mod reports;

@@ -335,6 +335,7 @@ impl Cluster {
             Output::Worker(
                 WorkerCommand::LostCells(_)
                 | WorkerCommand::Rerouting
+                | WorkerCommand::RelayBusy
                 | WorkerCommand::RoutesChecked(_)
                 | WorkerCommand::Unrelayed,
             ) => {

@@ -142,6 +142,7 @@ impl World {
             process,
             Message::PingReply(ProbeReply {
                 is_full: false,
+                has_recent_delivery: false,
                 node,
             }),
         );

@@ -119,6 +119,7 @@ impl Simulation<'_> {
                         address,
                         Ok(ProbeReply {
                             is_full: false,
+                            has_recent_delivery: false,
                             node,
                         }),
                     );

@@ -134,17 +134,12 @@ fn create_relayed_request(connection_s: Option<f64>) -> Scenario {
 }
 
 #[test]
-fn partition_counts_from_the_first_observed_connection() {
-    for (connection_s, expected) in [
-        (Some(10.1), &[][..]),
-        (Some(9.9), &[BoundedSilence]),
-        (Some(41.0), &[BoundedSilence]),
-        (None, &[BoundedSilence]),
-    ] {
+fn first_connection_does_not_postpone_the_report_of_a_partition() {
+    for (report_s, expected) in [(30.0, &[][..]), (40.0, &[BoundedSilence])] {
         let entry = json!({"file": "f", "offset": 0, "length": super::REQUESTED_BYTES, "reason": "unreachable"});
         let report = json!({"event": "unavailable", "unavailable": [entry], "nodes": ["h0", "h1"]});
-        create_relayed_request(connection_s)
-            .add_line(40.0, report)
+        create_relayed_request(Some(15.0))
+            .add_line(report_s, report)
             .assert_violations(expected);
     }
 }
@@ -160,7 +155,7 @@ fn first_connection_does_not_postpone_the_report_of_a_dead_holder() {
 #[test]
 fn first_connection_across_a_partition_makes_a_report_due() {
     create_relayed_request(Some(29.0)).assert_violations(&[BoundedSilence]);
-    create_relayed_request(Some(31.0)).assert_violations(&[]);
+    create_relayed_request(Some(31.0)).assert_violations(&[BoundedSilence]);
 }
 
 #[test]

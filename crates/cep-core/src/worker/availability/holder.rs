@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cep_layout::RangeSet;
 use cep_messages::liveness::HeartbeatAges;
-use cep_messages::pull::Absence;
+use cep_messages::pull::{Absence, ProbeReply};
 use rustc_hash::FxBuildHasher;
 
 use super::negative_replies::NegativeReplies;
@@ -80,6 +80,8 @@ pub(super) struct Holder {
     pub listed_damage_id: Option<u32>,
     /// When it may next get a pull for the positions that it lacks.
     pub next_test_at: Duration,
+    /// When it got a ping in place of a first pull, until that ends or it sends a response.
+    pub tested_at: Option<Duration>,
     path: PathState,
     evidence_at: Duration,
     /// From the pull of its last response, or one probe interval before, to the arrival.
@@ -170,7 +172,7 @@ impl Holder {
     }
 
     /// The replicas may be on another network, so only a ping measures the path of the data.
-    pub fn handle_ping_reply(&mut self, now: Duration, is_full: bool) {
+    pub fn handle_ping_reply(&mut self, now: Duration, reply: ProbeReply) {
         let is_slow = self
             .probed_at
             .is_some_and(|time| now >= time + CONGESTED_ROUND_TRIP);
@@ -179,7 +181,8 @@ impl Holder {
             false => self.congested_until.min(Some(now)),
         };
         // A holder at its connection limit fails pulls itself, which says nothing about the path.
-        if is_full {
+        // Nor does a flow that others starve, on a congested path that carries their large packets.
+        if reply.is_full || reply.has_recent_delivery && is_slow && !self.has_failed_proof {
             self.path = PathState::Open;
         }
         self.handle_activity(now);
@@ -209,6 +212,7 @@ impl Holder {
     ) {
         self.response_period = pulled_at.max(now.saturating_sub(PROBE_INTERVAL))..now;
         (self.path, self.has_failed_proof) = (PathState::Open, false);
+        self.tested_at = None;
         self.congested_until = self.congested_until.min(Some(now));
         self.add_evidence(now, now);
         for run in served {

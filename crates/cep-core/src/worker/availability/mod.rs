@@ -65,6 +65,9 @@ pub(super) struct Availability {
     congested_until: Option<Duration>,
     /// Whether any connection has timed out, so that a partition may hide a further holder.
     has_timed_out: bool,
+    /// Whether a relay has answered a pull, and whether that has caused the pings of holders.
+    pub has_relay: bool,
+    has_tested_paths: bool,
     /// The end of the last period in which this process's timers were late.
     resumed_at: Duration,
     /// The time of the leader's last list of lost cells, or of the attachment.
@@ -250,10 +253,27 @@ impl Availability {
         let holders = self.holders.iter_mut();
         for (&node, holder) in holders.filter(|(_, holder)| holder.address == Some(address)) {
             if let Some(reply) = reply.filter(|reply| reply.node == Some(node)) {
-                holder.handle_ping_reply(now, reply.is_full);
+                holder.handle_ping_reply(now, reply);
             } else {
                 holder.handle_ping_error(now);
             }
+        }
+    }
+
+    /// Records the `error` of a ping of `address`. If that ping was the first attempt to reach a
+    /// holder, the error counts like that of a pull.
+    pub fn handle_path_test(
+        &mut self,
+        now: Duration,
+        address: SocketAddr,
+        error: Option<PathError>,
+    ) {
+        let tested_at = self
+            .find_holders(address)
+            .filter_map(|holder| holder.tested_at.take())
+            .max();
+        if let (Some(tested_at), Some(error)) = (tested_at, error) {
+            self.handle_pull_error(now, tested_at, address, error);
         }
     }
 

@@ -21,6 +21,8 @@ const MAX_QUERY_COUNT: usize = 48;
 /// Without a leader, a stream asks one holder beyond its window at this interval. All workers lose
 /// their leader at once, and each query can cost a handshake.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(800);
+/// The limit of the holders that a worker pings because relays serve it.
+const MAX_TESTED_PATH_COUNT: usize = 8;
 /// A pull that tests a holder precedes all others, because it decides a report.
 pub const TEST_PRIORITY: u8 = 0;
 /// A transfer without an assignment must not delay the first copies that a leader has ordered.
@@ -66,6 +68,7 @@ impl Availability {
         };
         let mut plan = ProbePlan::default();
         plan.actions.extend(self.take_query(now));
+        plan.actions.extend(self.take_path_tests(now, coverage));
         if self.unsupported.is_empty() && unplanned.is_empty() {
             return plan;
         }
@@ -143,6 +146,27 @@ impl Availability {
         self.find_holders(address).for_each(|holder| {
             (holder.queried_at, holder.queried_damage_id) = (Some(now), holder.damage_id)
         });
+    }
+
+    /// Returns, once per request, pings of needed holders that have sent no response. A worker that
+    /// relays serve would otherwise not notice that it is cut off from them.
+    fn take_path_tests(&mut self, now: Duration, coverage: &Coverage) -> Vec<Action> {
+        let is_due = self.has_relay && now >= self.started_at + PROBE_TIMEOUT;
+        if !is_due || std::mem::replace(&mut self.has_tested_paths, true) {
+            return Vec::new();
+        }
+        let mut holders = Vec::from_iter(self.holders.iter_mut().filter(|(_, holder)| {
+            holder.get_response_time().is_zero()
+                && !holder.is_failing()
+                && !coverage.intersect_missing(&holder.positions).is_empty()
+        }));
+        holders.sort_by_key(|(node, _)| node.0 ^ self.seed);
+        holders.truncate(MAX_TESTED_PATH_COUNT);
+        let pings = holders.into_iter().filter_map(|(_, holder)| {
+            holder.tested_at = Some(now);
+            holder.address.map(Action::Ping)
+        });
+        pings.collect()
     }
 
     fn take_query(&mut self, now: Duration) -> Option<Action> {

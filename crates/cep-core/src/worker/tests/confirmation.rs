@@ -179,3 +179,16 @@ fn negative_reply_from_before_a_pause_is_neither_final_nor_a_confirmation() {
         assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
     }
 }
+
+#[test]
+fn connections_that_others_of_their_host_starve_cause_no_report() {
+    for mut scenario in list_scenarios() {
+        scenario.has_recent_delivery = true;
+        scenario.set_fault(1, Fault::Congested);
+        for sequence in 3..40 {
+            scenario.assign(sequence, SECOND_CELLS, &[1]);
+            scenario.run(Duration::from_secs(3), &serve_all);
+        }
+        assert_eq!(count_reports(&scenario), 0);
+    }
+}

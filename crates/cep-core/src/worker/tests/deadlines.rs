@@ -198,3 +198,14 @@ fn stream_without_a_leader_reports_the_damage_that_400_heartbeats_show() {
     }
     assert_second_segment_reported(&scenario, UnavailableReason::Corrupt);
 }
+
+#[test]
+fn worker_that_starts_with_a_relay_reports_a_partition_from_its_holder() {
+    for seed in 0..8 {
+        let mut scenario = Scenario::new_unacknowledged(seed);
+        scenario.worker.handle_attached();
+        scenario.set_fault(1, Fault::Partitioned);
+        scenario.assign(1, 25..26, &[2]);
+        scenario.wait_for_report(&serve_all);
+    }
+}

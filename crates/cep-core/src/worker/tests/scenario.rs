@@ -88,6 +88,8 @@ pub struct Scenario {
     pub checks_routes: bool,
     /// The round trip to the replica, or `None` if it does not answer.
     pub replica_round_trip: Option<Duration>,
+    /// Whether ping replies say that other connections of this host get responses.
+    pub has_recent_delivery: bool,
     /// What every holder lists as absent.
     pub absences: Absences,
     faults: BTreeMap<u16, Fault>,
@@ -146,6 +148,7 @@ impl Scenario {
             served: Default::default(),
             lost_cells: Some(RangeSet::new()),
             checks_routes: true,
+            has_recent_delivery: false,
             replica_round_trip: Some(Duration::ZERO),
             absences: Absences::default(),
             faults: BTreeMap::new(),
@@ -331,6 +334,7 @@ impl Scenario {
                 Exchange::Request(Action::Ping(_)) => {
                     let reply = ProbeReply {
                         is_full: fault == Some(Fault::Full),
+                        has_recent_delivery: self.has_recent_delivery,
                         node: Some(NodeId((address.port() - 1000).into())),
                     };
                     self.worker.handle_ping_result(now, address, Ok(reply));
