@@ -11,8 +11,8 @@ from typing import Any
 from fsspec.caching import BaseCache, MMapCache, register_cache
 from fsspec.spec import AbstractBufferedFile, make_instance
 
-from cep.client import try_read
-from cep.errors import CepError, PathIsDirectoryError, PathNotFoundError, UnavailableError
+from cep.client import read_with_block, try_read
+from cep.errors import CepError, PathIsDirectoryError, PathNotFoundError
 
 _MAX_READ_AHEAD_BLOCK_COUNT = 16
 
@@ -33,6 +33,12 @@ def prevent_zarr_2_fill_values() -> Iterator[None]:
         raise
 
 
+def _fetch_required(
+    fetcher: Callable[[int, int], bytes], required: range, _block: range
+) -> list[bytes]:
+    return [fetcher(required.start, required.stop)]
+
+
 class SmallReadCache(BaseCache):
     """Serves small reads from an LRU cache of aligned blocks, and passes large reads through.
 
@@ -41,6 +47,7 @@ class SmallReadCache(BaseCache):
     Only runs of consecutive blocks, as from the rows of a slice, make this one read ahead.
 
     `try_fetch` is like `fetcher`, but may return None instead of waiting for failed holders.
+    `fetch_with_block` is like `read_with_block`.
     """
 
     name = "cep"
@@ -53,6 +60,9 @@ class SmallReadCache(BaseCache):
         super().__init__(blocksize, fetcher, size)
         self._max_block_count = max(maxblocks, 1)
         self.try_fetch: Callable[[int, int], bytes | None] = fetcher
+        self.fetch_with_block: Callable[[range, range], list[bytes]] = partial(
+            _fetch_required, fetcher
+        )
         # The value is None for a block of which some holder has failed.
         self._blocks: OrderedDict[int, bytes | None] = OrderedDict()
         # The consecutive blocks that the latest reads have used.
@@ -81,14 +91,10 @@ class SmallReadCache(BaseCache):
             return content
         # A result or a report for the whole block also serves the next reads of it.
         block_start = index * self.blocksize
-        try:
-            block: bytes = self.fetcher(block_start, block_start + self.blocksize)
-        except UnavailableError as error:
-            if any(r.offset < stop and start < r.offset + r.length for r in error.ranges):
-                raise
-            return bytes(self.fetcher(start, stop))
-        self._blocks[index] = block
-        return block[start - block_start : stop - block_start]
+        block = range(block_start, block_start + self.blocksize)
+        content, *blocks = self.fetch_with_block(range(start, stop), block)
+        self._blocks[index] = blocks[0] if blocks else None
+        return content
 
     def _get_block(self, index: int) -> bytes | None:
         if index == self._run.stop:
@@ -151,6 +157,7 @@ class CepFile(AbstractBufferedFile):
         super().__init__(*arguments, **options)
         if isinstance(self.cache, SmallReadCache):
             self.cache.try_fetch = partial(try_read, self.fs.client, self.path)
+            self.cache.fetch_with_block = partial(read_with_block, self.fs.client, self.path)
 
     def read(self, length: int | None = -1) -> bytes:
         """Returns up to `length` bytes, or all bytes up to the end of the file."""

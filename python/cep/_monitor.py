@@ -40,6 +40,9 @@ class _DeadlineStorage(ClusterStorage):
     def read_range(self, url: str, start: int, end: int) -> bytes:
         raise TimeoutError(f"the holders of {url} have not served it in time")
 
+    def read_with_block(self, url: str, required: range, block: range) -> list[bytes]:
+        return [self.read_range(url, required.start, required.stop)]
+
     def try_read_range(self, url: str, start: int, end: int) -> bytes | None:
         is_late = time.monotonic() > self._deadline
         return None if is_late else super().try_read_range(url, start, end)
@@ -100,7 +103,7 @@ def _is_needed(
     array_urls, affected_urls = {selection.array_url for selection in selections}, set()
     for url in lost:
         prefixes = set(accumulate(url.split("/"), join_url))
-        # A URL such as `NAME@VERSION/./a.nc` differs from that of the report.
+        # The report may spell a path differently from its URL.
         if not (matches := array_urls & prefixes):
             return True
         affected_urls |= matches

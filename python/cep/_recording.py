@@ -57,6 +57,11 @@ class RecordingStorage(ClusterStorage):
             self.reads.append(Read(url, None, start, end))
         return content
 
+    def read_with_block(self, url: str, required: range, block: range) -> list[bytes]:
+        contents = super().read_with_block(url, required, block)
+        self.reads += [Read(url, None, r.start, r.stop) for r in (required, block)[: len(contents)]]
+        return contents
+
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
         self.reads += reads
         return await super().read_many(reads)

@@ -15,7 +15,7 @@ from cep._arguments import NativeRead, build_pattern_read, build_slice_read, spl
 from cep._asyncio import get_loop, run_operation
 from cep._file import SmallReadCache
 from cep._strided import MAX_REQUEST_PATTERN_COUNT
-from cep.client import Client, get_cached_size, iter_stream, try_read
+from cep.client import Client, get_cached_size, iter_stream, read_with_block, try_read
 
 # Metadata lies in many small pieces, and larger blocks would mostly transfer unselected data.
 _METADATA_BLOCK_BYTES = 8 * 1024
@@ -154,10 +154,14 @@ class ClusterStorage:
     def try_read_range(self, url: str, start: int, end: int) -> bytes | None:
         return try_read(self.client, url, start, end)
 
+    def read_with_block(self, url: str, required: range, block: range) -> list[bytes]:
+        return read_with_block(self.client, url, required, block)
+
     def open_file(self, url: str) -> StorageFile:
         size = self.get_size(url) or 0
         cache = SmallReadCache(_METADATA_BLOCK_BYTES, partial(self.read_range, url), size)
         cache.try_fetch = partial(self.try_read_range, url)
+        cache.fetch_with_block = partial(self.read_with_block, url)
         return StorageFile(cache._fetch, size)
 
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:

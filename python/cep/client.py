@@ -313,6 +313,13 @@ def try_read(client: Client, url: str, start: int, end: int) -> bytes | None:
     return client.binding.try_read(version, build_slice_read(path, start, end)).wait()
 
 
+def read_with_block(client: Client, url: str, required: range, block: range) -> list[bytes]:
+    """Returns the bytes of `required`, followed by those of `block` if they arrive no later."""
+    version, path = split_url(url)
+    reads = (build_slice_read(path, offsets.start, offsets.stop) for offsets in (required, block))
+    return client.binding.read_with_optional(version, *reads).wait()
+
+
 def iter_stream(stream: _native.Stream[_Block]) -> Generator[_Block, None, None]:
     """Yields the blocks of `stream`, and ends its request on exit."""
     try:

@@ -19,7 +19,7 @@ from typing import Any, NoReturn
 from fsspec.asyn import AsyncFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.config import conf as fsspec_settings
-from fsspec.spec import make_instance
+from fsspec.spec import AbstractFileSystem, make_instance
 
 from cep._arguments import (
     NativeRead,
@@ -158,7 +158,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     async def _find_type(self, path: str) -> str | None:
         return (await self._info(path))["type"] if await self._exists(path) else None
 
-    # The inherited versions of the next three methods would report an outage as an absent path.
+    # The inherited versions of the next four methods would report an outage as an absent path.
 
     async def _isfile(self, path: str) -> bool:
         return await self._find_type(path) == "file"
@@ -176,6 +176,19 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         on_error = _raise_unless_absent if on_error == "omit" else on_error
         async for step in super()._walk(path, maxdepth, on_error=on_error, **options):
             yield step
+
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], None] = "omit",
+        **options: Any,
+    ) -> Iterator[Any]:
+        """Like `os.walk`, but raises in an outage. Older fsspec does not derive it from `_walk`."""
+        handle_error = _raise_unless_absent if on_error == "omit" else on_error
+        # The inherited method does not pass `on_error` on, so a subdirectory has the default.
+        yield from AbstractFileSystem.walk(self, path, maxdepth, topdown, handle_error, **options)
 
     # Content
 

@@ -201,6 +201,25 @@ impl Client {
         ))
     }
 
+    /// The result has the bytes of `read`, followed by those of `optional` if they have arrived.
+    fn read_with_optional(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        read: ReadFields,
+        optional: ReadFields,
+    ) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        let (read, optional) = (build_read(read)?, build_read(optional)?);
+        Ok(Operation::with_conversion(
+            async move { client.read_with_optional(&version, read, optional).await },
+            |py, (bytes, optional)| {
+                let results = Vec::from_iter([bytes].into_iter().chain(optional).map(Ok));
+                convert_results(py, results, false)
+            },
+        ))
+    }
+
     /// Each block has a warning, and all unavailable ranges as a JSON object of patterns.
     fn monitor_availability(
         &self,

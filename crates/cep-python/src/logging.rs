@@ -3,7 +3,8 @@
 //! They wait in a queue until a caller holds the GIL.
 
 use std::io::{self, Write};
-use std::sync::{Mutex, Once};
+use std::sync::{Mutex, MutexGuard, Once};
+use std::time::Duration;
 
 use pyo3::prelude::*;
 use tracing_subscriber::filter::LevelFilter;
@@ -11,15 +12,28 @@ use tracing_subscriber::filter::LevelFilter;
 /// Further warnings are dropped while nobody is waiting for an operation.
 const MAX_QUEUED_COUNT: usize = 256;
 
-/// Never waited for: a forked child may inherit it in the locked state.
+/// How often a writer tries to lock the queue, and the pause between two attempts.
+const LOCK_ATTEMPT_COUNT: usize = 500;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
+
 static WARNINGS: Mutex<Vec<String>> = Mutex::new(Vec::new());
+
+/// The wait is bounded, because a forked child may inherit the queue in the locked state.
+fn lock_warnings() -> Option<MutexGuard<'static, Vec<String>>> {
+    (0..LOCK_ATTEMPT_COUNT).find_map(|_| {
+        let result = WARNINGS.try_lock();
+        result
+            .inspect_err(|_| std::thread::sleep(LOCK_RETRY_DELAY))
+            .ok()
+    })
+}
 
 /// Receives one whole message per write.
 struct WarningWriter;
 
 impl Write for WarningWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if let Ok(mut warnings) = WARNINGS.try_lock()
+        if let Some(mut warnings) = lock_warnings()
             && warnings.len() < MAX_QUEUED_COUNT
         {
             warnings.push(String::from_utf8_lossy(bytes).trim_end().to_owned());

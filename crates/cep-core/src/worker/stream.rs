@@ -108,7 +108,7 @@ fn measure_step(layout: &RequestLayout, start: u64, step_bytes: u64) -> Step {
 
 impl Worker {
     /// Makes the request an ordered stream that stores about `window_bytes` at a time. Must precede
-    /// every event.
+    /// every event. With a window of 0 it stores nothing, and only detects losses.
     pub fn start_stream(&mut self, window_bytes: u64) {
         self.stream = Some(Stream {
             window_bytes,
@@ -118,6 +118,7 @@ impl Worker {
             is_consumer_busy: false,
             has_moved: false,
         });
+        self.coverage.deferred = self.coverage.positions.select_from_packed_offset(0);
         self.handle_consumption(self.checked_at, 0);
     }
 

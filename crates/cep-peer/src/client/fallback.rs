@@ -9,7 +9,6 @@ use tokio::time::sleep;
 
 use super::direct::DirectFetch;
 use super::holders::RETRY_DELAY;
-use super::locations::has_leader;
 use super::losses::PendingRead;
 use super::packed::unite_reads;
 use super::read::{FailurePolicy, take_received};
@@ -41,7 +40,7 @@ impl ClientState {
             let repeat_pulls = async {
                 loop {
                     sleep(RETRY_DELAY.mul_f64(rand::random_range(1.0..2.0))).await;
-                    if !has_leader(&self.scheduler) {
+                    if !self.scheduler.has_leader() {
                         let plan = || DirectFetch::plan(&self.buffers, &files);
                         if let Some(fetch) = fetch.get_or_insert_with(plan)
                             && fetch.fetch_missing(&self.holders).await
@@ -59,7 +58,7 @@ impl ClientState {
             match find_retry_error(&outcome) {
                 Some(error)
                     if is_holder_busy
-                        && !has_leader(&self.scheduler)
+                        && !self.scheduler.has_leader()
                         && started_at.elapsed() < self.peer.wait_limits.stall_timeout =>
                 {
                     tracing::warn!("{error}; the read waits for its busy holders");

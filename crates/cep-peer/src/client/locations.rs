@@ -12,7 +12,6 @@ use std::time::Duration;
 use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
 use cep_messages::cache::get_line_shift;
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
-use futures_util::FutureExt;
 use itertools::Itertools;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -164,7 +163,7 @@ impl Locations {
         version: &VersionName,
         paths: &[&str],
     ) -> Result<Option<Vec<Lookup>>, Error> {
-        if !has_leader(&self.scheduler) {
+        if !self.scheduler.is_connected() {
             return Ok(None);
         }
         match tokio::time::timeout(REFRESH_TIMEOUT, self.update(version, paths)).await {
@@ -217,11 +216,6 @@ impl Locations {
         let entries = resolution.entries.into_iter();
         Ok(entries.map(|entry| entry.map(locate)).collect())
     }
-}
-
-/// Returns whether a call of `scheduler` would start without waiting for a leader.
-pub(super) fn has_leader(scheduler: &SchedulerClient) -> bool {
-    scheduler.get_local_ip().now_or_never().is_some()
 }
 
 async fn fetch_file_records(

@@ -194,6 +194,18 @@ impl Client {
         results.await?.pop().transpose()
     }
 
+    /// Like [`Self::read`], and also returns the bytes of `optional` if they arrive no later.
+    pub async fn read_with_optional(
+        &self,
+        version: &VersionName,
+        read: Read,
+        optional: Read,
+    ) -> Result<(Bytes, Option<Bytes>), ClientError> {
+        let results = (self.0).read_many(version, vec![read, optional], FailurePolicy::AwaitFirst);
+        let mut results = results.await?;
+        Ok((results.remove(0)?, results.remove(0).ok()))
+    }
+
     /// Executes `reads` as one request, and returns their results in the same order. They may
     /// overlap. The outer error concerns the whole request.
     pub async fn read_many(

@@ -13,8 +13,8 @@ use super::locations::Location;
 use super::losses::PendingRead;
 use super::packed::{LocatedRead, extract_bytes, find_file_index, unite_reads};
 use super::{ClientError, ClientState, direct};
-use crate::Error;
 use crate::transfer::PriorWait;
+use crate::{Error, ErrorKind};
 
 /// The limit of the time of a lookup that counts toward the deadlines of the scheduled request. It
 /// leaves time to connect after a lookup that was slow because of its size.
@@ -109,13 +109,15 @@ pub(super) enum FailurePolicy {
     Abort,
     /// Like `Abort`, but a batch whose direct pulls have failed ends without any result.
     AbortWithoutFallback,
+    /// Like `Continue`, but the other reads are cancelled once the first has its result.
+    AwaitFirst,
 }
 
 impl FailurePolicy {
     /// Returns the first error among `results` if it ends the batch.
     pub fn check_results(self, results: &[Result<Bytes, ClientError>]) -> Result<(), ClientError> {
         match self {
-            Self::Continue => Ok(()),
+            Self::Continue | Self::AwaitFirst => Ok(()),
             Self::Abort | Self::AbortWithoutFallback => results
                 .iter()
                 .find_map(|result| result.as_ref().err())
@@ -181,6 +183,14 @@ impl ClientState {
         policy.check_results(&results)?;
         check_batch_size(located.iter().map(|(_, read)| read))?;
 
+        if policy == FailurePolicy::AbortWithoutFallback
+            && located
+                .iter()
+                .any(|(_, read)| self.has_silent_segment(read))
+        {
+            return Ok(Vec::new());
+        }
+
         let files = unite_reads(located.iter().map(|(_, read)| read))?;
         let mut pending = Vec::from_iter(located.into_iter().map(|(index, read)| PendingRead {
             index,
@@ -195,6 +205,9 @@ impl ClientState {
 
         // The pause follows the read, so that it counts toward no deadline of this batch.
         let pause = self.reserve_download(direct_bytes);
+        if policy == FailurePolicy::AwaitFirst && pending.iter().all(|read| read.index > 0) {
+            (pending.drain(..)).for_each(|read| results[read.index] = Err(describe_cancellation()));
+        }
         if pending.is_empty() {
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
@@ -218,10 +231,31 @@ impl ClientState {
         Ok(results)
     }
 
+    /// Returns whether all holders of some bytes of `read` have just failed to reply. Another wait
+    /// for them would delay the caller's next read, and so the report of their loss.
+    fn has_silent_segment(&self, read: &LocatedRead) -> bool {
+        let is_silent =
+            |&address: &_| self.holders.is_silent(address) && self.holders.has_failed(address);
+        read.location.segments.iter().any(|segment| {
+            segment.record.extent.overlaps(&read.extent.bounds())
+                && !segment.addresses.is_empty()
+                && segment.addresses.iter().all(is_silent)
+        })
+    }
+
     /// Returns the pause that keeps direct reads of `byte_count` more bytes within their limit.
     pub(super) fn reserve_download(&self, byte_count: u64) -> Duration {
         (self.download_limiter).reserve(tokio::time::Instant::now(), byte_count)
     }
+}
+
+/// Returns the error of a read that [`FailurePolicy::AwaitFirst`] has cancelled.
+pub(super) fn describe_cancellation() -> ClientError {
+    Error::new(
+        ErrorKind::Cancelled,
+        "the first read of its batch has ended",
+    )
+    .into()
 }
 
 /// Moves the reads that `fetch` has completed from `pending` to `results`, and returns their bytes.

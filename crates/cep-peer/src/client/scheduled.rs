@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cep_layout::{NamedPattern, RequestLayout, VersionName};
+use cep_layout::{NamedPattern, Pattern, RequestLayout, VersionName};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use super::ClientError;
 use super::direct::MAX_DIRECT_BYTES;
 use super::packed::{FileSelection, LocatedRead, extract_bytes, find_file_index, unite_reads};
 use super::partial::PartialDelivery;
-use super::read::{FailurePolicy, IndexedResult};
+use super::read::{FailurePolicy, IndexedResult, describe_cancellation};
 use super::split::StreamSplitter;
 use super::statistics::SharedStatistics;
 use super::stream::TransferGuard;
@@ -36,6 +36,8 @@ const MAX_START_DIFFERENCE: Duration = Duration::from_secs(3);
 const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit of the patterns of a shared request. So many always fit into one selection.
 const MAX_SHARED_PATTERN_COUNT: usize = 1 << 14;
+/// The limit of the runs of a shared request. The union of unrelated strides may list each of them.
+const MAX_SHARED_RUN_COUNT: u64 = 1 << 16;
 
 /// How long a complete request keeps relaying.
 const RELAY_DURATION: Duration = Duration::from_secs(2);
@@ -58,7 +60,7 @@ type PartialUpdates = watch::Receiver<Option<PartialDelivery>>;
 struct Batch {
     reads: Vec<LocatedRead>,
     prior_wait: PriorWait,
-    /// Whether `reads` belong to several calls, none of which is to wait for the others.
+    /// Whether `reads` have several callers or an optional one, so that none waits for the others.
     is_shared: bool,
 }
 
@@ -68,6 +70,7 @@ struct OpenRequest {
     batch: Arc<Mutex<Option<Batch>>>,
     byte_count: u64,
     pattern_count: usize,
+    run_count: u64,
     /// The request is cancelled when none of its reads awaits it any more.
     request: WeakShared<Request>,
     partial: Weak<watch::Sender<Option<PartialDelivery>>>,
@@ -122,7 +125,7 @@ impl ScheduledReader {
         let batch = Batch {
             reads,
             prior_wait,
-            is_shared: false,
+            is_shared: policy == FailurePolicy::AwaitFirst,
         };
         let (mut request, mut updates) = self.join_request(version, batch);
         while !pending.is_empty() {
@@ -138,6 +141,10 @@ impl ScheduledReader {
             });
             if let Err(error) = policy.check_results(&results) {
                 (pending.drain(..)).for_each(|(index, _)| results[index] = Err(error.clone()));
+            }
+            if policy == FailurePolicy::AwaitFirst && pending.iter().all(|(index, _)| *index > 0) {
+                (pending.drain(..))
+                    .for_each(|(index, _)| results[index] = Err(describe_cancellation()));
             }
             if let Some(partial) = partial.filter(|partial| partial.is_unrelayed)
                 && let Some(sender) = unrelayed.take()
@@ -211,10 +218,13 @@ impl ScheduledReader {
         let reads = &batch.reads;
         let byte_count: u64 = reads.iter().map(|read| read.extent.byte_count()).sum();
         let pattern_count: usize = reads.iter().map(|read| read.patterns.len()).sum();
+        let patterns = reads.iter().flat_map(|read| &read.patterns);
+        let run_count = patterns.map(count_runs).fold(0, u64::saturating_add);
         let mut open_requests = self.open_requests.lock();
         if let Some(open) = open_requests.get_mut(version)
             && open.byte_count + byte_count <= MAX_DIRECT_BYTES
             && open.pattern_count + pattern_count <= MAX_SHARED_PATTERN_COUNT
+            && open.run_count.saturating_add(run_count) <= MAX_SHARED_RUN_COUNT
             && let Some(request) = open.request.upgrade()
             && let Some(partial) = open.partial.upgrade()
             && let Some(open_batch) = open.batch.lock().as_mut()
@@ -225,6 +235,7 @@ impl ScheduledReader {
             open_batch.is_shared = true;
             open.byte_count += byte_count;
             open.pattern_count += pattern_count;
+            open.run_count += run_count;
             return (request, partial.subscribe());
         }
         let batch = Arc::new(Mutex::new(Some(batch)));
@@ -248,6 +259,7 @@ impl ScheduledReader {
             batch,
             byte_count,
             pattern_count,
+            run_count,
             partial,
             request: request
                 .downgrade()
@@ -256,6 +268,11 @@ impl ScheduledReader {
         open_requests.insert(version.clone(), open);
         (request, updates)
     }
+}
+
+fn count_runs(pattern: &Pattern) -> u64 {
+    let counts = pattern.dimensions().iter().map(|&(_, count)| count);
+    counts.fold(1, u64::saturating_mul)
 }
 
 impl Batch {

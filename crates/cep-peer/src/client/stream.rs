@@ -6,7 +6,6 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cep_core::worker::MIN_WINDOW_BYTES;
 use futures_util::stream::{self, BoxStream, Fuse};
 use futures_util::{Stream, StreamExt};
 use tokio::runtime::Handle;
@@ -114,19 +113,18 @@ impl Client {
         .boxed()
     }
 
-    /// The failure detector of a stream covers all of its bytes, and one that is never read
-    /// transfers only the first half of its window. Returns if that is the whole `query`.
+    /// Returns if `query` has no bytes, or can never be monitored.
     async fn send_losses(
         &self,
         query: Query,
         sender: &mpsc::UnboundedSender<(String, UnavailableRanges)>,
     ) {
-        let options = StreamOptions {
-            window_bytes: MIN_WINDOW_BYTES,
-            skip_bytes: 0,
-        };
         loop {
-            let mut transfer = TransferGuard::new(self.start_stream(query.clone(), options));
+            let mut transfer = TransferGuard::new(Transfer::start_monitor(
+                &self.0.scheduler,
+                query.clone(),
+                self.0.peer.clone(),
+            ));
             let mut previous = Summary::default();
             let summary = loop {
                 let event = transfer.next_event().await;

@@ -163,6 +163,17 @@ impl SchedulerClient {
             .local_ip())
     }
 
+    /// Returns whether a call would be sent or rejected at once, however long the link has been idle.
+    pub(crate) fn is_connected(&self) -> bool {
+        self.view.borrow().get_result().is_some()
+    }
+
+    /// Returns whether a leader has sent anything recently. It does so only for a call or a session.
+    pub(crate) fn has_leader(&self) -> bool {
+        (self.view.borrow().leader.as_ref())
+            .is_some_and(|leader| leader.link.last_received().elapsed() < LEASE_TIMEOUT)
+    }
+
     /// Opens a session. All sessions of this client and its clones share their connections.
     pub fn open_session(&self, registration: Registration) -> Session {
         Session::open(self.clone(), registration)

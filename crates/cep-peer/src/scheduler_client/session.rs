@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::PeerId;
 use cep_messages::admin::{AdminCall, WorkerOrigin};
 use cep_messages::cache::CacheCommand;
@@ -119,10 +118,7 @@ impl Session {
 
     /// Returns whether a replica is answering as the leader, whether or not it has attached this session.
     pub fn has_leader(&self) -> bool {
-        let view = self.client.view.borrow();
-        view.leader
-            .as_ref()
-            .is_some_and(|leader| leader.link.last_received().elapsed() < LEASE_TIMEOUT)
+        self.client.has_leader()
     }
 
     /// Returns the reason if the leader has refused the registration for [`LEADER_TIMEOUT`], as it

@@ -42,6 +42,15 @@ pub struct GetRequest {
     pub peer: PeerOptions,
 }
 
+impl GetRequest {
+    fn check_window(&self) -> Result<(), Error> {
+        match &self.destination {
+            Destination::Stream(options) => options.check_window(),
+            Destination::Path { .. } | Destination::Memory => Ok(()),
+        }
+    }
+}
+
 /// What the caller has waited for before it starts a transfer.
 pub(crate) struct PriorWait {
     /// The deadlines for the acknowledgement and for unavailable ranges count from this time.
@@ -91,7 +100,8 @@ type StoreCell = Arc<OnceLock<Arc<WorkerStore>>>;
 impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
-        Self::spawn(SchedulerClient::new(config), request, PriorWait::default())
+        let client = (request.check_window()).and_then(|()| SchedulerClient::new(config));
+        Self::spawn(client, request, PriorWait::default())
     }
 
     /// Like [`Self::start`], for a caller that has a `client` of the cluster, and may have been
@@ -101,7 +111,22 @@ impl Transfer {
         request: GetRequest,
         prior_wait: PriorWait,
     ) -> Self {
-        Self::spawn(Ok(client.clone()), request, prior_wait)
+        let client = request.check_window().map(|()| client.clone());
+        Self::spawn(client, request, prior_wait)
+    }
+
+    /// Starts a stream that stores no byte of `query`, and so reports the loss of any.
+    pub(crate) fn start_monitor(client: &SchedulerClient, query: Query, peer: PeerOptions) -> Self {
+        let destination = Destination::Stream(StreamOptions {
+            window_bytes: 0,
+            skip_bytes: 0,
+        });
+        let request = GetRequest {
+            query,
+            destination,
+            peer,
+        };
+        Self::spawn(Ok(client.clone()), request, PriorWait::default())
     }
 
     fn spawn(

@@ -148,7 +148,6 @@ async fn open_store(
     let resolve_query =
         |limit| wait.wait_for_call(limit_call(client, request.query.resolve(client), limit));
     if let Destination::Stream(options) = &request.destination {
-        options.check_window()?;
         let query = options.skip_prefix(resolve_query(None).await?)?;
         return Ok(query.map_or(Opened::Empty, |query| {
             let store = WorkerStore::for_stream(query.layout.clone());
