@@ -15,3 +15,7 @@ back to replaced parts, for versions that e2b03d5 has sealed.
 **Test.** `file_that_a_superseded_publication_has_replaced_is_not_sealed` in the cluster tests.
 `replaced_file_does_not_return_but_is_bound_if_it_was_sealed` and
 `publication_replaces_those_of_its_given_path_and_of_its_target` in `cep-store`.
+
+The model tester `operator` later noticed that `--as run/` and `--as run` did not replace each other. A publication now also has
+a description with its trimmed name (`publication_replaces_those_with_another_spelling_of_its_name`). The given one stays,
+so that it still replaces a publication from before an upgrade.

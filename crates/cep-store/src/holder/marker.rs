@@ -64,7 +64,7 @@ impl PublicationMarker {
         })
     }
 
-    /// Allows a seal to include the publication. After an error, no seal includes it.
+    /// Allows a seal to include the publication. An error withdraws it.
     pub fn confirm(mut self) -> Result<(), HolderError> {
         self.failure = Some(WITHDRAWN);
         self.write_content(CONFIRMED)?;
@@ -89,7 +89,7 @@ impl PublicationMarker {
 impl Drop for PublicationMarker {
     fn drop(&mut self) {
         if let Some(Err(error)) = self.failure.map(|failure| self.write_content(failure)) {
-            tracing::warn!("cannot record the failure of the publication: {error}");
+            tracing::warn!("a seal may name or include the failed publication: {error}");
         }
     }
 }

@@ -39,7 +39,7 @@ pub(super) struct Part {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Publication {
     pub id: PublicationId,
-    /// One line for each path of the source: the canonical one, and the given one if it differs. A
+    /// One line for each spelling of the source, such as its canonical and its given path. A
     /// later publication that has one of these lines supersedes this one.
     pub description: String,
     pub parts: Vec<Part>,

@@ -1,6 +1,6 @@
 //! Turns the arguments of a publication into a list of files and their published bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
 use std::path::{Component, Path, PathBuf};
 
@@ -52,8 +52,8 @@ pub(super) struct ScannedFile {
 pub struct Scan {
     /// Equal for two publications of the same canonical path with the same options.
     pub description: String,
-    /// The same for the given path, if that contains a symbolic link.
-    pub(super) link_description: Option<String>,
+    /// The same for the given path, and for the trimmed name of a directory, where these differ.
+    pub(super) other_descriptions: BTreeSet<String>,
     pub(super) files: Vec<ScannedFile>,
 }
 
@@ -88,11 +88,22 @@ impl PublicationSource {
         let extents = Vec::from_iter(files.iter().map(|file| (&file.name, &file.extent)));
         let description = self.describe(&canonical_path, metadata.is_dir(), &extents);
         let given_path = resolve_parent_components(&path).map_err(describe_failure)?;
-        let link_description = (given_path != canonical_path)
-            .then(|| self.describe(&given_path, metadata.is_dir(), &extents));
+        let trimmed_name = self.file_name.as_deref().map(trim_path);
+        let trimmed = Self {
+            file_name: trimmed_name
+                .filter(|name| !name.is_empty())
+                .map(str::to_owned),
+            ..self.clone()
+        };
+        let mut other_descriptions = BTreeSet::from([
+            self.describe(&given_path, metadata.is_dir(), &extents),
+            trimmed.describe(&given_path, metadata.is_dir(), &extents),
+            trimmed.describe(&canonical_path, metadata.is_dir(), &extents),
+        ]);
+        other_descriptions.remove(&description);
         Ok(Scan {
             description,
-            link_description,
+            other_descriptions,
             files,
         })
     }

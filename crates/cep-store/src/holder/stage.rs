@@ -42,7 +42,7 @@ impl StagedPublication {
     ) -> Result<Self, HolderError> {
         let Scan {
             mut description,
-            link_description,
+            other_descriptions,
             files,
         } = scan;
         wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
@@ -61,7 +61,7 @@ impl StagedPublication {
             hash_parts(&mut parts, &hashes_path)?;
             check_written_back(&parts, directory)
         })?;
-        description.extend(link_description.map(|line| format!("\n{line}")));
+        description.extend(other_descriptions.iter().map(|line| format!("\n{line}")));
         write_index(
             &staged.path,
             &Publication {

@@ -628,3 +628,22 @@ fn report_counts_no_copy_that_its_check_has_not_read() {
     fixture.writer.restore_orphan(&orphan, VERSION).unwrap();
     assert!(!has_copy());
 }
+
+#[test]
+fn publication_replaces_those_with_another_spelling_of_its_name() {
+    for names in [[Some("run/"), Some("./run")], [Some("."), None]] {
+        let mut fixture = Fixture::new();
+        let path = create_directory(&fixture, "source", &["a", "b"]);
+        let [first, second] = names.map(|name| PublicationSource {
+            path: path.clone(),
+            file_name: name.map(str::to_owned),
+            ..Default::default()
+        });
+        fixture.publish(&first).unwrap();
+        fs::remove_file(path.join("b")).unwrap();
+
+        fixture.publish(&second).unwrap();
+
+        assert_eq!(fixture.list_parts().unwrap().len(), 1);
+    }
+}
