@@ -16,7 +16,7 @@ use crate::exit::{build_input_error, build_invalid_error};
 const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// The option that names the cluster.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct ConfigArguments {
     /// Configuration file: the scheduler addresses and one credential
     #[arg(

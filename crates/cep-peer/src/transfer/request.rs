@@ -1,14 +1,15 @@
 //! Turns a request in the user's terms into a selection and the records that it touches.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::{
-    Extent, FileId, NamedPattern, Pattern, RequestLayout, Selection, SelectionItem, VersionName,
+    Extent, FileId, Hash, NamedPattern, Pattern, RequestLayout, Selection, SelectionItem,
+    VersionName,
 };
 use cep_messages::catalog::{PathEntry, RecordPage};
-use cep_store::worker::OutputForm;
+use cep_store::worker::{OutputForm, read_request_key};
 use serde::Serialize;
 
 use super::{Holders, StreamOptions};
@@ -111,6 +112,19 @@ impl Query {
             records,
             self.get_output_form(&entries[..path_count], file_count),
         )
+    }
+
+    /// Returns whether an earlier run of this query, in the cluster of `client`, has stored the state
+    /// of `output`. Blocks on disk I/O.
+    pub fn has_state(&self, client: &SchedulerClient, output: &Path) -> bool {
+        read_request_key(output) == Some(self.compute_key(client))
+    }
+
+    /// Returns the key of its stored request. Only within one cluster does a version's name determine
+    /// its bytes.
+    pub(super) fn compute_key(&self, client: &SchedulerClient) -> Hash {
+        let authority = client.endpoint().get_authority();
+        *blake3::hash(&cep_messages::encode(&(authority, self))).as_bytes()
     }
 
     /// Returns the patterns by their file name.

@@ -165,9 +165,7 @@ async fn open_store(
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
-    // Only within one cluster does a version's name determine its bytes.
-    let authority = client.endpoint().get_authority();
-    let key = *blake3::hash(&cep_messages::encode(&(authority, &request.query))).as_bytes();
+    let key = request.query.compute_key(client);
     let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
     let acquire = move || lock_output(&output, overwrite, key, &name);
     let LockedOutput {

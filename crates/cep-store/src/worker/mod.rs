@@ -57,7 +57,9 @@ use parking_lot::{Mutex, RwLock};
 pub use self::error::{StoreError, StoreErrorKind, WriteError};
 pub use self::open::{VerifiedOutput, verify_output};
 pub use self::reverify::Reverified;
-pub use self::state::{OutputForm, OutputLock, StoredRequest, get_state_directory};
+pub use self::state::{
+    OutputForm, OutputLock, StoredRequest, get_state_directory, read_request_key,
+};
 
 use self::block_index::BlockIndex;
 use self::finish::Durability;

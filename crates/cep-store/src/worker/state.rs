@@ -172,6 +172,12 @@ pub fn get_state_directory(output: &Path) -> Result<PathBuf, StoreError> {
     Ok(StatePaths::new(output)?.directory)
 }
 
+/// Returns the key of the request that the state of `output` belongs to, if that is readable.
+pub fn read_request_key(output: &Path) -> Option<Hash> {
+    let path = StatePaths::new(output).ok()?.request;
+    Some(StoredRequest::load(&path).ok()??.key)
+}
+
 /// The exclusive right to write one output.
 ///
 /// Acquiring it destroys nothing, and releasing it removes a state directory that is still unused.

@@ -5,6 +5,7 @@
 mod addresses;
 mod bad_input;
 mod batch_jobs;
+mod blocked_files;
 mod cache;
 mod compatibility;
 mod corruption;

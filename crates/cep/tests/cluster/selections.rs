@@ -109,6 +109,27 @@ fn first_row_that_names_a_file_is_not_a_title() {
 }
 
 #[test]
+fn state_of_another_request_does_not_excuse_a_title_from_its_check() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    cluster.assert_download(b"content");
+    cluster.write_file("file.csv", "a\na,0,3\n");
+    cluster.cep("cluster down cluster").expect_success();
+    let worker = cluster
+        .cep("get ocean@v1 --output output --overwrite --selection file.csv")
+        .spawn();
+
+    // A rerun skips the check after 3 s.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    cluster.restart_missing();
+
+    assert!(!worker.wait().stderr.contains("verified"));
+    assert_eq!(
+        std::fs::read(cluster.get_path("output")).unwrap(),
+        b"content"
+    );
+}
+
+#[test]
 fn directories_are_fetched_as_trees_and_ranges_apply_to_each_file() {
     let cluster = Cluster::start(1);
     let files = [

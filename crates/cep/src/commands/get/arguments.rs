@@ -80,7 +80,7 @@ pub struct BatchArguments {
     pub timeout: Option<Duration>,
     /// Save the state and exit with 4 after this long without a byte
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
-    stall_timeout: Duration,
+    pub stall_timeout: Duration,
     /// Report unavailable ranges, but wait this long for their holders before exiting with 3
     #[arg(long, value_name = "DURATION", default_value = "0", value_parser = parse_duration)]
     wait_for_holders: Duration,

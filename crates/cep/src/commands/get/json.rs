@@ -109,22 +109,22 @@ pub fn print_stall(summary: &Summary, stall: &Stall) {
     });
 }
 
-/// Prints the last line. A list that is too long goes to the state directory of `output`, or else
-/// into the line as patterns.
-pub fn print_summary(summary: &Summary, output: Option<&Path>) {
-    let state = crate::exit::get_state_name(summary.error.as_ref());
-    let is_cut = summary
+/// Returns whether `summary` has more unavailable ranges than a line lists.
+pub fn is_cut(summary: &Summary) -> bool {
+    summary
         .unavailable
         .iter()
         .nth(MAX_UNAVAILABLE_ENTRIES)
-        .is_some();
-    let unavailable_path = output
-        .filter(|_| is_cut)
-        .and_then(|output| save_unavailable(&summary.unavailable, output));
+        .is_some()
+}
+
+/// Prints the last line. Without `unavailable_path`, a list that is too long goes into it as patterns.
+pub fn print_summary(summary: &Summary, unavailable_path: Option<String>) {
+    let state = crate::exit::get_state_name(summary.error.as_ref());
     let encode_patterns = || RawValue::from_string(summary.unavailable.encode_patterns()).ok();
     print_json(&Line {
         state: Some(state),
-        unavailable_patterns: (is_cut && unavailable_path.is_none())
+        unavailable_patterns: (unavailable_path.is_none() && is_cut(summary))
             .then(encode_patterns)
             .flatten(),
         unavailable_path,
@@ -133,7 +133,7 @@ pub fn print_summary(summary: &Summary, output: Option<&Path>) {
 }
 
 /// Writes all of `ranges` to a file, and returns the absolute path of that file.
-fn save_unavailable(ranges: &UnavailableRanges, output: &Path) -> Option<String> {
+pub fn save_unavailable(ranges: &UnavailableRanges, output: &Path) -> Option<String> {
     let path = get_state_directory(output).ok()?.join("unavailable.json");
     let write_ranges = |file: &mut File| {
         let mut writer = BufWriter::new(file);

@@ -58,7 +58,17 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
             never = reporter.repeat_progress() => match never {},
         },
     };
-    reporter.print_summary(&summary);
+    let disk_timeout = match interrupted_at {
+        Some(time) => SYNC_GRACE_PERIOD.saturating_sub(time.elapsed()),
+        None => arguments.batch.stall_timeout,
+    };
+    let unavailable_path = tokio::select! {
+        biased;
+        path = reporter.save_unavailable(&summary) => path,
+        _ = wait_for_interruption(&mut termination, &arguments, started_at), if interrupted_at.is_none() => None,
+        () = sleep(disk_timeout) => None,
+    };
+    reporter.print_summary(&summary, unavailable_path);
     if summary.error.is_none() {
         // COMMAND shares stdout, and its lines follow the summary.
         flush_output(
@@ -164,12 +174,15 @@ async fn download(
 ) -> Result<Summary> {
     arguments.check_output_options()?;
     let peer = arguments.resolve_peer_options()?;
-    let config = config.load()?;
+    let runtime = runtime::start_transfer_runtime()?;
+    // The file may be a pipe, or on a blocked disk.
+    let config = config.clone();
+    let config = runtime.spawn_blocking(move || config.load()).await??;
     let (query, titles) = arguments.load_query().await?;
     if arguments.batch.wait_for_version {
         wait_for_version(&SchedulerClient::new(&config)?, &query.version, reporter).await?;
     }
-    titles::check_titles(&config, arguments, titles).await?;
+    titles::check_titles(&config, arguments, &query, titles).await?;
     let Some(output) = arguments
         .output
         .clone()
@@ -178,7 +191,6 @@ async fn download(
         return Ok(dry_run::assess_query(&config, &query).await?);
     };
     let transfer = transfer.insert({
-        let runtime = runtime::start_transfer_runtime()?;
         let _guard = runtime.enter();
         Transfer::start(&config, arguments.build_request(query, output, peer))
     });

@@ -127,11 +127,21 @@ impl Reporter {
         }
     }
 
+    /// Stores unavailable ranges that are too many for the last JSON line, and returns their path.
+    pub async fn save_unavailable(&self, summary: &Summary) -> Option<String> {
+        let output = self
+            .output
+            .clone()
+            .filter(|_| !self.is_stream && self.bar.is_none())?;
+        let ranges = json::is_cut(summary).then(|| summary.unavailable.clone())?;
+        let save = move || json::save_unavailable(&ranges, &output);
+        cep_transport::run_on_thread("cep-state", save).await.ok()?
+    }
+
     /// Prints the last line. The caller reports `summary.error` on stderr.
-    pub fn print_summary(&self, summary: &Summary) {
+    pub fn print_summary(&self, summary: &Summary, unavailable_path: Option<String>) {
         let Some(bar) = &self.bar else {
-            let output = self.output.as_deref().filter(|_| !self.is_stream);
-            return json::print_summary(summary, output);
+            return json::print_summary(summary, unavailable_path);
         };
         if !Stderr.is_idle() {
             bar.set_draw_target(indicatif::ProgressDrawTarget::hidden());

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use cep_layout::{ParseError, trim_path, validate_file_name};
-use cep_peer::{Config, Error, SchedulerClient, catalog};
-use cep_store::worker::get_state_directory;
+use cep_peer::{Config, Error, Query, SchedulerClient, catalog};
 
 use super::Arguments;
 
@@ -14,20 +13,21 @@ const RERUN_TIMEOUT: Duration = Duration::from_secs(3);
 pub async fn check_titles(
     config: &Config,
     arguments: &Arguments,
+    query: &Query,
     mut titles: Vec<String>,
 ) -> Result<(), Error> {
     titles.retain(|title| validate_file_name(trim_path(title)).is_ok());
     if titles.is_empty() {
         return Ok(());
     }
-    let state_directory = arguments.output.as_deref().map(get_state_directory);
+    let client = SchedulerClient::new(config)?;
     let detect_rerun = async {
         tokio::time::sleep(RERUN_TIMEOUT).await;
+        let (query, client, output) = (query.clone(), client.clone(), arguments.output.clone());
         // The output's disk may be blocked.
-        let has_state = move || matches!(state_directory, Some(Ok(path)) if path.exists());
+        let has_state = move || output.is_some_and(|output| query.has_state(&client, &output));
         cep_transport::run_on_thread("cep-state", has_state).await
     };
-    let client = SchedulerClient::new(config)?;
     let entries = tokio::select! {
         resolution = catalog::resolve(&client, &arguments.version, &titles) => resolution?.entries,
         Ok(true) = detect_rerun => return Ok(()),
