@@ -397,6 +397,7 @@ impl Holder {
     pub fn take_probe(&mut self, now: Duration) -> bool {
         if self.count_failed_probes(now) > 0 {
             self.backdate_last_response();
+            self.mark_unserved(now, self.evidence_at);
         }
         let slot = PROBE_INTERVAL * (self.probe_count + 1).min(FAILURE_COUNT) + self.probe_phase;
         let spacing = if self.probe_count == 1 || self.has_failed_proof {
@@ -407,9 +408,6 @@ impl Holder {
         let is_due = now >= self.evidence_at + slot
             && self.probed_at.is_none_or(|time| now >= time + spacing);
         if is_due {
-            if self.probe_count > 0 {
-                self.mark_unserved(now, self.evidence_at);
-            }
             (self.probe_count, self.probed_at) = (self.probe_count + 1, Some(now));
             self.probe_deadline = now + PROBE_TIMEOUT;
         }

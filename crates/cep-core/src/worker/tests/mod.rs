@@ -3,6 +3,7 @@
 mod availability;
 mod confirmation;
 mod deadlines;
+mod fault_sequences;
 mod scenario;
 
 use std::time::Duration;

@@ -97,6 +97,8 @@ pub struct Scenario {
     blocked_at: BTreeMap<(SocketAddr, u32), Duration>,
     pub heartbeats: HeartbeatTable,
     actions: Vec<Action>,
+    /// The requests that wait in the kernel of a paused source.
+    paused_actions: Vec<Action>,
     exchanges: Vec<(Duration, SocketAddr, Exchange)>,
 }
 
@@ -155,6 +157,7 @@ impl Scenario {
             blocked_at: BTreeMap::new(),
             heartbeats: HeartbeatTable::new(Duration::ZERO),
             actions: Vec::new(),
+            paused_actions: Vec::new(),
             exchanges: Vec::new(),
         }
     }
@@ -163,6 +166,13 @@ impl Scenario {
         self.faults.remove(&source);
         self.faults
             .extend(fault.into().map(|fault| (source, fault)));
+    }
+
+    /// Applies the current faults to the requests that paused sources have not read.
+    pub fn resume_requests(&mut self) {
+        for action in std::mem::take(&mut self.paused_actions) {
+            self.start_action(action);
+        }
     }
 
     /// Makes the holders `nodes` store the second segment too.
@@ -285,7 +295,7 @@ impl Scenario {
             Exchange::ConnectionError
         };
         let (delay, exchange) = match self.faults.get(&(address.port() - 1000)) {
-            Some(Fault::Paused) => return,
+            Some(Fault::Paused) => return self.paused_actions.push(action),
             Some(Fault::Dead) => (Duration::ZERO, fail(PathError::Rejection)),
             Some(Fault::Partitioned) => (PATH_TIMEOUT, fail(PathError::Timeout)),
             Some(Fault::DropsLargePackets | Fault::Congested | Fault::Full) if !is_ping => {

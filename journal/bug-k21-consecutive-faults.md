@@ -1,0 +1,18 @@
+# Bugs K21, K22 and K25: single late reports in chaos runs
+
+**Found by:** The chaos checker, once or twice each in about 25,000 faults.
+
+**Symptom.** Reports after 30.3 to 31.6 s (K21), and none within 33.4 s (K22). A Python read behind a path that dropped large packets gave no message for 32 s, and then completed (K25).
+
+**Cause.** Unknown: the records are gone, and a chaos seed does not repeat its timing. We instead ran every pair of seven faults of one holder against the detector, with the change at ten times. That found two ways to such a report.
+
+1. An outage was recorded only with the second probe. A holder that was paused for 19 s, and then lacked the bytes, was reported after 32 s.
+2. A holder returns with a fault that only a pull reveals. One that was dead for 13 s, and whose path then dropped large packets, was reported after 34 s.
+
+K25 may be no defect: a call that receives any byte logs no stall, and the checker cannot see that byte (K63).
+
+**Fix.** The first failed probe starts the outage. The second case is open; it is K45 and K46 after an earlier fault. Dating a failed pull back to the start of that outage would fix it, but two short restarts of a holder would then end a request with status 3.
+
+**Cost.** None.
+
+**Tests.** `holder_whose_fault_changes_is_reported_in_time`, and for the open case `holder_that_returns_with_a_hidden_fault_is_expected_to_be_reported_late`.
