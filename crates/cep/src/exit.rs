@@ -33,7 +33,10 @@ pub fn build_input_error(cause: &std::io::Error, message: impl std::fmt::Display
 /// Returns `error` with its class, and with its causes in the message.
 pub fn convert_error(error: &anyhow::Error) -> cep_peer::Error {
     let is_invalid = match error.downcast_ref::<ConfigError>() {
-        Some(error) => !matches!(error, ConfigError::Io { .. } | ConfigError::Certificate(_)),
+        Some(error) => !matches!(
+            error,
+            ConfigError::Io { .. } | ConfigError::ClockAccess { .. } | ConfigError::Certificate(_)
+        ),
         None => error
             .downcast_ref()
             .is_some_and(cep_scheduler::Error::is_invalid),

@@ -122,11 +122,6 @@ impl Leader {
         self.planner.is_indexing()
     }
 
-    /// Returns whether `node` has a session.
-    pub fn is_attached(&self, node: NodeId) -> bool {
-        self.by_subject.contains_key(&Subject::Node(node))
-    }
-
     /// Returns the progress of an active request.
     pub fn get_progress(&self, now: Duration, request: RequestId) -> RequestProgress {
         if let Some(session) = self.get_session(Subject::Request(request)) {

@@ -18,6 +18,7 @@ use crate::Error;
 pub(super) struct LeaderLink {
     pub link: Arc<Link>,
     term: u64,
+    pub found_at: Instant,
 }
 
 /// What the client currently knows about the leader.
@@ -178,6 +179,7 @@ impl Discovery {
                 Arc::new(LeaderLink {
                     link: link.clone(),
                     term,
+                    found_at: Instant::now(),
                 })
             };
             view.leader.take().filter(is_same).unwrap_or_else(create)

@@ -74,6 +74,8 @@ pub struct Session {
     events: mpsc::UnboundedReceiver<(SessionEvent, Attached)>,
     leader: Attached,
     refusal: watch::Receiver<Option<String>>,
+    /// The end of the time that [`Self::take_leader_time`] has returned.
+    leader_time_end: Instant,
     task: JoinHandle<()>,
 }
 
@@ -103,6 +105,7 @@ impl Session {
             events,
             leader: None,
             refusal,
+            leader_time_end: Instant::now(),
             task,
         }
     }
@@ -119,6 +122,17 @@ impl Session {
     /// Returns whether a replica is answering as the leader, whether or not it has attached this session.
     pub fn has_leader(&self) -> bool {
         self.client.has_leader()
+    }
+
+    /// Returns for how long leaders have been answering since the last call, whether or not they have
+    /// attached this session. A silence counts once a message on the same link has ended it.
+    pub(crate) fn take_leader_time(&mut self) -> Duration {
+        let Some(leader) = &self.client.view.borrow().leader else {
+            return Duration::ZERO;
+        };
+        let start = leader.found_at.max(self.leader_time_end);
+        self.leader_time_end = leader.link.last_received().max(start);
+        self.leader_time_end - start
     }
 
     /// Returns the reason if the leader has refused the registration for [`LEADER_TIMEOUT`], as it

@@ -27,7 +27,7 @@ use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The interval of syncs and progress events. Received bytes are durable within a second.
 const SYNC_INTERVAL: Duration = Duration::from_millis(450);
-/// A request with neither an acknowledgement nor a leader after this time should be retried later.
+/// An unacknowledged request that has had no leader for this long, in total, should be retried later.
 /// With a leader that is merely slow, the stall timeout applies.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(22);
 /// The registration gets this long even if the startup, which may hash a large existing output,
@@ -87,6 +87,8 @@ struct Driver {
     was_acknowledged: bool,
     /// The running time since the start of the request, which each tick reads.
     stopwatch: Stopwatch,
+    /// The part of the time of `stopwatch` in which a leader was answering.
+    leader_time: Duration,
     /// Whether the output's disk has not answered within the stall timeout.
     is_output_blocked: bool,
     /// The number of final checks that have found damage.
@@ -163,6 +165,7 @@ pub(super) async fn run_transfer(
                     stream_sender: Some(stream_sender),
                     was_acknowledged: started.was_acknowledged,
                     stopwatch: Stopwatch::start_at(elapsed),
+                    leader_time: Duration::ZERO,
                     is_output_blocked: false,
                     repair_count: 0,
                     waits: Waits::new(request.peer.wait_limits),
@@ -337,7 +340,10 @@ impl Driver {
     }
 
     fn handle_tick(&mut self, deadline: Duration) -> Result<(), Error> {
-        if !self.is_registered && self.stopwatch.read_elapsed() >= deadline {
+        let elapsed = self.stopwatch.read_elapsed();
+        self.leader_time =
+            elapsed.min(self.leader_time + self.attachment.session.take_leader_time());
+        if !self.is_registered && elapsed >= deadline {
             if self.was_acknowledged {
                 self.attachment
                     .receiver
@@ -348,7 +354,9 @@ impl Driver {
                 return Err(Error::retry(format_args!(
                     "the leader refuses the request: {reason}"
                 )));
-            } else if !self.attachment.session.has_leader() {
+            } else if elapsed - self.leader_time >= deadline
+                && !self.attachment.session.has_leader()
+            {
                 return Err(Error::retry(format_args!(
                     "no scheduler has acknowledged the request within {ACKNOWLEDGEMENT_TIMEOUT:?}"
                 )));

@@ -182,11 +182,9 @@ impl Sessions {
     }
 
     async fn forget_node(&self, node: NodeId) -> Result<(), CallError> {
-        let is_attached = self
-            .0
-            .leader
-            .inspect(move |leader, _| leader.is_attached(node));
-        if is_attached.await.ok_or_else(describe_not_serving)? {
+        // The caller may have listed the nodes under the previous leader.
+        let nodes = self.list_nodes().await?;
+        if nodes.get(&node).is_some_and(NodeEntry::is_alive) {
             return Err(CallError::Invalid(format!(
                 "node {node} is alive; stop it first"
             )));

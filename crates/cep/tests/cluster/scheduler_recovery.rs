@@ -5,8 +5,10 @@ use std::io::Read;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
+use cep_layout::NodeId;
+use cep_messages::admin::{ATTACHMENT_PERIOD, AdminCall};
 use cep_messages::session::{FromScheduler, MAX_FRAME_BYTES};
-use cep_peer::{Client, Destination, Query};
+use cep_peer::{Client, Destination, Query, SchedulerClient};
 use cep_transport::{Config, Endpoint, Service, tunnel::open_tunnel};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -379,6 +381,25 @@ fn replica_at_its_descriptor_limit_closes_clients_and_still_serves_other_replica
     wait_until_caught_up(&cluster, &restarted);
     drop(sockets);
     wait_until_caught_up(&cluster, &limited);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_leader_does_not_forget_a_node_that_is_about_to_attach() {
+    let cluster = start_cluster(3);
+    let node_id = cluster.get_status()["nodes"][0]["id"].clone();
+    let node = NodeId(u64::from_str_radix(node_id.as_str().unwrap(), 16).unwrap());
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let client = SchedulerClient::new(&config).unwrap();
+    let [leader, _, _] = list_replicas(&cluster);
+    cluster.send_signal("node-0", Signal::STOP);
+    let started_at = Instant::now();
+    cluster.kill(&leader);
+
+    let result = client.call_admin(AdminCall::ForgetNode(node)).await;
+
+    cluster.send_signal("node-0", Signal::CONT);
+    result.unwrap();
+    assert!(started_at.elapsed() >= ATTACHMENT_PERIOD);
 }
 
 #[test]
