@@ -23,5 +23,9 @@ unconfirmed loss is not remembered, so without a leader each read of an fsspec f
 
 **Later.** The 0.4 s caused [bug V3](bug-v3-remembered-loss-hides-relay.md), and an answer of the leader replaced them.
 
+**Refuted.** Opening NetCDF-4 was suspected to wait repeatedly where no loss is remembered. With a holder that only the client
+cannot reach, `read_dataset` and `load_dataset` raised after 23.4 and 21.7 s, and without a leader after 21.5 and 21.3 s
+(`unconfirmed_metadata_loss_is_raised_late.py`). Separate calls still wait 20 s each, which is within the promise.
+
 **Test.** `test_confirmed_loss_lasts_until_the_holder_returns` and `test_small_reads_do_not_wait_for_lost_neighbors`.
 `test_confirmed_loss_ends_with_a_new_replica` guards against false reports.

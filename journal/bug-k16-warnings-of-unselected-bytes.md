@@ -13,4 +13,5 @@ would delay that block by 20 s.
 **Cost.** A warning comes up to 2 s later. It is still logged if the check takes longer, or if the metadata that it needs is
 itself lost. Its count includes unselected bytes.
 
-**Test.** `test_blocks_warn_only_of_selected_bytes`.
+**Test.** `test_blocks_warn_only_of_selected_bytes`. `test_blocks_do_not_warn_of_a_header_that_they_have_read` is expected
+to fail: the check opens the file again, because the reader's HDF5 handles belong to its thread.

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -91,9 +91,8 @@ class CombinedDataset(NamedTuple):
             if name not in dataset.xindexes:
                 requests[name] = self._select_copies(name, ranks), key
                 self._check_placements(requests[name], variable.dims)
-        subset = _build_dataset(variables, dataset.attrs).set_coords(list(dataset.coords))
-        # An integer index can leave `siglay(siglay, node)` with only its own dimension.
-        subset = subset.drop_indexes(list(subset.xindexes.keys() - dataset.xindexes.keys()))
+        subset = _build_dataset(variables, requests.keys(), dataset.attrs)
+        subset = subset.set_coords(list(dataset.coords))
         subset.encoding = dict(dataset.encoding)
         if "unlimited_dims" in subset.encoding:
             subset.encoding["unlimited_dims"] = (
@@ -162,15 +161,26 @@ class CombinedDataset(NamedTuple):
 
 
 def _build_dataset(
-    variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
+    variables: Mapping[Hashable, xr.Variable],
+    unindexed_names: Container[Hashable],
+    attributes: Mapping[Any, Any],
 ) -> xr.Dataset:
-    """Also accepts a scalar with the name of a dimension, which only xarray's `isel` can yield."""
+    """Also accepts an unindexed variable with the name of a dimension, as `isel` yields it.
+
+    An integer index can leave a scalar, or `siglay(siglay, node)` with only its own dimension.
+    """
     dimensions = {dimension for variable in variables.values() for dimension in variable.dims}
     # The values of a variable without an index are assigned later.
     expanded = {
-        name: xr.Variable([_SCALAR_DIMENSION], np.empty(1, item.dtype), item.attrs, item.encoding)
+        name: xr.Variable(
+            [_SCALAR_DIMENSION, *item.dims],
+            np.empty((1, *item.shape), item.dtype),
+            item.attrs,
+            item.encoding,
+        )
         for name, item in variables.items()
-        if item.ndim == 0 and name in dimensions
+        if name in dimensions
+        and (not item.dims or item.dims == (name,) and name in unindexed_names)
     }
     dataset = xr.Dataset({**variables, **expanded}, attrs=attributes)
     return dataset.isel({_SCALAR_DIMENSION: 0}) if expanded else dataset
@@ -196,6 +206,11 @@ def _build_key(variable: xr.Variable, indexes: DimensionIndexes) -> list[Indexes
     ]
 
 
+def expand_iterators(decode_options: Mapping[str, Any]) -> dict[str, Any]:
+    """Turns each iterator into a list, since the first file would exhaust it."""
+    return {k: list(v) if isinstance(v, Iterator) else v for k, v in decode_options.items()}
+
+
 @contextmanager
 def open_combined_dataset(
     storage: Storage,
@@ -210,6 +225,7 @@ def open_combined_dataset(
     `stored_format` is that of an existing download, which opens without the checks that its release
     lacked. Format 1 has one copy of each coordinate.
     """
+    decode_options = expand_iterators(decode_options)
     with ExitStack() as stack:
         files, group = [], (group or "").strip("/")
         for url in urls:

@@ -30,6 +30,7 @@ from cep._arguments import (
     split_url,
 )
 from cep._asyncio import get_loop, run_operation
+from cep._caching import delegate_existence_checks
 from cep._file import CepFile, SmallReadCache, prevent_zarr_2_fill_values
 from cep.client import Client
 from cep.errors import (
@@ -318,6 +319,9 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
 def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]:
     entry_type = "directory" if size is None else "file"
     return {"name": join_url(version, path), "type": entry_type, "size": size or 0}
+
+
+delegate_existence_checks(CepFileSystem)
 
 
 @contextmanager

@@ -20,7 +20,7 @@ from xarray.backends import CachingFileManager
 from xarray.core import indexing
 
 from cep._arguments import PathArgument, convert_patterns, expand_path, split_url
-from cep._combination import open_combined_dataset
+from cep._combination import expand_iterators, open_combined_dataset
 from cep._description import FORMAT_VERSION, SUFFIX, DatasetSelection, Description
 from cep._download_plan import DownloadPlan, PlanFile
 from cep._indexes import Indexes, convert_to_array, convert_to_indexer
@@ -65,7 +65,9 @@ def download_dataset(
     )
     items = [url] if isinstance(url, str | os.PathLike) else list(url)
     names, indexers = list_names(variables), (sel, isel, method, tolerance)
-    selection = DatasetSelection(items, group, concat_dim, decode_options, names, {})
+    selection = DatasetSelection(
+        items, group, concat_dim, expand_iterators(decode_options), names, {}
+    )
     binding = filesystem.client.binding
     plan_file = PlanFile(path, [binding.get_authority(), selection, indexers])
     is_rerun = not overwrite and os.path.exists(f"{path}.cep/request")

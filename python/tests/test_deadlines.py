@@ -5,8 +5,10 @@ import signal
 import threading
 import time
 from contextlib import ExitStack
+from pathlib import Path
 from unittest.mock import Mock
 
+import fsspec
 import numpy as np
 import pytest
 import xarray as xr
@@ -144,3 +146,19 @@ def test_walk_raises_in_an_outage(
     filesystem.client.binding = Mock(list_directory=Mock(side_effect=results))
     with pytest.raises(cep.RetryError):
         list(filesystem.walk(version))
+
+
+@pytest.mark.parametrize("protocol", ["simplecache", "filecache", "blockcache"])
+def test_cache_does_not_take_an_outage_for_an_absent_path(
+    cluster: LocalCluster, filesystem: cep.CepFileSystem, tmp_path: Path, protocol: str
+) -> None:
+    url = f"cep://{cluster.publish_files({'a/b': b'1'})}"
+    cache = fsspec.filesystem(protocol, fs=filesystem, skip_instance_cache=True)
+    checks = (cache.exists, cache.isfile, cache.isdir)
+    results = [[check(f"{url}/{path}") for check in checks] for path in ("a", "a/b", "c")]
+    assert results == [[True, False, True], [True, True, False], [False, False, False]]
+    assert fsspec.filesystem(protocol, target_protocol="file").isdir(str(tmp_path))
+    filesystem.client.binding = Mock(stat=Mock(side_effect=cep.RetryError("no leader")))
+    for check in checks:
+        with pytest.raises(cep.RetryError):
+            check(f"{url}/a/b")

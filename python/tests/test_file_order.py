@@ -110,3 +110,10 @@ def test_rerun_accepts_what_an_earlier_release_has_downloaded(
     for options in ({"isel": {"x": 0}}, {"overwrite": True}, {"output": tmp_path / "other"}):
         with pytest.raises(cep.InvalidRequestError, match="lacks coordinate|is ambiguous"):
             download(**options)
+
+
+def test_drop_variables_may_be_an_iterator(cluster: LocalCluster, tmp_path: Path) -> None:
+    url = publish_datasets(cluster, [build_step({"v": 1, "w": 2})] * 2)
+    assert list(cep.read_dataset(url, drop_variables=iter("w"))) == ["v"]
+    cep.download_dataset(url, drop_variables=(name for name in "w"), output=tmp_path / "output")
+    assert list(cep.open_output(tmp_path / "output")) == ["v"]
