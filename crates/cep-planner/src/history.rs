@@ -1,5 +1,6 @@
 //! What one receiver has learned about its sources: round trips, failures and shortfalls.
 
+use cep_layout::NodeId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -49,7 +50,8 @@ pub struct History {
     mean_round_trip_s: f32,
     baseline_round_trip_s: f32,
     failures: FxHashMap<PeerKey, Backoff>,
-    /// The holders whose probes have failed, whether or not they were ever assigned.
+    /// The holders whose probes have failed, whether or not they were ever assigned, and their keys.
+    pub unreachable_nodes: Vec<NodeId>,
     pub unreachable_holders: FxHashSet<PeerKey>,
     exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
     /// The failures of any relays since the last success of one, and the time of the last.

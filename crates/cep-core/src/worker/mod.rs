@@ -120,6 +120,8 @@ pub struct Worker {
     is_acknowledged: bool,
     /// The start of the current or last session. Each leader needs its own time for routes.
     attached_at: Duration,
+    /// Whether any leader has routed its cells through another node.
+    was_rerouted: bool,
     checked_at: Duration,
     /// The moving average of the time by which the periodic check is late.
     timer_delay: Duration,
@@ -163,6 +165,7 @@ impl Worker {
             upload_load: UploadLoad::default(),
             is_acknowledged: false,
             attached_at: now,
+            was_rerouted: false,
             checked_at: now,
             timer_delay: Duration::ZERO,
             progress_at: started_at,
@@ -222,6 +225,9 @@ impl Worker {
         let is_first = !std::mem::replace(&mut self.is_acknowledged, true);
         self.availability.handle_attached(self.checked_at, is_first);
         self.attached_at = self.checked_at;
+        if self.was_rerouted {
+            self.wait_for_route(self.checked_at);
+        }
         self.reporter.set_attached(true);
     }
 
@@ -241,13 +247,12 @@ impl Worker {
             WorkerCommand::LostCells(cells) => {
                 let lost = self.coverage.positions.expand_cells(&cells);
                 self.availability.handle_lost_cells(now, lost);
-            }
-            WorkerCommand::Unrelayed => {}
-            WorkerCommand::Rerouting => {
-                if self.checked_at < self.progress_at.max(self.attached_at) + REROUTING_TIMEOUT {
-                    self.availability.handle_rerouting(now);
+                if self.was_rerouted && self.availability.has_detached_holder(now) {
+                    self.wait_for_route(now);
                 }
             }
+            WorkerCommand::Unrelayed => {}
+            WorkerCommand::Rerouting => self.wait_for_route(now),
             WorkerCommand::RelayBusy => self.availability.handle_rerouting(now),
             WorkerCommand::RoutesChecked(nodes) => self.availability.handle_checked_routes(nodes),
             WorkerCommand::Assign {
@@ -326,6 +331,14 @@ impl Worker {
             };
             (self.report.state == ReportState::Confirmed && is_blocked())
                 .then_some(Completion::Unavailable)
+        }
+    }
+
+    /// Postpones the confirmation of a report, until [`REROUTING_TIMEOUT`] has passed without a byte.
+    fn wait_for_route(&mut self, now: Duration) {
+        self.was_rerouted = true;
+        if self.checked_at < self.progress_at.max(self.attached_at) + REROUTING_TIMEOUT {
+            self.availability.handle_rerouting(now);
         }
     }
 

@@ -48,11 +48,9 @@ impl Planner {
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
             WorkerReport::Unreachable(nodes) => {
-                let State {
-                    peers, histories, ..
-                } = &mut self.state;
-                let holders = nodes.iter().filter_map(|&node| peers.find_node(node));
-                histories[key].unreachable_holders = holders.collect();
+                self.state.histories[key]
+                    .unreachable_nodes
+                    .clone_from(nodes);
             }
         }
     }
@@ -65,6 +63,12 @@ impl Planner {
             return false;
         };
         let state = &mut self.state;
+        // A node gets a new key with each attachment.
+        let history = &mut state.histories[key];
+        let nodes = history.unreachable_nodes.iter();
+        history.unreachable_holders = nodes
+            .filter_map(|&node| state.peers.find_node(node))
+            .collect();
         let is_rerouted = (state.now < state.histories[key].rerouted_until
             || !state.histories[key].unreachable_holders.is_empty())
             && self.stages.stage_unreachable_cells(state, key);

@@ -141,6 +141,15 @@ impl Availability {
         })
     }
 
+    /// Returns whether a holder that needs a route still sends heartbeats, while the leader calls
+    /// positions of it lost. No route is possible until it has attached again.
+    pub fn has_detached_holder(&self, now: Duration) -> bool {
+        let mut holders = self.holders.values();
+        holders.any(|holder| {
+            holder.needs_route(now) && !holder.positions.intersect(&self.lost).is_empty()
+        })
+    }
+
     /// Records that the leader has looked for routes around the holders `nodes`.
     pub fn handle_checked_routes(&mut self, nodes: Vec<NodeId>) {
         self.checked_nodes = nodes;
