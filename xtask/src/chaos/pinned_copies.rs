@@ -91,7 +91,8 @@ pub fn replicate_version(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<
             let option = format!("--copies={copy_count}");
             let command = vec!["replicate", &version.name, &option];
             run_under_faults(cluster, "node_during_replication", &[command], rng)?;
-            let mut targets: Vec<_> = cluster.holders.iter().collect();
+            // The repaired copy is among them, so that one copy too few always leaves none.
+            let mut targets: Vec<_> = cluster.holders.iter().chain([damaged]).collect();
             targets.retain(|node| has_pinned_copy(node));
             let mut lost = vec![intact];
             lost.extend(targets.choose_multiple(rng, copy_count - 2));
