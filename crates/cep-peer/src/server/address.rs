@@ -18,11 +18,7 @@ pub async fn find_advertised_ip(
     options: &PeerOptions,
 ) -> Result<IpAddr, Error> {
     let connection_ip = client.get_local_ip().await?;
-    let configured = [options.advertise, options.listen].into_iter().flatten();
-    if let Some(ip) = configured
-        .map(|address| address.ip())
-        .find(|ip| !ip.is_unspecified())
-    {
+    if let Some(ip) = get_configured_ip(options) {
         return Ok(ip);
     }
     let requires_ipv4 = options.listen.is_some_and(|address| address.is_ipv4());
@@ -43,17 +39,19 @@ pub async fn wait_for_new_ip(
     options: &PeerOptions,
     ip: IpAddr,
 ) -> Result<IpAddr, Error> {
-    // With address translation, no interface ever has the advertised address.
-    let is_translated = options.advertise.is_some() && !is_local_ip(ip);
     loop {
         tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
-        if is_translated || is_local_ip(ip) {
+        if is_local_ip(ip) {
             continue;
         }
         let settings = settings.clone();
         if let Ok(Ok(current)) = tokio::task::spawn_blocking(move || settings.resolve()).await
             && let Ok(new_ip) = find_advertised_ip(client, &current).await
             && new_ip != ip
+            // With address translation, no interface ever has the advertised address.
+            && is_local_ip(new_ip)
+            // A configured interface that briefly lacks its address still has the other family's.
+            && (new_ip.is_ipv4() == ip.is_ipv4() || get_configured_ip(options).is_none())
         {
             return match options.listen {
                 Some(listen) if current.listen != options.listen => {
@@ -66,6 +64,13 @@ pub async fn wait_for_new_ip(
             };
         }
     }
+}
+
+fn get_configured_ip(options: &PeerOptions) -> Option<IpAddr> {
+    let configured = [options.advertise, options.listen].into_iter().flatten();
+    configured
+        .map(|address| address.ip())
+        .find(|ip| !ip.is_unspecified())
 }
 
 fn is_local_ip(ip: IpAddr) -> bool {

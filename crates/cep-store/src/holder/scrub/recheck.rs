@@ -7,6 +7,7 @@ use cep_layout::{RangeSet, VersionId};
 
 use super::flush_page_cache;
 use crate::holder::check::CheckScope;
+use crate::holder::file_sync::sync_changed_file;
 use crate::holder::progress::record_progress;
 use crate::holder::segment::HeldSegment;
 use crate::holder::store::HolderStore;
@@ -23,7 +24,9 @@ impl HolderStore {
             record_progress();
             copy.bound.source.path.metadata().is_ok_and(|metadata| {
                 let fingerprint = copy.health.lock().fingerprint;
+                // The monitor accepts a rewritten file without a sync.
                 fingerprint == Some((&metadata).into())
+                    && sync_changed_file(&copy.bound.source).is_ok()
                     && (!devices.insert(metadata.dev()) || self.check_first_group(version, copy))
                     && copy.is_intact()
             })

@@ -3,6 +3,8 @@
 //! A copy without an index would be gone after a restart, so such an index is written again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use cep_layout::{RangeSet, VersionId};
@@ -13,6 +15,7 @@ use crate::files::{create_directories, get_parent_directory};
 use crate::holder::binding::{Binding, BoundSegment, MIRROR_EXTENSION, SEGMENTS_EXTENSION};
 use crate::holder::error::HolderError;
 use crate::holder::index_file::{read_index, write_index};
+use crate::holder::progress::record_progress;
 use crate::holder::scrub::page_cache::evict_file;
 use crate::holder::segment::HeldSegment;
 use crate::holder::version::HeldVersion;
@@ -22,7 +25,7 @@ use crate::io_error::IoContext;
 const MAX_RECORDED_RUN_COUNT: usize = 16;
 
 /// The bindings of one version that each run has checked. An index can describe the segments of
-/// hundreds of tasks, so only the first of them reads it.
+/// hundreds of tasks, so only the first of them reads all of it.
 pub(super) type CheckedBindings = BTreeMap<RunId, BTreeSet<u64>>;
 
 impl HolderWriter {
@@ -41,14 +44,25 @@ impl HolderWriter {
             runs.clear();
         }
         let checked = runs.entry(run).or_default();
+        let mut numbers = BTreeSet::new();
         for copy in held.select_copies(segments) {
-            if !checked.contains(&copy.binding_number) {
+            if numbers.insert(copy.binding_number)
+                && !(checked.contains(&copy.binding_number) && is_index_readable(copy))
+            {
                 repair_binding(&held, copy)?;
                 checked.insert(copy.binding_number);
             }
         }
         Ok(())
     }
+}
+
+/// Returns whether the disk still yields the start of the index of `copy`.
+fn is_index_readable(copy: &HeldSegment) -> bool {
+    let path = copy.trees_path.with_extension(SEGMENTS_EXTENSION);
+    record_progress();
+    evict_file(&path);
+    File::open(path).is_ok_and(|mut file| file.read_exact(&mut [0]).is_ok())
 }
 
 fn repair_binding(held: &HeldVersion, copy: &HeldSegment) -> Result<(), HolderError> {
