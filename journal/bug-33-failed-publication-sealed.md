@@ -45,8 +45,11 @@ they may have been sealed. A publisher now syncs its confirmation before it remo
 status 0 never leads to that refusal. It fails if it cannot do both.
 
 **What cannot be fixed.** The commit and the exit are two system calls. A SIGKILL between them, or one together with the
-node during that sync, seals a complete publication whose status nobody saw. The opposite order would drop acknowledged ones. If the disk fails for good
-between that sync and the removal, the publisher exits with 1, and warns that a seal may include it.
+node during that sync, seals a complete publication whose status nobody saw. The opposite order would drop acknowledged ones.
+
+**Failed attempt.** A sync can fail although the confirmation is on the disk. Under a load with file system shutdowns, 3 of 77
+versions had a publication that had exited with 1. Such a publisher now also removes its run from the log, with a new
+command (`failed_confirmation_is_sealed.py`). If no leader answers either, it warns that a seal may include it.
 
 **Cost.** One fdatasync per publication, not timed. A copy of a node's directory from the moment between the adoption and the
 confirmation now needs a new `publish` before the seal. The test of that case expected a seal, and now expects the refusal.

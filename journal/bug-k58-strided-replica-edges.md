@@ -11,6 +11,9 @@ same encoding: a fragment without bytes has its position in that file in place o
 **Alternatives.** Storing only partial leaves and sibling hashes is small, but the planner, the loss reports, `scrub` and
 `drain` would all have to track availability by leaf. Refusing such replicas would break the promise of any boundaries.
 
+**Failed attempt.** At first every read opened `N.edges`, so its loss hid the whole groups too. The model tester `check-nodes`
+found that (M6, `lost_edge_file_hides_published_groups.py`).
+
 **Cost.** A tile with short rows touches every group, so its replica takes as much disk space as its segments. The node
 already pulled all those bytes before. A replica that got the warning must be published again.
 

@@ -8,4 +8,8 @@
 
 **What cannot be fixed.** If an edge is lost, or all groups below the parent of a needed sibling, no proof exists. That still exits with 1.
 
+**Failed attempt.** The first version pulled each of the 65,536 groups of a GiB from a holder without the file, as the model tester
+`check-nodes` found (M5, `partial_replica_without_source_hangs.py`). A pull that yields no payload is no longer divided, and
+the replica is refused after 256 groups with wrong bytes.
+
 **Test.** `part_is_verified_although_other_groups_are_lost_everywhere` in `cep-store`.

@@ -52,6 +52,8 @@ pub enum CatalogCall {
     /// Forgets the start of a publication that has failed before its adoption, so that no seal needs
     /// its node: [`CatalogReply::Done`].
     WithdrawPublication(PublishRequest),
+    /// Forgets a recorded publication whose marker cannot be written: [`CatalogReply::Done`].
+    DiscardPublication(PublishRequest),
     /// Selects those `publications` of `node` that belong to no open version:
     /// [`CatalogReply::Publications`].
     FindObsoletePublications {
@@ -357,4 +359,11 @@ pub enum CatalogCommand {
     },
     /// Like [`Self::CancelDrain`], which earlier logs have. Its repetition spares a later drain.
     CancelDrainById(NodeId, DrainId),
+    /// Like [`Self::WithdrawPublication`], also if `node` has adopted the publication.
+    DiscardPublication {
+        name: VersionName,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
+    },
 }

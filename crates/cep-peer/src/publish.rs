@@ -58,7 +58,7 @@ pub(crate) async fn publish(
     let node = wait_for_node(&directory).await?;
     let (publication, shared_directory) = (PublicationId(rand::random()), directory.clone());
     let create_marker = move || PublicationMarker::create(&shared_directory, publication);
-    let marker = run_disk_operation(directory.root(), create_marker).await?;
+    let mut marker = run_disk_operation(directory.root(), create_marker).await?;
     let part = source.part;
     let create_request = |source| PublishRequest {
         name: name.clone(),
@@ -68,12 +68,23 @@ pub(crate) async fn publish(
         part,
     };
     let result = record_publication(client, create_request, directory, source).await;
-    // There is no await from here on, so a cancelled publication is never confirmed.
-    match result {
-        Ok(_) => marker.confirm()?,
-        Err(_) => marker.withdraw(),
+    let (request, summary) = match result {
+        Ok(recorded) => recorded,
+        Err(error) => {
+            marker.withdraw();
+            return Err(error);
+        }
+    };
+    // No await follows a confirmation, so a cancelled publication is never confirmed.
+    if let Err(error) = marker.confirm() {
+        // A failing disk may keep the confirmation. The marker's lock delays any seal meanwhile.
+        let call = CatalogCall::DiscardPublication(request);
+        if let Err(error) = client.call_catalog(call).await {
+            tracing::warn!("a seal may include the failed publication: {error}");
+        }
+        return Err(error.into());
     }
-    result
+    Ok(summary)
 }
 
 /// Hashes the files of `source`, and returns when the log has recorded them. `create_request` takes
@@ -83,7 +94,7 @@ async fn record_publication(
     create_request: impl Fn(String) -> PublishRequest,
     directory: NodeDirectory,
     source: PublicationSource,
-) -> Result<PublishSummary, Error> {
+) -> Result<(PublishRequest, PublishSummary), Error> {
     let record_start = async |request| {
         client
             .call_catalog(CatalogCall::StartPublication(request))
@@ -113,10 +124,10 @@ async fn record_publication(
     {
         // The marker records the failure too, but only a running node can report it.
         let _ = client
-            .call_catalog(CatalogCall::WithdrawPublication(request))
+            .call_catalog(CatalogCall::WithdrawPublication(request.clone()))
             .await;
     }
-    result
+    Ok((request, result?))
 }
 
 /// Hashes `scan`, the files of `path`, and has the node adopt them.

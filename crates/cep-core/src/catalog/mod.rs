@@ -102,7 +102,21 @@ impl Catalog {
                 publication,
             } => {
                 if let Some(open) = self.ids.get(&name).and_then(|id| self.open.get_mut(id)) {
-                    Arc::make_mut(open).withdraw_publication(node, &source, publication);
+                    Arc::make_mut(open).remove_runs(node, &source, |run| {
+                        run.id == publication && !run.is_adopted
+                    });
+                }
+            }
+            CatalogCommand::DiscardPublication {
+                name,
+                node,
+                source,
+                publication,
+            } => {
+                if let Some(open) = self.ids.get(&name).and_then(|id| self.open.get_mut(id)) {
+                    let open = Arc::make_mut(open);
+                    open.remove_runs(node, &source, |run| run.id == publication);
+                    open.revision = log_index;
                 }
             }
             CatalogCommand::AddPublication {

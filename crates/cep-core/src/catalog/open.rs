@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use cep_layout::{
     Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, Placement, RangeSet, VersionName,
 };
-use cep_messages::publication::{PartNumber, PublicationId, TaskId};
+use cep_messages::publication::{PartNumber, TaskId};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
@@ -149,12 +149,16 @@ impl OpenVersion {
         Ok(())
     }
 
-    /// Removes the run `id`, unless its node has adopted it.
-    pub(super) fn withdraw_publication(&mut self, node: NodeId, source: &str, id: PublicationId) {
+    pub(super) fn remove_runs(
+        &mut self,
+        node: NodeId,
+        source: &str,
+        is_removed: impl Fn(&PublicationRun) -> bool,
+    ) {
         if let Some(NodeRuns(sources)) = self.runs.get_mut(&node).map(Arc::make_mut)
             && let Some(runs) = sources.get_mut(source)
         {
-            runs.retain(|run| run.is_adopted || run.id != id);
+            runs.retain(|run| !is_removed(run));
             if runs.is_empty() {
                 sources.remove(source);
             }

@@ -107,6 +107,15 @@ impl CatalogService {
                 })
                 .await
             }
+            CatalogCall::DiscardPublication(request) => {
+                self.propose(CatalogCommand::DiscardPublication {
+                    name: request.name,
+                    node: request.node,
+                    source: request.source,
+                    publication: request.publication,
+                })
+                .await
+            }
             CatalogCall::FindObsoletePublications { node, publications } => {
                 self.find_obsolete_publications(node, publications).await
             }
@@ -226,6 +235,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::ListDirectory { .. } => return Ok(()),
         CatalogCall::StartPublication(_)
         | CatalogCall::WithdrawPublication(_)
+        | CatalogCall::DiscardPublication(_)
         | CatalogCall::Publish(_) => ("publishing", Role::Publisher),
         CatalogCall::Seal { .. } => ("sealing", Role::Publisher),
         CatalogCall::Remove { .. } => ("removing a version", Role::Publisher),

@@ -28,6 +28,8 @@ use super::source_file::{SourceReader, append_subset};
 
 /// The groups of one pull: at most 1 MiB.
 const GROUPS_PER_PULL: usize = 64;
+/// The limit of the groups of a segment for which holders send only wrong bytes. Each costs two pulls.
+const MAX_WRONG_GROUP_COUNT: usize = 256;
 
 /// Returns the unverified payload of all leaves of a block from a holder, if it serves them.
 pub type FetchBlock<'a> = dyn FnMut(NodeId, &BlockRequest) -> Option<Vec<u8>> + 'a;
@@ -138,14 +140,25 @@ impl Overlap<'_> {
     ) -> Result<(), FragmentError> {
         let groups = Vec::from_iter(groups.iter().flatten());
         let mut pulls: Vec<_> = groups.chunks(GROUPS_PER_PULL).rev().collect();
+        let mut wrong_group_count = 0;
         while let Some(groups) = pulls.pop() {
             let leaves = groups.iter().flat_map(|&group| self.select_leaves(group));
-            let block = pull_block(self.segment, leaves.collect(), fetch_block);
-            // Holders with fragments or damage may serve the groups only together.
-            if block.is_none() && groups.len() > 1 {
-                let (first, second) = groups.split_at(groups.len() / 2);
-                pulls.extend([second, first]);
-                continue;
+            let mut has_payload = false;
+            let block = pull_block(self.segment, leaves.collect(), &mut |holder, request| {
+                fetch_block(holder, request).inspect(|payload| has_payload |= !payload.is_empty())
+            });
+            // Holders with fragments or damage may serve the groups only together. One that serves
+            // any of them sends a payload.
+            if block.is_none() && has_payload {
+                if groups.len() > 1 {
+                    let (first, second) = groups.split_at(groups.len() / 2);
+                    pulls.extend([second, first]);
+                    continue;
+                }
+                wrong_group_count += 1;
+                if wrong_group_count > MAX_WRONG_GROUP_COUNT {
+                    return Err(FragmentError::Unverifiable);
+                }
             }
             let hashes = block.iter().flat_map(|block| block.hashes.iter());
             sealed_hashes.extend(hashes.filter(|(node, _)| node.level >= GROUP_LEVEL));

@@ -64,8 +64,8 @@ impl PublicationMarker {
         })
     }
 
-    /// Allows a seal to include the publication. An error withdraws it.
-    pub fn confirm(mut self) -> Result<(), HolderError> {
+    /// Allows a seal to include the publication. After an error, `drop` withdraws it.
+    pub fn confirm(&mut self) -> Result<(), HolderError> {
         self.failure = Some(WITHDRAWN);
         self.write_content(CONFIRMED)?;
         ignore_not_found(fs::remove_file(&self.path)).context("remove", &self.path)?;
@@ -89,7 +89,7 @@ impl PublicationMarker {
 impl Drop for PublicationMarker {
     fn drop(&mut self) {
         if let Some(Err(error)) = self.failure.map(|failure| self.write_content(failure)) {
-            tracing::warn!("a seal may name or include the failed publication: {error}");
+            tracing::warn!("cannot record the failure of the publication: {error}");
         }
     }
 }

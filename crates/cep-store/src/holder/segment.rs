@@ -177,7 +177,16 @@ impl HeldSegment {
             mode => mode,
         };
         let data_reader = data_file.with_mode(mode);
-        let edge_source = self.edge_source.as_deref();
+        // Without the edge file, the groups of the published file are still served.
+        let has_edges = |fragment: &Fragment| {
+            served
+                .iter()
+                .any(|run| fragment.copied_groups.overlaps(&get_covering_groups(run)))
+        };
+        let edge_source = self
+            .edge_source
+            .as_deref()
+            .filter(|_| self.bound.fragment.as_deref().is_some_and(has_edges));
         let edge_file = edge_source
             .map(|source| files.open(&source.path, mode))
             .transpose()?;

@@ -110,7 +110,7 @@ fn seal_waits_for_the_confirmation_of_a_recorded_publication() {
     let cluster = Cluster::start(1);
     cluster.publish_part("ocean@v1", "a", 0, b"content", 0..7);
     start_publication(&cluster, "failed/a", 0, true).withdraw();
-    let marker = start_publication(&cluster, "late/a", 0, true);
+    let mut marker = start_publication(&cluster, "late/a", 0, true);
     let mut versions = cluster
         .get_path("cluster/node-0/versions")
         .read_dir()
@@ -199,7 +199,7 @@ fn exit_status_tells_whether_a_publication_is_sealed() {
 }
 
 /// Ends the publisher of `marker` successfully, and then gives node 0 its earlier `incoming/`.
-fn restore_marker(cluster: &Cluster, marker: PublicationMarker, further_script: &str) {
+fn restore_marker(cluster: &Cluster, mut marker: PublicationMarker, further_script: &str) {
     cluster.kill("node-0");
     cluster
         .build_script("cp -r cluster/node-0/incoming saved")
@@ -304,7 +304,7 @@ fn old_disk_from_just_before_a_confirmation_cannot_drop_that_publication() {
 #[test]
 fn old_disk_from_just_before_a_confirmation_serves_the_sealed_publication() {
     let cluster = Cluster::start(1);
-    let marker = start_publication(&cluster, "a", 0, true);
+    let mut marker = start_publication(&cluster, "a", 0, true);
     cluster
         .build_script("cp -r cluster/node-0 saved")
         .expect_success();

@@ -366,3 +366,38 @@ fn interleaved_fragments_serve_a_block_together() {
         BlockOutcome::Partial { served, reason }
     );
 }
+
+#[test]
+fn holder_without_the_bytes_gets_no_pull_for_each_group() {
+    let Pair {
+        mut replica,
+        sealed,
+        ..
+    } = Pair::with_one_segment();
+    let staged = replica
+        .stage(&replica.describe_source(&["0:32768"]))
+        .unwrap();
+    let mut pull_count = 0;
+    let mut fetch_block = |_, _: &BlockRequest| {
+        pull_count += 1;
+        Some(Vec::new())
+    };
+
+    let result = replica
+        .writer
+        .add_replica(staged.id, &sealed.get_records(), &mut fetch_block);
+
+    assert_error(result, "no holder serves the rest");
+    assert_eq!(pull_count, 4);
+}
+
+#[test]
+fn whole_groups_are_served_without_the_edge_file() {
+    let mut pair = Pair::with_one_segment();
+    pair.add_replica(&["1000:100000:200000:3"]).unwrap();
+
+    fs::remove_file(pair.replica.get_version_path("1.edges")).unwrap();
+
+    let missing = pair.find_missing_bytes().clip(0..6 * GROUP_BYTES);
+    assert_eq!(missing.ranges(), get_groups(0..1));
+}

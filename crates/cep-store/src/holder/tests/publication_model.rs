@@ -60,7 +60,7 @@ impl Run {
 
     /// Ends the publisher in a random way, which may include a restart of the node.
     fn finish(&mut self, fixture: Fixture, random: &mut StdRng) -> Fixture {
-        let marker = self.marker.take().unwrap();
+        let mut marker = self.marker.take().unwrap();
         let path = fixture.store.directory.get_incoming_path(self.id);
         let leave_marker = |marker, content| {
             drop(marker);
