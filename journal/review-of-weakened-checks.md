@@ -16,7 +16,7 @@ A model that wrote none of these checks reviewed K59 to K72. It ran the first se
 | K67 | A removal answers a request, and the consumer's count is the better evidence | No loss of strictness |
 | K68 | It tests a cache policy and no promise. Its assumption about time can fail it, but not pass it | Stays |
 | K69 | Three of the failing seeds are in `seeds_with_rare_faults_keep_every_promise`, as seeds and not as scenarios. `holder-link` has an ignored test | Partly open |
-| K72 | The episode removes `copy_count - 2` targets, so a missing copy shows only if the bytes have no other left | Open |
+| K72 | The episode removes `copy_count - 2` targets, but never the repaired copy, which hid a missing one | It now chooses among all. With `--copies` lowered by a wrapper, both clusters of a 40 s run had violations. The cases that it lists as not covered have no episode |
 | K70, K71 | Not examined beyond their descriptions | Open |
 
 With the stricter checks:
