@@ -10,4 +10,12 @@ leader, or a starved worker, has such gaps. Calls, in contrast, add up their tim
 
 **Cost.** If the leader is lost during a slow registration, status 4 comes up to 22 s after that loss, not at once.
 
-**Test.** `short_silence_ends_slow_registration.py`.
+**Open.** That script puts the schedulers on the workers' one core, and denies them their higher priority. In two pairs of runs with debug
+builds, at load averages of 500 to 700, 434 and 411 workers exited with 4 before the fix, and 349 and 302 after it. The most frequent error
+was a first call without an answer within 20 s, mostly without a finished handshake. With more workers surviving, 26 and 47 reported a holder
+temporarily (0 before, and 19 in the release run above), and the last run had not ended after 260 s. A client cannot tell such a scheduler from a paused one, for which status 4 after
+20 s is promised. I made no run on an idle machine.
+
+K21, K22, K25 and K26 left no records to trace. They concern reports of acknowledged requests, and I found no cause in the sessions by reading.
+
+**Tests.** `short_silence_ends_slow_registration.py`. `record/cpu_overload.py` may fail.

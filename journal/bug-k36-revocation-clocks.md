@@ -11,7 +11,7 @@ returns the time that it has committed.
 
 **The remainder.** Commands in different directories, or in a read-only one, still fell back to wall clocks. Issuing needs no
 cluster, so they share nothing else: a credential that is dated 12:02 and first used at 12:03 may have been issued before or
-after a revocation of 12:00. The fallback is gone. `revoke` exits with 2 without the key, and both commands exit with 1 if they
+after a revocation of 12:00. The fallback is gone. `revoke` exits with 2 without the key, and with 1 if it
 cannot update the record. `revoke --permanent` covers all times, so it needs no record, and a lost or offline key does not
 prevent a revocation. The record is now updated under a lock and never lowered, which a slow `revoke` could do.
 
@@ -19,10 +19,15 @@ prevent a revocation. The record is now updated under a lock and never lowered, 
 from anywhere, but an offline issuer would silently write revoked credentials. A best-effort revocation that then fails
 leaves the operator without an exact way to finish.
 
-**Cost.** Scripts that revoke on a scheduler's machine, or issue from a read-only directory, must change. Wall clocks still decide
+**Failed attempt.** At first `issue` failed in a read-only directory too, which the model tester `check-outputs` reported as a
+regression (Q5, `read_only_key_directory_blocks_issue.py`). It now dates the credential 1 ms after the record, which every later revocation
+covers. That record may lack a revocation, so the command fails if a reachable scheduler refuses the result.
+
+**Cost.** Scripts that revoke on a scheduler's machine, or in a read-only directory, must change. Wall clocks still decide
 for a credential without a record: one of e2b03d5, one from a second copy of the key, or after damage to the record.
+That stays open (`unrecorded_credential_survives_revocation.py`); `--permanent` covers it.
 
 **Tests.** `issues_and_revocations_keep_their_order_after_a_clock_was_ahead`, `revocation_without_the_authority_key_must_be_permanent`,
 `late_reply_to_a_revocation_does_not_erase_the_time_of_a_later_issue`. `scheduler/credential_from_fast_clock_survives_revocation.py` and
-`scheduler/revocation_from_fast_clock_refuses_later_credential.py` asserted status 0 of the command that is now refused. They follow the
-error's remedy after status 2, and their verdicts are unchanged.
+`scheduler/revocation_from_fast_clock_refuses_later_credential.py` asserted status 0 of the command that is now refused. They now require that
+refusal, and check its remedies under the fast clock. My first replacement only retried after status 2, and `check-outputs` judged it weaker.

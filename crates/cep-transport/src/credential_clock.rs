@@ -1,8 +1,8 @@
 //! Orders the issues and revocations of one name, however wrong the clocks are.
 //!
 //! A revocation covers the credentials up to a time of issue, and issuing needs no cluster. A file
-//! beside the authority's key therefore has the latest time that either operation has used, and
-//! neither operation runs without that file.
+//! beside the authority's key therefore has the latest time that either operation has used. No
+//! credential is dated more than 1 ms after that record, and no revocation runs without it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -44,12 +44,20 @@ impl CredentialClock {
         self.update_time(|recorded| get_unix_milliseconds().max(recorded.saturating_add(1)))
     }
 
-    /// Like [`Self::allocate_time`], but fails if a credential of that time would be revoked.
+    /// Like [`Self::allocate_time`], also in a read-only directory. Fails after a permanent revocation.
     pub(crate) fn allocate_issue_time(&self) -> Result<UnixMilliseconds, ConfigError> {
-        match self.allocate_time()? {
+        // The next revocation covers the first time after the record, so that time needs no write.
+        let get_next_time = |error| Ok(self.read_time().or(Err(error))?.saturating_add(1));
+        let time: Result<_, ConfigError> = self.allocate_time().or_else(get_next_time);
+        match time? {
             Self::MAX_TIME => Err(ConfigError::PermanentlyRevoked(self.name.clone())),
             time => Ok(time),
         }
+    }
+
+    /// Returns whether times can be recorded. If not, the record may lack revocations.
+    pub fn is_writable(&self) -> bool {
+        self.record_time(0).is_ok()
     }
 
     /// Records `time`, unless a later one is recorded.

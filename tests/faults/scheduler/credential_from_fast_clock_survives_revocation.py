@@ -1,9 +1,9 @@
 """A credential that was issued under a clock that is ahead survives a revocation from another directory.
 
 Trigger: the issuer's clock is 2 minutes ahead, and `revoke` uses a copy of the scheduler's configuration.
-Expected: the credential is refused after a revocation that exits with 0. A refused command names an option that works.
-Failure: it still works.
-CONTROL=1 revokes in the directory of `authority.key`.
+Expected: that command is refused, and changes nothing. Both remedies in its error revoke such a credential.
+Failure: it exits with 0, and the credential still works.
+CONTROL=1 omits that command.
 """
 
 import shutil
@@ -20,16 +20,17 @@ def run_command(config_path, *arguments, prefix=()):
 
 enter_namespaces()
 cluster = Cluster(1)
-reader_path, scheduler_path = cluster.directory / "alice.toml", cluster.config.with_name("scheduler.toml")
-issue = ["credential", "issue", "--role=reader", "--name=alice", "--output", reader_path]
-assert run_command(scheduler_path, *issue, prefix=["faketime", "-f", "+2m"]) == 0, "the issue failed"
-assert run_command(reader_path, "ls") == 0, "the credential does not work"
-if not IS_CONTROL:
-    (cluster.directory / "other").mkdir()
-    scheduler_path = shutil.copy(scheduler_path, cluster.directory / "other")
-status = run_command(scheduler_path, "credential", "revoke", "alice")
-if status == 2 and not IS_CONTROL:
-    status = run_command(scheduler_path, "credential", "revoke", "alice", "--permanent")
-assert status == 0, "the revocation failed"
+scheduler_path = cluster.config.with_name("scheduler.toml")
+copy_path = shutil.copy(scheduler_path, cluster.directory)
+remedies = {"alice": (scheduler_path, []), "bob": (copy_path, ["--permanent"])}
+for name, (remedy_path, options) in remedies.items():
+    reader_path = cluster.directory / name
+    issue = ["credential", "issue", "--role=reader", "--name", name, "--output", reader_path]
+    assert run_command(scheduler_path, *issue, prefix=["faketime", "-f", "+2m"]) == 0, "the issue failed"
+    if not IS_CONTROL and (status := run_command(copy_path, "credential", "revoke", name)) != 2:
+        exit_with_verdict(True, f"status {status} of a revocation without the key")
+    assert run_command(reader_path, "ls") == 0, "the credential does not work"
+    assert run_command(remedy_path, "credential", "revoke", name, *options) == 0, "the revocation failed"
 time.sleep(10)
-exit_with_verdict(run_command(reader_path, "ls") == 0, "the credential works 10 s after its revocation")
+survivors = [name for name in remedies if run_command(cluster.directory / name, "ls") == 0]
+exit_with_verdict(bool(survivors), f"credentials that work 10 s after their revocation: {survivors}")

@@ -1,13 +1,15 @@
 """A revocation from another directory, under a clock that is ahead, also refuses a credential that is issued later.
 
 Trigger: `revoke` uses a copy of the scheduler's configuration, and its clock is 2 minutes ahead.
-Expected: a credential that is issued afterwards works. A refused command works beside `authority.key`.
-Failure: it is refused.
-CONTROL=1 revokes in the directory of `authority.key`.
+Expected: that command is refused, and revokes no earlier or later credential. Beside `authority.key`, and under the same
+clock, it revokes only the earlier ones.
+Failure: a later credential is refused.
+CONTROL=1 omits the first command.
 """
 
 import shutil
 import subprocess
+import time
 
 from recorder import BINARY, Cluster, enter_namespaces
 from scheduler_harness import IS_CONTROL, exit_with_verdict
@@ -21,12 +23,15 @@ enter_namespaces()
 cluster = Cluster(1)
 reader_path, scheduler_path = cluster.directory / "alice.toml", cluster.config.with_name("scheduler.toml")
 issue = ["credential", "issue", "--role=reader", "--name=alice", "--output", reader_path]
-(cluster.directory / "other").mkdir()
-revoker_path = scheduler_path if IS_CONTROL else shutil.copy(scheduler_path, cluster.directory / "other")
-fast_clock = ["faketime", "--exclude-monotonic", "-f", "+2m"]
-status = run_command(revoker_path, "credential", "revoke", "alice", prefix=fast_clock)
-if status == 2:
-    status = run_command(scheduler_path, "credential", "revoke", "alice", prefix=fast_clock)
-assert status == 0, "the revocation failed"
+fast_clock, revoke = ["faketime", "--exclude-monotonic", "-f", "+2m"], ["credential", "revoke", "alice"]
 assert run_command(scheduler_path, *issue) == 0, "the issue failed"
-exit_with_verdict(run_command(reader_path, "ls") != 0, "the later credential is refused")
+cases = [(shutil.copy(scheduler_path, cluster.directory), [2, 0, 0]), (scheduler_path, [0, 1, 0])]
+for revoker_path, expected in cases[IS_CONTROL:]:
+    statuses = [run_command(revoker_path, *revoke, prefix=fast_clock)]
+    time.sleep(3)
+    statuses.append(run_command(reader_path, "ls"))
+    assert run_command(scheduler_path, *issue, "--overwrite") == 0, "the issue failed"
+    statuses.append(run_command(reader_path, "ls"))
+    if statuses != expected:
+        exit_with_verdict(True, f"statuses of the revocation, the earlier and the later credential: {statuses}, not {expected}")
+exit_with_verdict(False, "each later credential works")

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cep_messages::admin::{AdminCall, AdminReply};
+use cep_peer::get_cluster_status;
 use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
 use cep_transport::{CredentialClock, Role, validate_name};
 
@@ -54,7 +55,7 @@ pub struct IssueArguments {
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     match arguments {
-        Arguments::Issue(arguments) => write_credential(arguments, config),
+        Arguments::Issue(arguments) => write_credential(arguments, config).await,
         Arguments::Revoke { name, permanent } => revoke_credentials(name, permanent, config).await,
     }
 }
@@ -87,7 +88,7 @@ async fn revoke_credentials(
     Ok(())
 }
 
-fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -> Result<()> {
+async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -> Result<()> {
     let IssueArguments {
         role,
         name,
@@ -108,6 +109,12 @@ fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -> Resu
             "{} exists; pass --overwrite to replace it",
             path.display()
         )));
+    }
+    if !CredentialClock::new(config_path, &name)?.is_writable() {
+        get_cluster_status(&issued).await.context(
+            "the schedulers refuse the new credential; make the directory of authority.key writable, \
+             so that it can be dated after all revocations",
+        )?;
     }
     issued.save(&path)?;
     print_line(path.display());
