@@ -53,7 +53,8 @@ command (`failed_confirmation_is_sealed.py`). If no leader answers either, it wa
 
 **Cost.** One fdatasync per publication, not timed. A copy of a node's directory from the moment between the adoption and the
 confirmation now needs a new `publish` before the seal. The test of that case expected a seal, and now expects the refusal.
-The trigger of `marker_error_drops_acknowledged_publication.py` no longer fires, since the start removes no marker.
+That holds even if another path has replaced its parts since; `--ignore-lost-parts` leaves it out.
+The start removes no marker any more, so `marker_error_drops_acknowledged_publication.py` now also fails its `open`.
 
 **Test.** `publisher_killed_with_node_is_sealed.py`, `seal_has_exactly_the_confirmed_publications_of_random_histories`,
 and the cluster tests `old_disk_from_just_before_a_confirmation_*`.

@@ -1,9 +1,9 @@
 """The seal omits an acknowledged publication after one I/O error at the node's start.
 
 Trigger: that of old_disk_seals_replaced_publication.py,
-and the removal of the stale marker fails once with EIO. CONTROL=1 omits the error.
+and each thread's first open or removal of the stale marker fails with EIO. CONTROL=1 omits the error.
 Expected: the seal exits with 2, "has lost the publication of".
-Failure: status 0 without the acknowledged file. The error of `confirm_undecided` is only logged, and the
+Failure: status 0 without the acknowledged file. The error is only logged, and the
 monitor then records the marker as interrupted.
 """
 
@@ -31,18 +31,25 @@ assert publisher.wait() == 0, "the second publication failed"
 cluster.stop_node("holder")
 shutil.rmtree(node_directory)
 backup.rename(node_directory)
+trace_path = cluster.directory / "trace"
 [marker] = node_directory.glob("incoming/*.marker")
 if not IS_CONTROL:
     cluster.commands["holder"][:0] = [
         "strace",
         "-f",
         "-qq",
-        "-o/dev/null",
+        f"-o{trace_path}",
         f"-P{marker}",
-        "-einject=unlink,unlinkat:error=EIO:when=1",
+        "-einject=openat,unlink,unlinkat:error=EIO:when=1",
     ]
 cluster.start_node("holder")
 time.sleep(2)
-status = run_logged(cluster, "seal", "ocean@v1").returncode
+assert IS_CONTROL or "INJECTED" in trace_path.read_text(), "no error was injected"
+for _ in range(10):
+    result = run_logged(cluster, "seal", "ocean@v1")
+    if "Input/output error" not in result.stderr:
+        break
+status = result.returncode
+assert status == 0 or "has lost the publication" in result.stderr, "unexpected error"
 has_file = run_logged(cluster, "get", "ocean@v1", "b", "--dry-run").returncode == 0
 exit_with_verdict(status == 0 and not has_file, "sealed without the acknowledged file `b`")
