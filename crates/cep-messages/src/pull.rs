@@ -143,7 +143,7 @@ pub enum ToSource {
         block: BlockRequest,
     },
     /// The receiver would drop the response to pull `id`. If that is pending, the source answers it
-    /// at once with [`Absence::Unready`].
+    /// with [`Absence::Unready`] once it has been read, without a wait for the link.
     Cancel {
         id: u64,
     },

@@ -13,6 +13,8 @@ const MAX_CONNECTION_COUNT: usize = 64;
 const BASELINE_SOURCE_COUNT: usize = 3;
 /// The first and the longest delay after consecutive failures.
 const BACKOFF_S: [f64; 2] = [0.2, 3.2];
+/// How long failed pulls make a source unreachable. The receiver's probes take over within that time.
+const FAILURE_TIMEOUT_S: f64 = 20.0;
 /// How long a node whose stage has failed a receiver gets no further stage for it.
 const FAILED_ROUTE_TIMEOUT_S: f64 = 120.0;
 /// How long the consecutive failures of relays count after the last one.
@@ -142,6 +144,14 @@ impl History {
         self.failures
             .get(&source)
             .map_or(0, |backoff| backoff.count)
+    }
+
+    /// Returns whether the probes of `source` fail, or its pulls have failed repeatedly and recently.
+    pub fn is_unreachable(&self, now: f64, source: PeerKey) -> bool {
+        let is_failing =
+            |backoff: &Backoff| backoff.count >= 2 && now < backoff.retry_at + FAILURE_TIMEOUT_S;
+        self.unreachable_holders.contains(&source)
+            || self.failures.get(&source).is_some_and(is_failing)
     }
 
     pub fn iter_failed_sources(&self) -> impl Iterator<Item = PeerKey> {

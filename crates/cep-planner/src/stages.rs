@@ -91,9 +91,7 @@ fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
 
 fn is_reachable(state: &State, receiver: PeerKey, source: PeerKey) -> bool {
     let history = state.histories.get(receiver);
-    history.is_none_or(|history| {
-        history.count_failures(source) < 2 && !history.unreachable_holders.contains(&source)
-    })
+    history.is_none_or(|history| !history.is_unreachable(state.now, source))
 }
 
 /// Returns those `cells` of `region` that have holders, all of which `receiver` keeps failing to reach.
@@ -307,7 +305,13 @@ impl Stages {
                 )
             })
             .filter(|&(_, free_count)| free_count > 0)
-            .max_by_key(|&(holder, free_count)| (holder == history.last_route, free_count))
+            .max_by_key(|&(holder, free_count)| {
+                (
+                    holder == history.last_route,
+                    history.count_failures(holder) == 0,
+                    free_count,
+                )
+            })
             .map(|(holder, _)| holder)
     }
 

@@ -72,6 +72,7 @@ struct PendingPull {
     /// When to report it as deferred, unless that has been done.
     defer_at: Option<Instant>,
     stage: Stage,
+    is_cancelled: bool,
 }
 
 impl PendingPull {
@@ -215,6 +216,7 @@ impl<'a> Responder<'a> {
             while let Poll::Ready(Some(outcome)) = self.operations.poll_next_unpin(context) {
                 outcome.map_or(Ok(()), |outcome| self.apply_outcome(outcome))?;
             }
+            self.answer_cancelled_pulls()?;
             let retry_at = match self.poll_response(context, now)? {
                 Poll::Ready(()) => continue,
                 Poll::Pending => self.ticket.get_retry_time(),
@@ -254,7 +256,11 @@ impl<'a> Responder<'a> {
                 check_size(&pull.blocks)?;
                 self.refer_or_accept_pull(Arc::new(pull), now)?;
             }
-            ToSource::Cancel { id } => self.cancel_pull(id)?,
+            ToSource::Cancel { id } => {
+                for pending in &mut self.pulls {
+                    pending.is_cancelled |= pending.pull.id == id;
+                }
+            }
             ToSource::Probe => {
                 let reply = FromSource::ProbeReply(self.state.get_probe_reply(None));
                 self.writer.queue(&reply)?;
@@ -281,11 +287,14 @@ impl<'a> Responder<'a> {
         Ok(None)
     }
 
-    fn cancel_pull(&mut self, id: u64) -> Result<(), ServeError> {
-        for pending in self.pulls.extract_if(.., |pending| pending.pull.id == id) {
-            if let Stage::Waiting(operation) = pending.stage {
-                operation.abort();
-            }
+    /// Answers the cancelled pulls that have their data. An earlier answer would hide a blocked disk
+    /// from the receiver, which sends no further pull while one is late.
+    fn answer_cancelled_pulls(&mut self) -> Result<(), ServeError> {
+        let is_due = |pending: &mut PendingPull| {
+            pending.is_cancelled && !matches!(pending.stage, Stage::Waiting(_))
+        };
+        for pending in self.pulls.extract_if(.., is_due) {
+            let id = pending.pull.id;
             let blocks = Response::absent(&pending.pull, Absence::Unready).headers;
             self.writer.queue(&FromSource::Blocks {
                 id,
@@ -369,6 +378,7 @@ impl<'a> Responder<'a> {
             key,
             received_at: now,
             defer_at: Some(defer_at),
+            is_cancelled: false,
             stage,
         });
     }

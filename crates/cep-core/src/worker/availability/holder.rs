@@ -192,6 +192,13 @@ impl Holder {
         }
     }
 
+    /// Another node has its address, and may be this one with a new ID. Only a pull can tell.
+    pub fn handle_other_node(&mut self) {
+        if self.probe_count > 0 && !self.has_failed_pull() {
+            self.path = PathState::Failed(self.evidence_at);
+        }
+    }
+
     pub fn handle_ping_error(&mut self, now: Duration) {
         self.has_failed_ping = true;
         self.handle_error(now);

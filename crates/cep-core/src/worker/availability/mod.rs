@@ -130,11 +130,17 @@ impl Availability {
         self.relayed_at = now;
     }
 
+    /// Iterates over the holders that need a route. Only those of unsupported positions are probed,
+    /// so the failures of any other may be out of date.
+    fn iter_unreachable(&self, now: Duration) -> impl Iterator<Item = (&NodeId, &Holder)> {
+        self.holders.iter().filter(move |(_, holder)| {
+            holder.needs_route(now) && !holder.positions.intersect(&self.unsupported).is_empty()
+        })
+    }
+
     /// Returns the holders whose paths have failed, unless the leader has had that list.
     pub fn take_unreachable_nodes(&mut self, now: Duration) -> Option<Vec<NodeId>> {
-        let holders = self.holders.iter();
-        let failed = holders.filter(|(_, holder)| holder.needs_route(now));
-        let nodes = Vec::from_iter(failed.map(|(&node, _)| node));
+        let nodes = Vec::from_iter(self.iter_unreachable(now).map(|(&node, _)| node));
         (nodes != self.announced_nodes).then(|| {
             self.announced_nodes.clone_from(&nodes);
             nodes
@@ -256,13 +262,15 @@ impl Availability {
             .for_each(|holder| holder.handle_probe_reply(now));
     }
 
-    /// Records a ping of `address` and its `reply`, if any. It has failed for every holder with that
-    /// address that the reply does not name.
+    /// Records a ping of `address` and its `reply`, if any. It is evidence only for the holder that the
+    /// reply names.
     pub fn handle_ping(&mut self, now: Duration, address: SocketAddr, reply: Option<ProbeReply>) {
         let holders = self.holders.iter_mut();
         for (&node, holder) in holders.filter(|(_, holder)| holder.address == Some(address)) {
             if let Some(reply) = reply.filter(|reply| reply.node == Some(node)) {
                 holder.handle_ping_reply(now, reply);
+            } else if reply.is_some_and(|reply| reply.node.is_some()) {
+                holder.handle_other_node();
             } else {
                 holder.handle_ping_error(now);
             }

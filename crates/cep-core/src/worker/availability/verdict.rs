@@ -6,7 +6,7 @@ use cep_layout::RangeSet;
 use cep_messages::pull::Absence;
 
 use super::holder::Holder;
-use super::{Availability, PROBE_INTERVAL, PROBE_TIMEOUT};
+use super::{Availability, CONFIRMATION_DELAY, PROBE_INTERVAL, PROBE_TIMEOUT};
 use crate::worker::coverage::Coverage;
 
 /// The time after a pause in which this process reads the replies from before it.
@@ -86,9 +86,7 @@ impl Availability {
 
     /// Returns whether the leader has looked for routes around every unreachable holder that runs.
     fn has_checked_routes(&self, now: Duration) -> bool {
-        let holders = self.holders.iter();
-        holders
-            .filter(|(_, holder)| holder.is_unreachable(now) && holder.needs_route(now))
+        self.iter_unreachable(now)
             .all(|(node, _)| self.checked_nodes.contains(node))
     }
 
@@ -118,7 +116,8 @@ impl Availability {
                 let unready = holder.negative_replies.select_by_reason(Absence::Unready);
                 let lacking = match is_lost(holder) {
                     true => holder.select_overdue(now),
-                    // The bytes may have returned during a pause of this process.
+                    // The bytes may have returned since the last reply, or during a pause of this process.
+                    false if now >= holder.refused_at + CONFIRMATION_DELAY => RangeSet::new(),
                     false if holder.refused_at < self.resumed_at + BACKLOG_DURATION => {
                         RangeSet::new()
                     }

@@ -54,8 +54,20 @@ fn ping_reply_of_another_node_is_no_evidence() {
     scenario.set_fault(1, Fault::Dead);
     let taken_address = (NodeId(1), get_source(0).address);
     scenario.worker.set_holders(&[], [taken_address]);
-    scenario.wait_for_report(&serve_all);
-    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+    scenario.wait_for_report(&lack_second_segment);
+    assert_second_segment_reported(&scenario, UnavailableReason::Missing);
+}
+
+#[test]
+fn holder_with_a_new_id_at_its_address_is_not_reported() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Dead);
+    let taken_address = (NodeId(1), get_source(0).address);
+    scenario.worker.set_holders(&[], [taken_address]);
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.run(Duration::from_secs(30), &serve_all);
+    scenario.assert_complete();
+    assert_eq!(count_reports(&scenario), 0);
 }
 
 #[test]

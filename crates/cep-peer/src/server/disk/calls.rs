@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use cep_core::worker::UNAVAILABLE_THRESHOLD;
 use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 use cep_store::holder::CallClock;
 use parking_lot::Mutex;
@@ -248,6 +249,15 @@ impl Calls {
         paths.extend(calls.filter_map(|call| call.is_blocked(now).then(|| call.path.clone())));
         drop(table);
         paths.into_iter().collect()
+    }
+
+    /// Returns whether a blocked lane has recently refused `path`, and has had no return since.
+    pub fn is_refused(&self, path: &Path) -> bool {
+        let table = self.0.lock();
+        let refusal = table.refused_files.get(path);
+        refusal.is_some_and(|(lane, refused_at)| {
+            refused_at.elapsed() < UNAVAILABLE_THRESHOLD && *lane.returned_at.lock() < *refused_at
+        })
     }
 
     pub fn is_stalled(&self, path: &Path) -> bool {

@@ -57,6 +57,8 @@ pub(super) struct DiskSource {
     inline_reader: InlineReader,
     /// For the calls that may open a file.
     lanes: Mutex<FxHashMap<VersionId, Lanes>>,
+    /// For the reads of bytes outside the page cache. A cached read says nothing about the device.
+    uncached_lanes: Mutex<FxHashMap<(VersionId, u64), Arc<Lane>>>,
     /// When a block of each version last failed its proof.
     damaged_at: Mutex<FxHashMap<VersionId, Instant>>,
     devices: Mutex<FxHashMap<u64, Arc<Device>>>,
@@ -70,6 +72,7 @@ impl DiskSource {
             inline_reader: InlineReader::start(calls.clone()),
             calls,
             lanes: Mutex::default(),
+            uncached_lanes: Mutex::default(),
             damaged_at: Mutex::default(),
             devices: Mutex::default(),
         }
@@ -179,7 +182,8 @@ impl DiskSource {
             let _slot = lane.acquire_slots(1).await;
             let read_block = move |block: &BlockRequest, version| {
                 let path = store.get_block_path(version, block).ok();
-                let path = path.filter(|path| !calls.is_stalled(path))?;
+                let path =
+                    path.filter(|path| !calls.is_stalled(path) && !calls.is_refused(path))?;
                 let (call, mut payload) = (calls.register_call(&lane, &path, None), Vec::new());
                 let outcome = call.observe_reads(|| {
                     store.try_read_block(version, block, ReadMode::Cached, &mut payload)
@@ -206,6 +210,10 @@ impl DiskSource {
             Ok(path) => path,
             Err(reason) => return Ok((BlockOutcome::absent(reason), Vec::new())),
         };
+        // Its cached bytes would look like a recovery to the receiver.
+        if self.calls.is_refused(&path) {
+            return Err(Blocked);
+        }
         if pull.blocks[index].leaves.ranges().len() <= MAX_INLINE_RUN_COUNT {
             let (store, pull) = (self.store.clone(), pull.clone());
             let read = move || {
@@ -248,10 +256,14 @@ impl DiskSource {
         };
         let _busy = busy.unwrap_or_else(|| queue.count_as_busy());
         let read_ahead = uncached.get_positions(pull.get_read_ahead(block));
-        if needs_queue(&uncached, read_ahead.clone()) {
+        let lane = if needs_queue(&uncached, read_ahead.clone()) {
             let device = self.get_device(uncached.file.device());
             device.fetch_block(uncached, read_ahead).await?;
-        }
+            lane.clone()
+        } else {
+            let key = (pull.version, uncached.file.device());
+            self.uncached_lanes.lock().entry(key).or_default().clone()
+        };
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_blocking(&store, &request, index);
         self.calls.run_call(&lane, &path, read).await
