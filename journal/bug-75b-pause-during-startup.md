@@ -16,3 +16,5 @@ output.
 
 **Test.** `worker/pause_during_startup_ends_request.py`: 5 of 200 workers failed before, and none in two runs after.
 The pause of 640 s was repeated with the fix, and all 68 workers completed.
+At a load average of about 600, one worker of 200 failed again. The only window found was between two readings of the clock
+in `Transfer::start`, which no longer reads it.

@@ -8,13 +8,17 @@ to every file of the command.
 
 **Cause.** A comment was either a valid header or prose. A leading column without a name was taken for row numbers.
 
-**Fix.** A comment is an error if it has one name for each column and a name contradicts the standard order, if it names a
-start and an end, or if it gives another unit. Labels in an unnamed column are checked against the version like notes.
+**Fix.** In a file without a header row, a comment is an error if it mentions a start and an end, or an offset and another
+unit, or if it has one name per column with a misplaced offset or length. Labels in an unnamed column are checked against
+the version like notes.
 
-**Alternatives.** Refusing every comment with one word per column would refuse `# first basin`, which the documents
-promise to skip. A comment without any known word, such as `# a b`, is therefore still skipped.
+**Failed attempt.** The first fix tried to tell column lists from prose by grammar. The model tester `check-outputs` showed
+that it refused `# Azores High` (Q3), and skipped `# start end [0-based]` (Q4). The rule now ignores grammar. Refusing every
+comment would be safe, but the documents promise to skip them. One in unknown words, such as `# lo hi`, is still skipped.
 
-**Cost.** A note of two words such as `# start here` is now an error. A header row makes every comment a note.
+**Cost.** `# start 2020, end 2021` and `# offset length row_size n_blocks` are errors, and left the test of skipped notes.
+A header row makes every comment a note.
 
 **Test.** `comment_that_describes_other_columns_is_refused`, `note_or_synonym_of_the_standard_columns_is_skipped`;
+`worker/note_above_range_is_refused.py`, `worker/qualified_comment_header_is_ignored.py`,
 `python/commented_header_is_ignored.py`, `python/unnamed_file_column_is_ignored.py`.

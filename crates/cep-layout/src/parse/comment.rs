@@ -1,117 +1,85 @@
 //! Finds comments that are no header, but describe other columns than the standard ones.
+//!
+//! Only a comment that mentions the start of a range is examined. A doubtful one is refused.
 
 use super::header::{Column, parse_column};
 use super::rows::{DELIMITERS, count_numbers};
 
-/// Names of the end of a range, which a row would give in place of the length.
-const END_WORDS: [&str; 9] = [
-    "end", "stop", "last", "to", "until", "hi", "high", "upper", "max",
-];
-/// Words that occur in a sentence, and not in a list of columns.
-const PROSE_WORDS: [&str; 10] = [
-    "a", "and", "at", "each", "for", "in", "is", "of", "the", "with",
-];
-/// Units other than the byte, in the singular.
-const UNITS: [&str; 16] = [
-    "kb", "kib", "mb", "mib", "gb", "gib", "tb", "tib", "bit", "word", "element", "item", "record",
-    "block", "page", "sector",
+const START_WORDS: [&str; 4] = ["offset", "start", "begin", "first"];
+const END_WORDS: [&str; 3] = ["end", "stop", "last"];
+/// Units that are no multiple of the byte by a prefix.
+const UNITS: [&str; 8] = [
+    "bits", "words", "elements", "items", "records", "blocks", "pages", "sectors",
 ];
 
-/// Returns whether `comment` gives offsets or lengths in another unit than the byte.
+/// Returns whether `comment` mentions an offset or units, and another unit than the byte.
 pub(super) fn has_other_unit(comment: &str) -> bool {
-    let is_range_word = |word: &str| {
-        matches!(
-            parse_column(word),
-            Some((Column::Offset | Column::Length, _))
-        )
+    let is_unit = |word: &String| match word.strip_suffix("bytes") {
+        Some(prefix) => ["k", "m", "g", "t"]
+            .iter()
+            .any(|initial| prefix.starts_with(initial)),
+        None => {
+            matches!(
+                word.as_bytes(),
+                [b'k' | b'm' | b'g' | b't', b'b'] | [b'k' | b'm' | b'g' | b't', b'i', b'b']
+            ) || UNITS.contains(&&**word)
+        }
     };
-    let words = split_words(&comment.replace(['(', '['], " in "));
-    let is_unit_suffix = |pair: &[String]| is_range_word(&pair[0]) && UNITS.contains(&&*pair[1]);
-    let has_suffix = |name| split_words(name).windows(2).any(is_unit_suffix);
-    // In `# offset length blocks`, the last word may name a column, which `KiB` cannot.
-    let is_unit_phrase = |pair: &[String]| {
-        (pair[0] == "in" && UNITS.contains(&&*pair[1]))
-            || (is_unit_suffix(pair) && pair[1].ends_with('b'))
-    };
-    !has_value(comment)
-        && words.iter().any(|word| is_range_word(word))
-        && (words.windows(2).any(is_unit_phrase) || split_names(comment).any(has_suffix))
+    let words = split_words(comment);
+    let is_subject =
+        |word: &String| word.starts_with("unit") || find_column(word) == Some(Column::Offset);
+    words.iter().any(is_subject) && words.iter().any(is_unit)
 }
 
-/// Returns whether `comment` describes columns of `row` that are not in the standard order.
+/// Returns whether `comment` mentions a start and an end, or lists the columns of `row` in another
+/// order than the standard one.
 pub(super) fn has_other_columns(comment: &str, row: &[&str]) -> bool {
-    let mut words = split_words(comment);
-    words.retain(|word| word != "and");
-    let has_length = words
-        .iter()
-        .any(|word| find_column(word) == Some(Column::Length));
-    let names_bounds = words.windows(2).any(|pair| {
-        find_column(&pair[0]) == Some(Column::Offset) && matches!(&*pair[1], "end" | "stop")
-    });
+    let words = split_words(comment);
+    let mentions = |names: &[&str]| {
+        words
+            .iter()
+            .any(|word| names.contains(&word.trim_end_matches('s')))
+    };
     // A label such as `columns:` and remarks in parentheses are no columns.
     let text = comment.rsplit(": ").next().unwrap_or_default();
     let text: String = text.split(['(', ')']).step_by(2).collect();
-    let split_at = |delimiter| Vec::from_iter(text.split(char::from(delimiter)).map(str::trim));
+    let split_at = |delimiter| Vec::from_iter(text.split(char::from(delimiter)));
     let mut name_lists = Vec::from(DELIMITERS.map(split_at));
-    name_lists.push(split_names(&text).collect());
-    (names_bounds && !has_length && !has_value(comment))
-        || (!has_value(&text) && name_lists.iter().any(|names| contradicts_order(names, row)))
+    name_lists.push(text.split_whitespace().collect());
+    (mentions(&START_WORDS) && mentions(&END_WORDS))
+        || (!text.contains('=') && name_lists.iter().any(|names| contradicts_order(names, row)))
 }
 
-/// Returns whether `names` has one name for each field or number of `row`, and any is misplaced.
+/// Returns whether `names` has one name for each field or number of `row`, among them an offset and
+/// a length, and any is misplaced.
 fn contradicts_order(names: &[&str], row: &[&str]) -> bool {
     // An odd field is a file name, even one such as `0.0`.
     let number_count = count_numbers(row) / 2 * 2;
-    let mut words = names.iter().flat_map(|name| name.split_whitespace());
-    let is_prose = words.any(|word| PROSE_WORDS.contains(&&*word.to_lowercase()));
-    if is_prose || ![number_count, row.len()].contains(&names.len()) {
+    if ![number_count, row.len()].contains(&names.len()) {
         return false;
     }
-    let [offset, length, dimensions @ ..] = &names[names.len() - number_count..] else {
-        return false;
-    };
-    let is_end = |name| {
-        split_words(name)
-            .iter()
-            .any(|word| END_WORDS.contains(&&**word))
-    };
-    let is_pair_misplaced = match (find_column(offset), find_column(length)) {
-        (None, None) => is_end(length) && (*length != "to" || *offset == "from"),
-        (None | Some(Column::Offset), Some(Column::Length | Column::Count)) => is_end(offset),
-        (Some(Column::Offset), None) => !matches!(&*split_words(length).concat(), "byte" | "n"),
-        _ => true,
-    };
-    let expected = [Column::Stride, Column::Count].into_iter().cycle();
-    let mut dimensions = dimensions
-        .iter()
-        .map(|name| find_column(name))
-        .zip(expected);
+    let names = names[names.len() - number_count..].iter();
+    let columns = Vec::from_iter(names.map(|name| find_column(name)));
+    let pair = [Column::Offset, Column::Length];
+    let expected = pair
+        .into_iter()
+        .chain([Column::Stride, Column::Count].into_iter().cycle());
     // `row_length` and `record_size` are common names of a stride.
-    let is_misplaced = |(actual, expected)| match (actual, expected) {
+    let is_misplaced = |(&actual, expected)| match (actual, expected) {
         (None, _) | (Some(Column::Length), Column::Stride) => false,
         (Some(actual), expected) => actual != expected,
     };
-    is_pair_misplaced || dimensions.any(is_misplaced)
+    pair.iter().all(|&column| columns.contains(&Some(column)))
+        && columns.iter().zip(expected).any(is_misplaced)
 }
 
-/// Returns the column of numbers that `name`, or its last known word, suggests.
+/// Returns the column that `name`, or its last word, names in the singular or the plural.
 fn find_column(name: &str) -> Option<Column> {
-    let mut words = split_words(name).into_iter().rev();
-    let (column, _) = parse_column(name).or_else(|| words.find_map(|word| parse_column(&word)))?;
-    (column != Column::File).then_some(column)
+    let parse_last_word = || parse_column(split_words(name).last()?.trim_end_matches('s'));
+    Some(parse_column(name).or_else(parse_last_word)?.0)
 }
 
-/// Returns whether `text` has a number, as a note about one range does.
-fn has_value(text: &str) -> bool {
-    split_names(text).any(|name| name.starts_with(|c: char| c.is_ascii_digit()))
-}
-
-fn split_names(text: &str) -> impl Iterator<Item = &str> {
-    let names = text.split(|c: char| !c.is_alphanumeric() && c != '_');
-    names.filter(|name| !name.is_empty())
-}
-
-/// Returns the words of `text`, also within `snake_case` and `camelCase`, in the lower-case singular.
+/// Returns the words of `text`, also within `snake_case` and `camelCase`, in lower case.
 fn split_words(text: &str) -> Vec<String> {
     let (mut spaced, mut previous) = (String::new(), ' ');
     for character in text.chars() {
@@ -126,13 +94,8 @@ fn split_words(text: &str) -> Vec<String> {
         previous = character;
     }
     let words = spaced.split(|c: char| !c.is_alphabetic());
-    let words = words.filter(|word| !word.is_empty());
     words
-        .map(|word| {
-            word.strip_suffix('s')
-                .filter(|stem| stem.len() > 1)
-                .unwrap_or(word)
-                .to_owned()
-        })
+        .filter(|word| !word.is_empty())
+        .map(str::to_owned)
         .collect()
 }

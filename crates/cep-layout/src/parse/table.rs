@@ -252,13 +252,17 @@ fn is_ignored(row: &[&str], may_be_title: bool, has_header: bool) -> bool {
     let Some(first) = fields.next() else {
         return true;
     };
-    // A spreadsheet shows a number that is too wide for its column as `###`.
-    let is_overflow = |field: &str| field.len() >= 3 && field.bytes().all(|byte| byte == b'#');
+    // Spreadsheets translate their error values, and show a number that is too wide as `###`.
+    let is_placeholder = |field: &str| {
+        field.len() >= 3
+            && field.starts_with('#')
+            && !field.contains(|c: char| c.is_lowercase() || c.is_whitespace())
+    };
     let has_second_value = fields
         .clone()
         .next()
-        .is_some_and(|field| is_number(field) || is_overflow(field) || is_error_value(field));
-    if is_error_value(first) || (is_overflow(first) && has_second_value) {
+        .is_some_and(|field| is_number(field) || is_placeholder(field) || is_error_value(field));
+    if is_error_value(first) || (is_placeholder(first) && has_second_value) {
         return false;
     }
     // Without a header, a row of several fields may name columns that mean something else, and a

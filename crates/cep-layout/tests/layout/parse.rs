@@ -97,6 +97,8 @@ fn comment_that_describes_other_columns_is_refused() {
         "# offset,end\n1024,3072",
         "start end\n1024,3072",
         "# first last\n1024,3072",
+        "# start end [0-based]\n1024,3072",
+        "# offset,length in 512-byte sectors\n1,2",
         "# [start, stop)\n1024,3072",
         "# start and end of each basin\n1024,3072",
         "# file startByte endByte\na.nc,1024,3072",
@@ -124,13 +126,16 @@ fn note_or_synonym_of_the_standard_columns_is_skipped() {
         "offset nbytes",
         "start count",
         "block_offset block_size",
-        "offset length row_size n_blocks",
+        "offset length row_size n_rows",
+        "offset num_bytes",
+        "offset length (page-aligned)",
+        "byte offsets",
+        "Azores High",
         "first basin",
         "last basin",
         "file list",
         "size of each block",
         "block size 4 KiB",
-        "start 2020, end 2021",
         "ranges to fetch today",
     ] {
         for (row, expected) in [("5,10", "=5:10"), ("5,10,100,2", "=5:10:100:2")] {
@@ -148,6 +153,7 @@ fn error_value_of_a_spreadsheet_is_no_comment() {
         "#DIV/0!,100",
         "########,100",
         "#NV",
+        "#YOK,100",
     ] {
         for file in [
             format!("0,1\n{row}"),

@@ -78,6 +78,7 @@ impl PriorWait {
 }
 
 /// A [`PriorWait`] that has ended, so that a later pause of this process does not prolong it.
+#[derive(Default)]
 struct StartupWait {
     waited: Duration,
     failed_holders: Vec<SocketAddr>,
@@ -101,7 +102,7 @@ impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
         let client = (request.check_window()).and_then(|()| SchedulerClient::new(config));
-        Self::spawn(client, request, PriorWait::default())
+        Self::spawn(client, request, StartupWait::default())
     }
 
     /// Like [`Self::start`], for a caller that has a `client` of the cluster, and may have been
@@ -112,6 +113,10 @@ impl Transfer {
         prior_wait: PriorWait,
     ) -> Self {
         let client = request.check_window().map(|()| client.clone());
+        let prior_wait = StartupWait {
+            waited: prior_wait.started_at.elapsed(),
+            failed_holders: prior_wait.failed_holders,
+        };
         Self::spawn(client, request, prior_wait)
     }
 
@@ -126,18 +131,14 @@ impl Transfer {
             destination,
             peer,
         };
-        Self::spawn(Ok(client.clone()), request, PriorWait::default())
+        Self::spawn(Ok(client.clone()), request, StartupWait::default())
     }
 
     fn spawn(
         client: Result<SchedulerClient, Error>,
         request: GetRequest,
-        prior_wait: PriorWait,
+        prior_wait: StartupWait,
     ) -> Self {
-        let prior_wait = StartupWait {
-            waited: prior_wait.started_at.elapsed(),
-            failed_holders: prior_wait.failed_holders,
-        };
         let (event_sender, events) = mpsc::unbounded_channel();
         let (stop, stop_receiver) = oneshot::channel();
         let store = StoreCell::default();

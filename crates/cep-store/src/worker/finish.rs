@@ -19,6 +19,7 @@ pub(super) struct Durability {
     is_request_synced: bool,
     /// After a failed fsync the kernel may drop dirty pages and let the next fsync succeed.
     has_failed: bool,
+    is_damage_marker_removed: bool,
     is_finished: bool,
 }
 
@@ -137,7 +138,16 @@ impl WorkerStore {
                 durability.has_failed = true;
                 self.journal.discard_unsynced();
                 output.paths.mark_damaged();
-            })
+            })?;
+        // The verification holds its lock during disk I/O.
+        let is_fully_read = self
+            .unverified
+            .try_lock()
+            .is_some_and(|unverified| unverified.is_fully_read());
+        if is_fully_read && !std::mem::replace(&mut durability.is_damage_marker_removed, true) {
+            remove_path(&output.paths.get_damage_marker_path())?;
+        }
+        Ok(())
     }
 }
 

@@ -93,24 +93,16 @@ impl WorkerStore {
         }
         lock.check_output_type(&request.form)?;
         paths.restore_journal()?;
-        if has_other_request {
+        let is_resumed = lock.stored_request.is_some() && !has_other_request;
+        if lock.overwrite && !is_resumed && Self::is_previous_request(&paths, &request)? {
             lock.has_displaced_writer = lock.remove_earlier_token()?;
-            lock.stored_request = paths
-                .load_previous_request()?
-                .filter(|stored| !is_other(stored));
-            match lock.stored_request {
-                Some(_) => paths.restore_previous_state()?,
-                None => paths.discard_request()?,
-            }
-        } else if lock.overwrite
-            && lock.stored_request.is_none()
-            && get_metadata(&paths.journal)?.is_none()
-            && let Some(previous) = paths.load_previous_request()?
-            && !is_other(&previous)
-        {
-            // The run that had set it aside was killed before it stored its own request.
             paths.restore_previous_state()?;
-            lock.stored_request = Some(previous);
+            paths.mark_digest(&request.layout.version().digest)?;
+            lock.stored_request = lock.load_request()?;
+        } else if has_other_request {
+            lock.has_displaced_writer = lock.remove_earlier_token()?;
+            paths.discard_request()?;
+            lock.stored_request = None;
         }
         let stored = lock.stored_request.as_ref();
         let registered = stored.filter(|stored| stored.is_same_registration(&request));
@@ -171,6 +163,32 @@ impl WorkerStore {
         }
         lock.check_token()?;
         Ok(Self::open_payload(&paths, &request, output)?.attach(lock, request))
+    }
+
+    /// Returns whether an interrupted `overwrite` has set the state of `request` aside.
+    fn is_previous_request(
+        paths: &StatePaths,
+        request: &StoredRequest,
+    ) -> Result<bool, StoreError> {
+        if let Some(previous) = paths.load_previous_request()? {
+            return Ok(previous.is_equivalent(request));
+        }
+        if !paths.has_previous_state()? {
+            return Ok(false);
+        }
+        // Its request file is damaged, so only the records can tell.
+        let paths = paths.get_previous_paths();
+        let has_journal = get_metadata(&paths.journal)?.is_some();
+        let existing = has_journal.then(|| ExistingOutput::open(&paths, request));
+        let existing = existing.transpose()?.flatten();
+        let Some(existing) = existing.filter(|existing| existing.defect.is_none()) else {
+            return Ok(false);
+        };
+        let store = Self::open_read_only(&paths, request, existing.payload)?;
+        match store.verify_recorded_bytes(&paths) {
+            Err(StoreError::OutputMismatch { .. }) => Ok(false),
+            result => result.map(|()| store.get_held_bytes() > 0),
+        }
     }
 
     /// Hashes the recorded bytes of the output, if it exists. Without `overwrite`, fails if it is
@@ -262,6 +280,7 @@ impl WorkerStore {
         let read_records = |skips_unreadable_pages| {
             let file = journal_file.try_clone().context("open", &paths.journal)?;
             let mut unverified = Unverified::default();
+            unverified.has_read_error = skips_unreadable_pages;
             let journal = Journal::replay(
                 file,
                 &paths.journal,

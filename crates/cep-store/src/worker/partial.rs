@@ -28,8 +28,9 @@ impl WorkerStore {
     /// An output of this request with bytes that are not held is kept: it may be their last copy.
     pub fn finish_partial(&self) -> Result<u64, StoreError> {
         let output = self.get_output()?;
-        let is_different = self.unverified.lock().is_output_modified
-            || output.paths.load_previous_request()?.is_some();
+        let previous = output.paths.load_previous_request()?;
+        let is_other = previous.map(|previous| !previous.is_equivalent(output.get_open_request()));
+        let is_different = self.unverified.lock().is_output_modified || is_other == Some(true);
         // The copy and its index must describe the same bytes.
         let _gate = self.write_gate.write();
         self.sync()?;
@@ -45,7 +46,7 @@ impl WorkerStore {
         let path = output.paths.output.clone();
         let comparison = if output.overwrite && is_different {
             Some(Comparison::Different)
-        } else if output.overwrite && output.paths.has_previous_state()? {
+        } else if output.overwrite && is_other.is_none() && output.paths.has_previous_state()? {
             // Only its index can show that an output without a request has bytes of this version.
             match self.compare_output() {
                 Ok(

@@ -44,6 +44,8 @@ pub(super) struct Unverified {
     pub output: Option<Payload>,
     /// Whether bytes of `output` have differed from their checksums.
     pub is_output_modified: bool,
+    /// Whether a part of the journal, or a recorded block, was unreadable.
+    pub has_read_error: bool,
 }
 
 /// Why the bytes of a record, which are present, are not intact.
@@ -70,6 +72,11 @@ struct HashedBlock {
 }
 
 impl Unverified {
+    /// Returns whether all records and their blocks have been read without an error.
+    pub fn is_fully_read(&self) -> bool {
+        self.records.is_empty() && !self.has_read_error
+    }
+
     /// Returns the number of requested bytes that the records cover.
     pub fn count_bytes(&self, layout: &RequestLayout) -> u64 {
         let count = |(&segment, spans)| Spans { layout, segment }.count_bytes(spans);
@@ -150,6 +157,7 @@ impl WorkerStore {
                 damage,
                 ..
             } = hash_block(&self.payload, segment, &record);
+            unverified.has_read_error |= matches!(damage, Some(Damage::Unreadable(_)));
             if let Some(output) = &unverified.output
                 && intact_leaves != record.leaves
             {

@@ -167,10 +167,13 @@ impl TreeSource for View<'_> {
         let buffer = &mut output[start..];
         let mut reads = self.copy_edges(offsets, buffer);
         reads.sort_by_key(|read| read.packed_offset);
+        // A partial output may lack the bytes of a gap.
+        let max_gap_bytes = match self.payload {
+            Payload::Partial(_) => 0,
+            _ => MAX_READ_GAP_BYTES,
+        };
         reads
-            .chunk_by(|left, right| {
-                right.packed_offset <= left.get_packed_end() + MAX_READ_GAP_BYTES
-            })
+            .chunk_by(|left, right| right.packed_offset <= left.get_packed_end() + max_gap_bytes)
             .try_for_each(|batch| self.read_batch(batch, buffer))
     }
 

@@ -398,3 +398,20 @@ fn kill_at_any_step_of_an_overwrite_keeps_the_state_of_the_old_output() {
         assert!(output.try_open(&layout, true).unwrap().is_finished());
     }
 }
+
+#[test]
+fn damaged_request_file_does_not_lose_the_output_of_an_interrupted_overwrite() {
+    for name in ["request", "request.previous"] {
+        let (version, output) = create_complete_file();
+        drop(
+            output
+                .try_open(&Version::generate_file(2).select(None), true)
+                .unwrap(),
+        );
+        fs::write(output.get_state_path(name), "").unwrap();
+
+        let store = output.try_open(&version.select(None), true).unwrap();
+
+        assert!(store.is_finished(), "{name}");
+    }
+}
