@@ -10,7 +10,7 @@ import shutil
 import subprocess
 import time
 
-from recorder import BINARY, Cluster, enter_namespaces
+from recorder import BINARY, Cluster, enter_namespaces, run_shell
 from scheduler_harness import IS_CONTROL, exit_with_verdict
 
 
@@ -19,6 +19,8 @@ def run_command(config_path, *arguments, prefix=()):
 
 
 enter_namespaces()
+# faketime names a semaphore after its PID, which repeats in each namespace.
+run_shell("mount -t tmpfs tmpfs /dev/shm")
 cluster = Cluster(1)
 scheduler_path = cluster.config.with_name("scheduler.toml")
 copy_path = shutil.copy(scheduler_path, cluster.directory)

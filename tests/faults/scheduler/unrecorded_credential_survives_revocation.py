@@ -8,10 +8,12 @@ import shutil
 import subprocess
 import time
 
-from recorder import BINARY, enter_namespaces
+from recorder import BINARY, enter_namespaces, run_shell
 from scheduler_harness import IS_CONTROL, SchedulerCluster, exit_with_verdict
 
 enter_namespaces()
+# faketime names a semaphore after its PID, which repeats in each namespace.
+run_shell("mount -t tmpfs tmpfs /dev/shm")
 cluster = SchedulerCluster(1)
 reader_path, directory = cluster.directory / "alice.toml", cluster.config.parent
 if not IS_CONTROL:
