@@ -75,8 +75,13 @@ pub(crate) async fn publish(
             return Err(error);
         }
     };
+    let preparation = marker.prepare_confirmation();
+    if preparation.is_ok() {
+        // The caller could not handle a signal during that sync.
+        tokio::task::yield_now().await;
+    }
     // No await follows a confirmation, so a cancelled publication is never confirmed.
-    if let Err(error) = marker.confirm() {
+    if let Err(error) = preparation.and_then(|()| marker.confirm()) {
         // A failing disk may keep the confirmation. The marker's lock delays any seal meanwhile.
         let call = CatalogCall::DiscardPublication(request);
         if let Err(error) = client.call_catalog(call).await {

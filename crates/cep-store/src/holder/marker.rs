@@ -40,6 +40,7 @@ pub struct PublicationMarker {
     path: PathBuf,
     /// What `drop` writes. Without a failure, it removes the marker.
     failure: Option<u8>,
+    is_prepared: bool,
 }
 
 impl PublicationMarker {
@@ -61,13 +62,24 @@ impl PublicationMarker {
             file,
             path,
             failure: Some(INTERRUPTED),
+            is_prepared: false,
         })
+    }
+
+    /// Does the slow part of [`Self::confirm`], after which `drop` still records an interruption.
+    pub fn prepare_confirmation(&mut self) -> Result<(), HolderError> {
+        if !self.is_prepared {
+            let result = self.write_content(CONFIRMED);
+            result.inspect_err(|_| self.failure = Some(WITHDRAWN))?;
+            self.is_prepared = true;
+        }
+        Ok(())
     }
 
     /// Allows a seal to include the publication. After an error, `drop` withdraws it.
     pub fn confirm(&mut self) -> Result<(), HolderError> {
         self.failure = Some(WITHDRAWN);
-        self.write_content(CONFIRMED)?;
+        self.prepare_confirmation()?;
         ignore_not_found(fs::remove_file(&self.path)).context("remove", &self.path)?;
         self.failure = None;
         Ok(())
