@@ -20,11 +20,15 @@ longest list won, whichever log it stemmed from. Nothing ever looked at the conf
 
 **The model.** `raft/moves/model` runs these rules, the recovery rule and the histories under a modelled Raft with 3 and 5
 replicas. Replaced machines keep restarting, and configurations change late or never. It checks one leader per term, that no
-acknowledged entry is lost, and that all catch up at the end. The final rules pass 20,000 seeds. It found two hangs in my first version: a returning replica stored
+acknowledged entry is lost, and that all catch up at the end. The rules before the repair of E1, below, passed 20,000 seeds. It found two hangs in my first version: a returning replica stored
 its own return, which a logged move then overtook; and a diverged disk at a former address was refused before it could compare
 histories. Its requests are atomic, and it has no snapshots or override, so it is evidence and no proof. It finds unsafe variants
 only rarely: counting replies from former addresses lost an entry in 1 of 3,700 seeds (and hung in 5%), and letting any disk return in 1 of 3,000.
 It did not refute consent by one peer, or a move without confirmation. Both rules stay on the strength of the argument alone.
+
+**Failed attempt.** At first a replica kept a peer's moves after that peer had lost them. The model tester `check-raft` restored the
+replicas one after another, which left a move only in one replica's memory, and no leader (E1,
+`move_known_only_in_memory_blocks_rebuild.py`). Only the latest report counts now. The majority that has stored a move keeps the replaced machine out.
 
 **Cost.** A disk from before the move is still refused at the former address, now with the remedy in the error. It cannot be told from the
 replaced machine, and emptying it loses nothing, since a log with the move is more recent. Two replaced machines that run with *emptied*

@@ -13,6 +13,9 @@ path has timed out, and whose next handshake passes within 2 s, continues throug
 since the usual test of the direct path is a handshake. A padded echo would test it exactly. I did not build that, because it adds
 load to congested links, which time out too.
 
+**Failed attempt.** The first version returned to the direct path if its follower was behind the same fault. The model tester
+`check-raft` showed that (E3, `tunnel_repeats_lossy_follower.py`). A silent tunnel now leads to one through another follower.
+
 **Cost.** Each process loses one timeout: `ls` took 10 s, and `get` 14 s. A long one loses another every 5 minutes.
 
 **Tests.** `dropped_replies_hang_calls.py`, `large_packets_dropped_after_handshake.py`.

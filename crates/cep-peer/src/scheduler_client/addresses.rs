@@ -41,6 +41,8 @@ pub(super) struct ReplicaConnection {
     pub connection: Connection,
     /// TCP cannot detect the failure of a tunnel, so its user must close it when it is silent.
     pub is_tunneled: bool,
+    /// The index of a tunnel's follower.
+    pub follower: Option<usize>,
 }
 
 /// Shared by the clients that descend from one configuration. Replicas are identified by their index.
@@ -53,6 +55,8 @@ pub(crate) struct ReplicaAddresses {
     unreachable_since: Mutex<Vec<Option<Instant>>>,
     /// For each replica, whether its last connection was a tunnel.
     was_tunneled: Mutex<Vec<bool>>,
+    /// The followers whose tunnels have become silent, the most recent last.
+    silent_followers: Mutex<Vec<usize>>,
     /// For each replica, when its last link has ended, if its path had failed.
     path_failed_at: Mutex<Vec<Option<Instant>>>,
 }
@@ -65,6 +69,7 @@ impl ReplicaAddresses {
             unreachable_since: Mutex::new(vec![None; configured.len()]),
             was_tunneled: Mutex::new(vec![false; configured.len()]),
             path_failed_at: Mutex::new(vec![None; configured.len()]),
+            silent_followers: Mutex::default(),
             configured,
         }
     }
@@ -88,8 +93,11 @@ impl ReplicaAddresses {
         self.announcements.subscribe()
     }
 
-    /// Notes that a kernel has given up on the path of the direct link to the replica `index`.
-    pub(super) fn handle_path_failure(&self, index: usize) {
+    /// Notes that the path of a link to the replica `index` has failed, which led through `follower`.
+    pub(super) fn handle_path_failure(&self, index: usize, follower: Option<usize>) {
+        let mut silent_followers = self.silent_followers.lock();
+        silent_followers.retain(|&other| Some(other) != follower);
+        silent_followers.extend(follower);
         self.path_failed_at.lock()[index] = Some(Instant::now());
     }
 
@@ -129,7 +137,7 @@ impl ReplicaAddresses {
         tokio::select! {
             biased;
             result = self.connect_directly(index, &has_socket) => match result {
-                Ok(connection) => Ok(ReplicaConnection { connection, is_tunneled: false }),
+                Ok(connection) => Ok(ReplicaConnection { connection, is_tunneled: false, follower: None }),
                 Err(error) => self.connect_through_follower(index).await.ok_or(error),
             },
             connection = tunneled => Ok(connection),
@@ -160,13 +168,26 @@ impl ReplicaAddresses {
     async fn connect_tunnel(&self, index: usize) -> Option<ReplicaConnection> {
         let name = &self.configured[index].name;
         let attempts: Vec<_> = (self.configured.iter().zip(&*self.announcements.borrow()))
-            .filter(|(replica, known)| replica.name != *name && known.leader.as_ref() == Some(name))
-            .map(|(replica, _)| open_tunnel(&replica.address, name).boxed())
+            .enumerate()
+            .filter(|(follower, (_, known))| {
+                *follower != index && known.leader.as_ref() == Some(name)
+            })
+            .map(|(follower, (replica, _))| async move {
+                let rank = self
+                    .silent_followers
+                    .lock()
+                    .iter()
+                    .position(|&other| other == follower);
+                sleep(NEXT_ADDRESS_DELAY * rank.map_or(0, |rank| rank as u32 + 1)).await;
+                let socket = open_tunnel(&replica.address, name).await;
+                socket.map(|socket| (socket, follower))
+            })
+            .map(FutureExt::boxed)
             .collect();
         if attempts.is_empty() {
             return None;
         }
-        let (socket, _) = timeout(TUNNEL_TIMEOUT, select_ok(attempts))
+        let ((socket, follower), _) = timeout(TUNNEL_TIMEOUT, select_ok(attempts))
             .await
             .ok()?
             .ok()?;
@@ -175,6 +196,7 @@ impl ReplicaAddresses {
         Some(ReplicaConnection {
             connection,
             is_tunneled: true,
+            follower: Some(follower),
         })
     }
 

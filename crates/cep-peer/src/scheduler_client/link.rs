@@ -215,6 +215,7 @@ pub(super) async fn run_link(
         ReplicaConnection {
             mut connection,
             is_tunneled,
+            follower,
         },
         min_tunnel_duration,
     ) = match addresses.connect_link(index).await {
@@ -253,8 +254,13 @@ pub(super) async fn run_link(
     };
     *link.pending_calls.lock() = None;
     let error = result.err().unwrap_or(Error::Closed);
-    if !is_tunneled && is_path_failure(&error, link.last_received().elapsed()) {
-        addresses.handle_path_failure(index);
+    let has_failed = if is_tunneled {
+        !min_tunnel_duration.is_zero() && matches!(error, Error::Idle(_) | Error::Io(_))
+    } else {
+        is_path_failure(&error, link.last_received().elapsed())
+    };
+    if has_failed {
+        addresses.handle_path_failure(index, follower);
     }
     error
 }

@@ -2,7 +2,7 @@
 //!
 //! A restore can undo a move, so a move is only as valid as the log that has committed it. A replica
 //! therefore stores and reports only the moves of its own log, and the returns to which it has
-//! consented. It keeps those of its peers in memory, until a history contradicts the reporter's.
+//! consented. It keeps its peers' latest in memory, until a history contradicts the reporter's.
 
 #[cfg(test)]
 mod model;
@@ -24,12 +24,12 @@ use super::{
 pub(super) struct ReportedMoves {
     /// The latest history of each peer.
     histories: BTreeMap<String, History>,
-    /// The latest report of each peer, and those with more moves, from before it lost its disk.
-    reports: BTreeMap<(String, ClusterMetadata), History>,
+    /// The latest moves of each peer, unless its history is contradicted.
+    reports: BTreeMap<String, ClusterMetadata>,
 }
 
 impl ReportedMoves {
-    /// Adds the report of `peer`, and drops each report that diverges from `own_history`, or from a
+    /// Replaces the report of `peer`, and drops each report that diverges from `own_history`, or from a
     /// peer that agrees with it. An empty or old log agrees with both sides of a restore.
     pub fn handle_report(
         &mut self,
@@ -39,13 +39,10 @@ impl ReportedMoves {
         own_history: &History,
     ) {
         self.histories.insert(peer.to_owned(), history.clone());
-        self.reports
-            .retain(|(name, former), _| name != peer || former.contains_moves(&metadata));
-        if metadata.has_moves() {
-            self.reports
-                .insert((peer.to_owned(), metadata), history.clone());
-        }
-        self.reports.retain(|_, reported| {
+        self.reports.insert(peer.to_owned(), metadata);
+        self.reports.retain(|_, metadata| metadata.has_moves());
+        self.reports.retain(|name, _| {
+            let reported = &self.histories[name];
             let mut histories = self.histories.values().chain([own_history]);
             !histories
                 .any(|other| other.diverges_from(reported) && !other.diverges_from(own_history))
@@ -54,7 +51,7 @@ impl ReportedMoves {
 
     /// Returns `stored` with the reported moves that continue it.
     pub fn extend_metadata(&self, mut stored: ClusterMetadata) -> ClusterMetadata {
-        for (_, reported) in self.reports.keys() {
+        for reported in self.reports.values() {
             stored.extend_addresses(reported);
         }
         stored

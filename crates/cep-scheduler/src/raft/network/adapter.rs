@@ -1,6 +1,9 @@
 //! openraft's network interface, on top of [`PeerClient`].
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use cep_core::recovery::History;
 use cep_messages::raft::ReplicaId;
@@ -122,11 +125,24 @@ impl RaftNetworkV2<TypeConfig> for Network {
     ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
         self.context.check_disk().map_err(RpcError::from)?;
         let timeout = get_timeout(request.entries.iter().map(estimate_entry_bytes).sum());
-        match self
-            .get_client()
-            .call(&Request::Append(request), timeout)
-            .await?
-        {
+        let (client, started_at) = (self.get_client(), Instant::now());
+        let has_entries = !request.entries.is_empty();
+        if !has_entries && client.delivery.lock().suspends_heartbeats(started_at) {
+            let refusal = Refusal::from_failure("its entries do not reach the follower");
+            return Err(RpcError::from(refusal).into());
+        }
+        let result = client.call(&Request::Append(request), timeout).await;
+        match result {
+            Ok(_) => client
+                .delivery
+                .lock()
+                .record_response(Instant::now(), has_entries),
+            Err(RpcError::Timeout(_)) if has_entries => {
+                client.delivery.lock().record_timeout(Instant::now())
+            }
+            Err(_) => {}
+        }
+        match result? {
             Response::Append(response) => Ok(response.into_result()),
             _ => Err(RpcError::UnexpectedResponse.into()),
         }

@@ -11,6 +11,7 @@ use cep_transport::{
 use futures_util::{FutureExt, future::select_ok};
 use parking_lot::Mutex;
 
+use super::delivery::DeliveryMonitor;
 use super::exchange::send_request;
 use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{metadata::ClusterMetadata, storage::Storage};
@@ -136,6 +137,7 @@ pub(in crate::raft) struct PeerClient {
     /// The result of the last connection attempt, so that only changes are logged.
     last_error: Mutex<Option<String>>,
     is_stopped: AtomicBool,
+    pub(super) delivery: Mutex<DeliveryMonitor>,
     /// The address of the last connection if it has a host name, and what it resolved to.
     last_lookup: Mutex<Option<(String, SocketAddr)>>,
     /// The name in the peer's credential, once it has been connected.
@@ -159,6 +161,7 @@ impl PeerClient {
             idle_connections: Mutex::default(),
             last_error: Mutex::default(),
             is_stopped: AtomicBool::new(false),
+            delivery: Mutex::default(),
             last_lookup: Mutex::default(),
             credential_name: Mutex::default(),
             ping_result: Mutex::default(),

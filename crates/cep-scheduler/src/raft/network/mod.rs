@@ -2,6 +2,7 @@
 
 mod adapter;
 mod client;
+mod delivery;
 mod exchange;
 mod messages;
 mod server;

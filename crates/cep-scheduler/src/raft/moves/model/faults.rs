@@ -185,7 +185,10 @@ impl Model {
             if id == self.machines[survivor].id {
                 index = survivor;
             } else {
-                let disk = self.choose_disk(id);
+                let disk = match self.backups.last().filter(|_| self.rng.random_bool(0.5)) {
+                    Some(latest) => latest[id as usize].1.clone(),
+                    None => self.choose_disk(id),
+                };
                 self.machines[index].replace_disk(disk);
             }
             self.addresses[id as usize] = self.machines[index].get_address().clone();
