@@ -38,8 +38,8 @@ pub(super) struct SourceState {
     /// The probes and requests for holdings that it has not answered.
     probe_count: u32,
     probed_at: Duration,
-    /// When `probe_count` last became positive, and the time from then to the last reply.
-    unanswered_since: Duration,
+    /// The first probe since the last reply, and the time from the previous such probe to that reply.
+    unanswered_since: Option<Duration>,
     probe_round_trip: Duration,
     /// When the source last sent anything, or started to owe a response.
     pub heard_at: Duration,
@@ -56,9 +56,7 @@ impl SourceState {
         let is_allowed =
             self.probe_count < MAX_PROBE_COUNT || now >= self.probed_at + PROBE_INTERVAL;
         if is_allowed {
-            if self.probe_count == 0 {
-                self.unanswered_since = now;
-            }
+            self.unanswered_since.get_or_insert(now);
             (self.probe_count, self.probed_at) = (self.probe_count + 1, now);
         }
         is_allowed
@@ -66,7 +64,9 @@ impl SourceState {
 
     pub fn handle_probe_reply(&mut self, now: Duration) {
         (self.probe_count, self.heard_at) = (self.probe_count.saturating_sub(1), now);
-        self.probe_round_trip = now.saturating_sub(self.unanswered_since);
+        if let Some(time) = self.unanswered_since.take() {
+            self.probe_round_trip = now.saturating_sub(time);
+        }
     }
 
     /// Returns whether the unanswered pull that a relay got at `sent_at` makes the source slow.
@@ -232,4 +232,15 @@ fn source_with_slow_replies_gets_one_probe_per_interval() {
         }
     }
     assert!((8..=10).contains(&reply_times.len()));
+}
+
+#[test]
+fn probe_that_was_never_sent_does_not_lengthen_later_round_trips() {
+    let mut state = SourceState::default();
+    state.take_probe(Duration::ZERO);
+    for now in [10, 20].map(Duration::from_secs) {
+        state.take_probe(now);
+        state.handle_probe_reply(now);
+    }
+    assert_eq!(state.probe_round_trip, Duration::ZERO);
 }

@@ -35,6 +35,7 @@ impl Availability {
         let known = holder.negative_replies.select_by_reason(Absence::Blocked);
         if known.is_empty() {
             (holder.blocked_since, holder.sample_causes) = (now, RangeSet::new());
+            holder.blocked_segment_count = 0;
         }
         let positions = positions.intersect(&holder.positions);
         let blocked = positions.subtract(&known);
