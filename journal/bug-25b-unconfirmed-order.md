@@ -14,6 +14,8 @@ any other file is an error. None of 3,000 seeds is wrong now.
 
 **Failed attempts.** Refusing the whole dataset for one unconfirmed file lost 120 of 1,350 readable seeds. Accepting a
 series that starts late kept a wrong seed (977). A simpler placement was rejected, because downloads replay the present one.
+Looking only at the center of a file refused widely overlapping regions (`overlapping_regions_are_refused.py` of the model
+tester `check-python`), so a series that covers the length now confirms itself.
 
 **Cost.** A series that starts late needs the coordinate of `concat_dim`. Of 3,000 seeds, 166 fewer are readable in full.
 Series of equal length without any label still share their indexes, since nothing in the files tells otherwise.

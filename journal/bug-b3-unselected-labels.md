@@ -5,7 +5,8 @@
 **Cause.** Two series were compared until they agreed once. Later only selected variables were compared.
 
 **Fix.** A read also requests the variables with one value for each index, from those selected files that share an
-index. Between subdomains only times are compared, because a sum may differ.
+index. Between subdomains only times and texts are compared, because a sum may differ. A first version left out the
+texts, which the model tester `check-python` found (W2, `text_times_of_subdomains_are_not_compared.py`).
 
 **Rejected.** Comparing all files while opening: that takes one request for each file and variable, and changes the
 request of every such download.

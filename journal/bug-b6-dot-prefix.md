@@ -4,7 +4,8 @@
 
 **Cause.** The index names files as the catalog does, without that prefix, and Python kept it.
 
-**Fix.** `split_url` removes it, also when an existing download is opened. No attempt failed.
+**Fix.** `split_url` removes it, also when an existing download is opened. The filesystem kept it at first, so `glob` and
+`open_zarr` found nothing, as the model tester `check-python` showed (W3, `dot_prefix_hides_zarr_variables.py`).
 
 **Cost.** A rerun of such an earlier download needs `overwrite=True`.
 

@@ -10,6 +10,8 @@ of which e2b03d5 had requested and compared all.
 selection, or if neither exists. The key of a stored plan has a version, so that `overwrite=True` passes the new checks.
 No attempt failed.
 
+**Later.** That exemption was too wide; see [bug W1](bug-w1-state-disables-checks.md).
+
 **Cost.** The first rerun after the upgrade reads the metadata again. An earlier download keeps its values, right or wrong.
 
 **Test.** `test_rerun_accepts_what_an_earlier_release_has_downloaded`. With the real packages, 64 random downloads of

@@ -24,6 +24,8 @@ class DownloadPlan(NamedTuple):
 
     patterns: dict[str, list[list[int]]]
     description: Description
+    placements: frozenset[object] = frozenset()
+    """Where the files of the data variables lie. It is not stored."""
 
 
 class PlanFile:

@@ -40,9 +40,10 @@ def list_label_groups(concatenation: Concatenation) -> list[LabelGroup]:
         subdomain = frozenset(file.placements.items())
         for name in sorted(list_stacked_names(file, dimension), key=str):
             if (variable := file.dataset.variables[name]).dims in ((), (dimension,)):
-                # Any other value, such as a sum, may differ between subdomains.
+                # A number, such as a sum, may differ between subdomains.
                 is_time = " since " in str((variable.encoding | variable.attrs).get("units"))
-                groups[name, None if is_time else subdomain].add(file.url)
+                is_text = variable.dtype.kind in "OSUT"
+                groups[name, None if is_time or is_text else subdomain].add(file.url)
     return [LabelGroup(dimension, name, urls) for (name, _), urls in groups.items()]
 
 
@@ -98,7 +99,8 @@ class _OrderCheck:
         return messages
 
     def _iter_sequences(self, series: int) -> Iterator[list[int]]:
-        """Yields the files of each variable of `series`: those at its center, and then all."""
+        """Yields `series`, the files of each of its variables at its center, and all of those."""
+        yield self._members[series]
         center = self._starts[series] + (self._stops[series] - self._starts[series]) // 2
         has_center = (self._starts <= center) & (center < self._stops)
         variables = self._files[self._members[series][0]].dataset.variables

@@ -111,7 +111,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         stripped = super()._strip_protocol(path)
-        return stripped if isinstance(stripped, list) else stripped.lstrip("/")
+        return stripped if isinstance(stripped, list) else join_url(*split_url(stripped))
 
     # Metadata
 

@@ -8,7 +8,7 @@ import hashlib
 import os
 import threading
 from collections.abc import Hashable, Iterable, Mapping
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -78,30 +78,47 @@ def download_dataset(
         if overwrite or not os.path.lexists(path) or os.path.isdir(f"{path}.cep"):
             plan_file.save_plan(plan)
         summary = _execute_plan(filesystem.client, plan, path, overwrite)
-    except InvalidRequestError as error:
+    except InvalidRequestError:
         plan_file.remove_plan()
         if not is_rerun:
             raise
-        # An earlier release may have accepted the selection, or have requested fewer bytes for it.
-        # Only an interrupted download of format 1 has no record of its selection.
-        try:
-            earlier = _load_earlier_description(path, plan_file)
-            stored_format = earlier.format_version if earlier else 1
-            plan = _plan_download(filesystem, selection, indexers, stored_format)
-            if earlier and not earlier.selection.equals(plan.description.selection):
-                raise
-            summary = _execute_plan(filesystem.client, plan, path, overwrite)
-        except InvalidRequestError:
-            raise error from None
+        with suppress(InvalidRequestError):
+            if earlier_plan := _plan_rerun(filesystem, selection, indexers, path, plan_file):
+                return _execute_plan(filesystem.client, earlier_plan, path, overwrite)
+        raise
     plan_file.remove_other_plans()
     return summary
 
 
-def _load_earlier_description(path: str, plan_file: PlanFile) -> Description | None:
-    """Returns that of the complete or interrupted download at `path`."""
+def _plan_rerun(
+    filesystem: CepFileSystem,
+    selection: DatasetSelection,
+    indexers: tuple[Any, Any, Any, Any],
+    path: str,
+    plan_file: PlanFile,
+) -> DownloadPlan | None:
+    """Returns the plan with which an earlier release has downloaded the same selection to `path`.
+
+    Only a complete download is exempt from the checks that its release lacked.
+    """
+    stored_plans = list(plan_file.iter_other_plans())
     if os.path.lexists(path) and os.path.exists(path + SUFFIX):
-        return Description.parse_file(Path(path + SUFFIX))
-    return next((plan.description for plan in plan_file.iter_other_plans()), None)
+        earlier = Description.parse_file(Path(path + SUFFIX))
+        plan = _plan_download(filesystem, selection, indexers, earlier.format_version)
+        if not plan.description.selection.equals(earlier.selection):
+            return None
+    elif os.path.lexists(path) or os.path.lexists(f"{path}.cep/payload"):
+        plan = checked = _plan_download(filesystem, selection, indexers)
+        if not stored_plans:
+            # Format 1 has no stored plan, and may have placed the files differently.
+            plan = _plan_download(filesystem, selection, indexers, stored_format=1)
+            if plan.placements != checked.placements:
+                return None
+    else:
+        return None
+    # The read-ahead of a stored plan depends on which holders were running.
+    resolved = plan.description.selection
+    return next((p for p in stored_plans if p.description.selection.equals(resolved)), plan)
 
 
 def _plan_download(
@@ -142,7 +159,9 @@ def _plan_download(
         raise VersionRemovedError(f"version {version} was removed")
     resolved = replace(selection, urls=urls, indexes=indexes)
     description = Description(digest, resolved, listing, stored_format or FORMAT_VERSION)
-    return DownloadPlan(patterns, description)
+    arrays = (combined.arrays[name] for name in requests.keys() & combined.dataset.data_vars)
+    placements = frozenset((a.shape, tile.url, tile.origin) for a in arrays for tile in a.tiles)
+    return DownloadPlan(patterns, description, placements)
 
 
 def _execute_plan(client: Client, plan: DownloadPlan, path: str, overwrite: bool) -> Download:
@@ -172,7 +191,7 @@ def open_output(path: PathArgument) -> xr.Dataset:
             variable = dataset.variables[name]
             array = _OutputArray(manager, name, variable.shape, variable.dtype)
             # The same wrappers as in `xarray.open_dataset`, which keep assigned values.
-            lazy_array: Any = indexing.LazilyIndexedArray(array)
+            lazy_array: Any = _LazyArray(array)
             writable_array = indexing.CopyOnWriteArray(lazy_array)
             variable.data = indexing.MemoryCachedArray(writable_array)  # type: ignore[no-untyped-call]
     dataset.set_close(manager.close)
@@ -215,6 +234,19 @@ class _Output(ExitStack):
         key = [i if isinstance(i, int) else _select_indexes(i, next(items)) for i in subset_key]
         with self._lock:
             return load_arrays(self._storage, [(array, key)])[0]
+
+
+class _LazyArray(indexing.LazilyIndexedArray):
+    """xarray's class returns a whole axis for a reversed slice that starts before it."""
+
+    __slots__ = ()
+
+    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
+        items = (
+            slice(0, 0) if isinstance(item, slice) and not range(length)[item] else item
+            for item, length in zip(new_key.tuple, self.shape, strict=False)
+        )
+        return super()._updated_key(type(new_key)(tuple(items)))
 
 
 class _OutputArray(OuterIndexedArray):

@@ -326,5 +326,7 @@ def test_download_of_format_1_is_accepted_by_its_call(
         earlier = download()
     next(tmp_path.glob("output.cep/dataset-*.json")).unlink()
     assert download() == (earlier.requested_bytes, 0, earlier.requested_bytes)
+    (tmp_path / "output.dataset.json").unlink()
+    assert download() == (earlier.requested_bytes, 0, earlier.requested_bytes)
     assert cep.open_output(tmp_path / "output").nav_lat.values[-1] == 19_999
     assert download(overwrite=True).requested_bytes > earlier.requested_bytes

@@ -93,8 +93,7 @@ def check_selections(
             name = generator.choice(list(expected.variables))
             lazy, loaded = dataset.variables[name], expected.variables[name]
             if name != "covariance" and loaded.size:
-                # xarray misreads a reversed slice that starts before a lazy array.
-                key = tuple(choose_position(generator, length, 0) for length in loaded.shape)
+                key = tuple(choose_position(generator, length) for length in loaded.shape)
                 print(name, key)
                 xr.testing.assert_equal(lazy[key], loaded[key])
         assert_same(dataset.load(), expected)

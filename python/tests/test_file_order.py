@@ -83,10 +83,9 @@ def test_file_without_a_subdomain_needs_the_global_size(cluster: LocalCluster, l
             cep.read_dataset(url, isel={"x": 1})
 
 
-@pytest.mark.parametrize("is_complete", [False, True])
 @pytest.mark.parametrize("stored_format", [1, 2])
 def test_rerun_accepts_what_an_earlier_release_has_downloaded(
-    cluster: LocalCluster, tmp_path: Path, stored_format: int, is_complete: bool
+    cluster: LocalCluster, tmp_path: Path, stored_format: int
 ) -> None:
     if stored_format == 1:
         files = [build_step({"v": 1}).assign_coords(area=("x", [5, 6])), build_step({"v": 1})]
@@ -103,13 +102,22 @@ def test_rerun_accepts_what_an_earlier_release_has_downloaded(
     expected = cep.open_output(path).load()
     if stored_format == 1:
         next(tmp_path.glob("output.cep/dataset-*.json")).unlink()
-    if not is_complete:
-        (tmp_path / "output.dataset.json").unlink()
     assert download().received_bytes == 0
     xr.testing.assert_identical(cep.open_output(path), expected)
     for options in ({"isel": {"x": 0}}, {"overwrite": True}, {"output": tmp_path / "other"}):
         with pytest.raises(cep.InvalidRequestError, match="lacks coordinate|is ambiguous"):
             download(**options)
+    # What is incomplete or deleted has to pass the checks.
+    for removed_path in (tmp_path / "output.dataset.json", path):
+        removed_path.unlink()
+        with pytest.raises(cep.InvalidRequestError, match="lacks coordinate|is ambiguous"):
+            download()
+
+
+def test_complete_regions_may_overlap_widely(cluster: LocalCluster) -> None:
+    files = [build_step({"v": step}, range(x, x + 6)) for step in range(2) for x in (0, 2)]
+    result = cep.read_dataset(publish_datasets(cluster, files), concat_dim="time")
+    assert result.v.values.tolist() == [[0] * 8, [1] * 8]
 
 
 def test_drop_variables_may_be_an_iterator(cluster: LocalCluster, tmp_path: Path) -> None:

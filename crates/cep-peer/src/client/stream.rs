@@ -95,12 +95,7 @@ impl Client {
         query: Query,
     ) -> BoxStream<'static, (String, UnavailableRanges)> {
         let (client, (sender, mut receiver)) = (self.clone(), mpsc::unbounded_channel());
-        tokio::spawn(async move {
-            tokio::select! {
-                () = client.send_losses(query, &sender) => {}
-                () = sender.closed() => {}
-            }
-        });
+        tokio::spawn(async move { client.send_losses(query, &sender).await });
         stream::poll_fn(move |context| {
             let report = std::task::ready!(receiver.poll_recv(context));
             // Each report replaces the earlier ones.
@@ -113,21 +108,26 @@ impl Client {
         .boxed()
     }
 
-    /// Returns if `query` has no bytes, or can never be monitored.
+    /// Returns once `sender` is closed, or if `query` has no bytes or can never be monitored.
     async fn send_losses(
         &self,
         query: Query,
         sender: &mpsc::UnboundedSender<(String, UnavailableRanges)>,
     ) {
-        loop {
+        while !sender.is_closed() {
             let mut transfer = TransferGuard::new(Transfer::start_monitor(
                 &self.0.scheduler,
                 query.clone(),
                 self.0.peer.clone(),
             ));
-            let mut previous = Summary::default();
+            let (mut previous, mut has_event) = (Summary::default(), false);
             let summary = loop {
-                let event = transfer.next_event().await;
+                let event = tokio::select! {
+                    event = transfer.next_event() => event,
+                    // A request that is cancelled before its acknowledgement would stay active.
+                    () = sender.closed(), if has_event => return,
+                };
+                has_event = true;
                 previous = match (event.describe_warning(&previous), event) {
                     (_, TransferEvent::Finished(summary)) => break summary,
                     (Some(warning), TransferEvent::Unavailable(summary)) => {
@@ -137,7 +137,7 @@ impl Client {
                     (_, event) => event.log_warning(&previous),
                 };
             };
-            let Some(error) = summary.error else {
+            let Some(error) = summary.error.filter(|_| !sender.is_closed()) else {
                 return;
             };
             tracing::warn!("cannot monitor {} for losses: {error}", query.version);
