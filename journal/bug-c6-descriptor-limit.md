@@ -6,18 +6,18 @@
 
 **Cause.** Each scheduled request has up to 64 connections of its own.
 
-**Fix.** The binding raises the soft limit to the hard one, as servers do. The receivers of a process also divide a quarter of
-that limit equally, with at least 4 sources each (`pull/descriptors.rs`).
+**Fix.** The binding raises the soft limit to the hard one, as servers do. With a hard limit of 1,024 the cause remains;
+that needs connections that requests share.
 
 **Failed attempts and alternatives.** A limit on concurrent requests was rejected on paper: reads would queue behind
 those that wait for a dead holder, and miss their 30 s.
 
-**Cost.** Child processes inherit the higher limit. Under a low one, requests reconnect more often: the script took 32 s
-instead of 23 s, in one run each of a debug build.
+A second attempt was undone. The receivers of a process divided a quarter of its descriptors, with 4 to 64 sources each.
+All 64 reads then passed, but the model tester `check-python` showed that slow holders occupy such a share for good: deleted
+files were not reported after 60 s instead of 18 s (W9, `python/busy_sources_hide_deleted_file.py`). Pings of 30 paused holders also still
+used up the descriptors. A missing report is worse than an error that names its cause.
 
-**What remains.** Pings are not shared. With 20 of the 140 holders paused, the process ran out of descriptors, although all
-32 reads raised the right ranges within 23 s. With 20 killed ones it used 608. Fewer pings could report a running holder.
+**Cost.** Child processes inherit the higher limit.
 
 **Test.** `core/concurrent_reads_exhaust_descriptors.py`.
-53 of the 64 reads of `core/concurrent_reads_exceed_hard_descriptor_limit.py` failed without the division.
-`core/pings_exhaust_descriptors.py` is expected to fail.
+`core/concurrent_reads_exceed_hard_descriptor_limit.py` is expected to fail: 53 of its 64 reads did.

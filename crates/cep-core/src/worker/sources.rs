@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use super::PROBE_INTERVAL;
 use super::window::DeliveryWindow;
-use super::{Action, PROBE_INTERVAL, Worker};
 
-/// The bounds of the limit of the connections to sources.
-const MIN_SOURCE_COUNT: usize = 4;
+/// The limit of the connections to sources.
 const MAX_SOURCE_COUNT: usize = 64;
 /// A source that owes a response is slow after this many mean round trips of silence, within these
 /// bounds, and is probed after a third of that. On a slow link, one retransmission can take seconds.
@@ -90,31 +89,9 @@ pub(super) enum Silence {
     Slow,
 }
 
+#[derive(Default)]
 pub(super) struct Sources {
     states: BTreeMap<SocketAddr, SourceState>,
-    limit: usize,
-}
-
-impl Default for Sources {
-    fn default() -> Self {
-        Self {
-            states: BTreeMap::new(),
-            limit: MAX_SOURCE_COUNT,
-        }
-    }
-}
-
-impl Worker {
-    /// Sets the limit of the connections to sources, and closes the unused ones above it.
-    pub fn set_source_limit(&mut self, limit: usize) {
-        let limit = limit.clamp(MIN_SOURCE_COUNT, MAX_SOURCE_COUNT);
-        self.may_pull |= limit > std::mem::replace(&mut self.sources.limit, limit);
-        let surplus_count = self.sources.states.len().saturating_sub(limit);
-        let unused = (self.sources.states)
-            .extract_if(.., |_, state| state.is_idle() && state.probe_count == 0)
-            .take(surplus_count);
-        (self.actions).extend(unused.map(|(address, _)| Action::Disconnect(address)));
-    }
 }
 
 impl Sources {
@@ -124,7 +101,7 @@ impl Sources {
 
     /// Returns whether `address` has a connection, or can have one.
     pub fn can_open(&self, address: SocketAddr) -> bool {
-        self.states.len() < self.limit
+        self.states.len() < MAX_SOURCE_COUNT
             || self.states.contains_key(&address)
             || self.find_evictable().is_some()
     }
@@ -142,7 +119,7 @@ impl Sources {
 
     /// Returns the source that must be removed before `address` is opened, if any.
     pub fn select_evicted(&self, address: SocketAddr) -> Option<SocketAddr> {
-        let is_full = self.states.len() >= self.limit && !self.states.contains_key(&address);
+        let is_full = self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address);
         is_full.then(|| self.find_evictable()).flatten()
     }
 

@@ -4,7 +4,6 @@
 //! response leads to the next pull without a detour through another task.
 
 mod connection;
-mod descriptors;
 mod pings;
 mod response;
 mod storing;
@@ -28,7 +27,6 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
-use descriptors::DescriptorShare;
 use pings::Pings;
 pub(crate) use response::split_response;
 
@@ -86,7 +84,6 @@ struct ReceiverState {
     worker: Worker,
     sources: FxHashMap<SocketAddr, SourceHandle>,
     pings: Pings,
-    descriptors: DescriptorShare,
     /// The time until which the owner sleeps.
     timeout: Duration,
     has_completion: bool,
@@ -132,7 +129,6 @@ impl Receiver {
                 rand::random(),
             ),
             pings: Pings::default(),
-            descriptors: DescriptorShare::new(),
             sources: FxHashMap::default(),
             timeout: Duration::ZERO,
             has_completion: false,
@@ -220,8 +216,6 @@ impl Receiver {
         let mut state = self.state.lock();
         let (now, revision) = (self.origin.elapsed(), state.worker.get_relay_revision());
         function(&mut state, now);
-        let source_limit = state.descriptors.get_source_limit();
-        state.worker.set_source_limit(source_limit);
         while let Some(action) = state.worker.poll_action(now) {
             match action {
                 Action::Pull(pull) => {
