@@ -12,7 +12,8 @@ most 9.2 s.
 
 **Invisible progress.** The checker sees no progress of a Python call. In a build that printed the state of each
 transfer, 8,911 faults gave 7 calls that were silent for 29 to 49 s. They belonged to episodes with a slow source, and
-no trace showed 25 s without a byte. The checker accepted them.
+no trace showed 25 s without a byte. In a later run, a download that was silent for 35.1 s had received bytes at 13 s. The checker
+accepted all of these.
 
 **Not explained.** On 7ae4301 (seed 270109, 6,829 faults, a load average of 130), a download of 265 kB was silent for 43.5 s and then
 completed, although each range had a running holder. That run had no trace.

@@ -9,7 +9,6 @@ CONTROL=1 raises the limit to 16,384.
 import logging
 import os
 import resource
-import sys
 import threading
 import time
 
