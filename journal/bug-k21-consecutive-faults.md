@@ -16,3 +16,11 @@ K25 may be no defect: a call that receives any byte logs no stall, and the check
 **Cost.** None.
 
 **Tests.** `holder_whose_fault_changes_is_reported_in_time`, and for the open case `holder_that_returns_with_a_hidden_fault_is_expected_to_be_reported_late`.
+
+## Later chaos runs on an overloaded machine
+
+| Seed | Violation | Finding |
+|---|---|---|
+| 270109, 270110 | A blocked disk was reported after 33.3 and 34.7 s | The checker counts from the fault, and the record lacks the first read. The first run predates the fix of Z4 |
+| 270110 | A starved rerun reported only part of a loss | Not traced. The rest may have been resumed bytes that it was still verifying |
+| 270110 | Python calls raised after 39 to 46 s | In the three that were read, the report was logged after 13 to 17 s, and the exception waited for a leader (bug A2). The checker times only the exception, and was left unchanged |
