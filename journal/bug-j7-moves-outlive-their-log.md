@@ -29,6 +29,9 @@ It did not refute consent by one peer, or a move without confirmation. Both rule
 **Failed attempt.** At first a replica kept a peer's moves after that peer had lost them. The model tester `check-raft` restored the
 replicas one after another, which left a move only in one replica's memory, and no leader (E1,
 `move_known_only_in_memory_blocks_rebuild.py`). Only the latest report counts now. The majority that has stored a move keeps the replaced machine out.
+That repair first kept one report per *name*, and was unsafe: a replaced machine's greeting erased its successor's report, so an empty replica took
+its bound from another replaced machine. It passed 10,000 seeds, and then lost an entry in seed 439 of the model with the attempted fix of E4. Reports are now kept per address
+(`only_the_reporting_machine_can_retract_a_move`).
 
 **Cost.** A disk from before the move is still refused at the former address, now with the remedy in the error. It cannot be told from the
 replaced machine, and emptying it loses nothing, since a log with the move is more recent. Two replaced machines that run with *emptied*

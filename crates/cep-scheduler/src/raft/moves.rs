@@ -24,8 +24,9 @@ use super::{
 pub(super) struct ReportedMoves {
     /// The latest history of each peer.
     histories: BTreeMap<String, History>,
-    /// The latest moves of each peer, unless its history is contradicted.
-    reports: BTreeMap<String, ClusterMetadata>,
+    /// The latest moves of each machine by its address, so that a replaced one cannot retract those
+    /// of its successor.
+    reports: BTreeMap<String, (ClusterMetadata, History)>,
 }
 
 impl ReportedMoves {
@@ -33,16 +34,16 @@ impl ReportedMoves {
     /// peer that agrees with it. An empty or old log agrees with both sides of a restore.
     pub fn handle_report(
         &mut self,
-        peer: &str,
+        peer: &SchedulerAddress,
         metadata: ClusterMetadata,
         history: &History,
         own_history: &History,
     ) {
-        self.histories.insert(peer.to_owned(), history.clone());
-        self.reports.insert(peer.to_owned(), metadata);
-        self.reports.retain(|_, metadata| metadata.has_moves());
-        self.reports.retain(|name, _| {
-            let reported = &self.histories[name];
+        self.histories.insert(peer.name.clone(), history.clone());
+        self.reports
+            .insert(peer.address.clone(), (metadata, history.clone()));
+        self.reports.retain(|_, (metadata, _)| metadata.has_moves());
+        self.reports.retain(|_, (_, reported)| {
             let mut histories = self.histories.values().chain([own_history]);
             !histories
                 .any(|other| other.diverges_from(reported) && !other.diverges_from(own_history))
@@ -51,7 +52,7 @@ impl ReportedMoves {
 
     /// Returns `stored` with the reported moves that continue it.
     pub fn extend_metadata(&self, mut stored: ClusterMetadata) -> ClusterMetadata {
-        for reported in self.reports.values() {
+        for (reported, _) in self.reports.values() {
             stored.extend_addresses(reported);
         }
         stored
@@ -128,5 +129,33 @@ pub(super) fn check_return(
         )))
     } else {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_reporting_machine_can_retract_a_move() {
+        let [replaced, successor]: [SchedulerAddress; 2] =
+            ["a=old:1", "a=new:1"].map(|text| text.parse().unwrap());
+        let mut moved = ClusterMetadata::default();
+        moved.apply(MetadataChange::MoveReplica {
+            name: replaced.name.clone(),
+            old_address: replaced.address.clone(),
+            new_address: successor.address.clone(),
+        });
+        let (mut moves, history) = (ReportedMoves::default(), History::default());
+        moves.handle_report(&successor, moved, &history, &history);
+        for (reporter, is_known) in [(replaced, true), (successor, false)] {
+            moves.handle_report(&reporter, ClusterMetadata::default(), &history, &history);
+            assert_eq!(
+                moves
+                    .extend_metadata(ClusterMetadata::default())
+                    .has_moves(),
+                is_known
+            );
+        }
     }
 }

@@ -63,7 +63,7 @@ pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
             requests_commit,
         };
         let peers = context.peers.values();
-        let responses = join_all(peers.map(|peer| send_probe(context, peer, probe))).await;
+        let responses = join_all(peers.map(|peer| send_probe(peer, probe))).await;
         let own_history = context.storage.get_history();
         let (mut diverged, mut has_commit) = (Vec::new(), false);
         for response in &responses {
@@ -91,18 +91,10 @@ pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
 ///
 /// Diverged replicas can disagree on each other's addresses, so it also compares the histories with
 /// a peer at a former address, and with one that refuses this replica as replaced.
-async fn send_probe(
-    context: &ReplicaContext,
-    client: &PeerClient,
-    probe: Probe,
-) -> Option<ProbeResult> {
+async fn send_probe(client: &PeerClient, probe: Probe) -> Option<ProbeResult> {
     let request = Request::Probe(probe);
     let (history, committed, reply) = match client.call(&request, PROBE_TIMEOUT).await {
-        Ok(Response::Probe(reply, metadata, history)) => {
-            let name = &client.target().name;
-            context.storage.learn_addresses(name, metadata, &history);
-            (history, reply.committed, Some(reply))
-        }
+        Ok(Response::Probe(reply, _, history)) => (history, reply.committed, Some(reply)),
         result => match client.call_former_address(&request, PROBE_TIMEOUT).await {
             Some(Ok(Response::Probe(reply, _, history))) => (history, reply.committed, None),
             _ if matches!(result, Err(RpcError::Refused(_))) => {
@@ -140,7 +132,7 @@ async fn probe_peer(
     histories: &Mutex<BTreeMap<ReplicaId, History>>,
 ) -> io::Result<()> {
     while let Some(probe) = get_probe(context) {
-        if let Some(result) = send_probe(context, client, probe).await {
+        if let Some(result) = send_probe(client, probe).await {
             handle_reply(context, peer, result, &mut *histories.lock().await).await?;
         } else {
             context.diverged_peers.lock().remove(&peer);

@@ -217,7 +217,7 @@ impl PeerClient {
         let (connection, metadata, history) = result?;
         *self.credential_name.lock() = Some(connection.connection.identity.name.clone());
         self.storage
-            .learn_addresses(&self.target.name, metadata, &history);
+            .learn_addresses(&self.get_machine(&connection), metadata, &history);
         Ok((connection, history))
     }
 
@@ -236,6 +236,14 @@ impl PeerClient {
         }
         let opened = RpcConnection::open(&self.endpoint, address, self.create_hello()).await;
         Some(opened.ok()?.0.call(request, timeout).await)
+    }
+
+    /// Returns the peer at the address of `connection`.
+    fn get_machine(&self, connection: &RpcConnection) -> SchedulerAddress {
+        SchedulerAddress {
+            name: self.target.name.clone(),
+            address: connection.address.clone(),
+        }
     }
 
     fn create_hello(&self) -> Hello {
@@ -330,6 +338,10 @@ impl PeerClient {
             connection.call(request, timeout).await
         };
         let result = result.await;
+        if let Ok(Response::Probe(_, metadata, history)) = &result {
+            self.storage
+                .learn_addresses(&self.get_machine(&connection), metadata.clone(), history);
+        }
         let mut idle_connections = self.idle_connections.lock();
         // A peer may refuse this replica for a stale move or history, which the next `Hello` updates.
         let is_reusable = match &result {

@@ -48,7 +48,7 @@ impl RequestHandler<'_> {
     async fn handle_request(&mut self, request: Request) -> Result<Response, Refusal> {
         let (replica, context) = (self.replica, &self.replica.context);
         if let Request::Hello(hello) = &request {
-            self.hello = Some(hello.clone());
+            (self.hello, self.comparison) = (Some(hello.clone()), None);
         }
         // The sender may have been replaced since it connected.
         self.check_sender(matches!(
@@ -69,7 +69,7 @@ impl RequestHandler<'_> {
                 let storage = &context.storage;
                 if let Some(sender) = hello.sender {
                     context.find_peer(&sender.name)?;
-                    storage.learn_addresses(&sender.name, hello.metadata, &hello.history);
+                    storage.learn_addresses(&sender, hello.metadata, &hello.history);
                 }
                 Response::Hello(storage.identity.get_metadata(), storage.get_history())
             }

@@ -169,7 +169,12 @@ impl Storage {
     }
 
     /// Handles the stored `metadata` of the replica `peer`, whose log has `history`.
-    pub fn learn_addresses(&self, peer: &str, metadata: ClusterMetadata, history: &History) {
+    pub fn learn_addresses(
+        &self,
+        peer: &SchedulerAddress,
+        metadata: ClusterMetadata,
+        history: &History,
+    ) {
         let own_history = self.get_history();
         let mut moves = self.reported_moves.lock();
         moves.handle_report(peer, metadata, history, &own_history);

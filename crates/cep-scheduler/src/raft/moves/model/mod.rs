@@ -176,12 +176,13 @@ impl Model {
     }
 }
 
-/// `CEP_MODEL_SEEDS` sets the number of seeds.
+/// `CEP_MODEL_SEEDS` sets the number of seeds, which start at `CEP_MODEL_FIRST_SEED`.
 #[test]
 fn moves_and_restores_never_elect_two_leaders_or_lose_an_entry() {
     let seed_count = std::env::var("CEP_MODEL_SEEDS").map_or(150, |count| count.parse().unwrap());
     let mut events = BTreeSet::new();
-    for seed in 0..seed_count {
+    let first_seed = std::env::var("CEP_MODEL_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    for seed in first_seed..first_seed + seed_count {
         let mut model = Model::new(seed);
         for _ in 0..FAULT_COUNT {
             let step_count =

@@ -29,10 +29,10 @@ impl Model {
 
     fn report_moves(&mut self, sender: usize, receiver: usize) {
         let [sender, receiver] = self.machines.get_disjoint_mut([sender, receiver]).unwrap();
-        let (name, metadata) = (&sender.get_address().name, sender.disk.metadata.clone());
+        let (address, metadata) = (sender.get_address(), sender.disk.metadata.clone());
         let own_history = receiver.get_history();
         let moves = &mut receiver.process.reported_moves;
-        moves.handle_report(name, metadata, &sender.get_history(), &own_history);
+        moves.handle_report(address, metadata, &sender.get_history(), &own_history);
     }
 
     /// Most requests use a pooled connection, which exchanges no moves.
