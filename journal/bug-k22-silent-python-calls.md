@@ -17,3 +17,7 @@ accepted all of these.
 
 **Not explained.** On 7ae4301 (seed 270109, 6,829 faults, a load average of 130), a download of 265 kB was silent for 43.5 s and then
 completed, although each range had a running holder. That run had no trace.
+
+**Late exceptions.** Seed 270110, at a load average of up to 500, flagged five Python calls whose exception came after 39 to 46 s.
+Three were examined. Each had logged its report within 18 s, and raised once the schedulers, which were all dead, could
+confirm it. The checker dates a Python report by its exception, because the log has no ranges. It was left unchanged.
