@@ -6,7 +6,7 @@
 
 **Cause.** The planner translated a worker's unreachable nodes into its own keys once, and each attachment has a new key. No route is pending while a holder is detached either.
 
-**Fix.** The planner keeps the node IDs. A worker that has had a route waits, within the same 60 s, while such a holder sends heartbeats but its cells are lost, and for 8 s after each attachment.
+**Fix.** The planner keeps the node IDs. A worker that has had a route waits, at first within the same 60 s (see R2), while such a holder sends heartbeats but its cells are lost, and for 8 s after each attachment.
 
 **Cost.** If such a holder has died, status 3 comes 8 s after a replica has confirmed its silence.
 

@@ -184,8 +184,8 @@ pub struct ProbeReply {
     pub node: Option<NodeId>,
     /// Whether its connection limit has made it close a connection that was recently in use.
     pub is_full: bool,
-    /// Whether the receiver's host has just acknowledged a large response, on any connection.
-    pub has_recent_delivery: bool,
+    /// The source address of the ping, if any connection from it has just acknowledged a large response.
+    pub delivered_host: Option<std::net::IpAddr>,
 }
 
 /// What a response has of one block.

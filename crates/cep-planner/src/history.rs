@@ -55,6 +55,8 @@ pub struct History {
     /// The holders whose probes have failed, whether or not they were ever assigned, and their keys.
     pub unreachable_nodes: Vec<NodeId>,
     pub unreachable_holders: FxHashSet<PeerKey>,
+    /// Every node that has been in `unreachable_nodes`.
+    pub failed_nodes: FxHashSet<NodeId>,
     exclusions: FxHashMap<RegionId, SmallVec<[Exclusion; 2]>>,
     /// The failures of any relays since the last success of one, and the time of the last.
     relay_failure_count: u32,

@@ -293,7 +293,14 @@ impl Stages {
         let last = holders
             .iter()
             .filter(|&&holder| holder == history.last_route);
-        last.chain(state.sampler.scan(&holders))
+        let has_failed = |holder: PeerKey| {
+            let node = state.peers.get(holder).and_then(|peer| peer.node);
+            history.count_failures(holder) > 0
+                || node.is_some_and(|node| history.failed_nodes.contains(&node))
+        };
+        let mut others = Vec::from_iter(state.sampler.scan(&holders));
+        others.sort_by_cached_key(|&&holder| has_failed(holder));
+        last.chain(others)
             .filter(|&&holder| {
                 is_reachable(state, key, holder) && !history.has_failed_route(state.now, holder)
             })
@@ -308,7 +315,7 @@ impl Stages {
             .max_by_key(|&(holder, free_count)| {
                 (
                     holder == history.last_route,
-                    history.count_failures(holder) == 0,
+                    !has_failed(holder),
                     free_count,
                 )
             })

@@ -226,7 +226,7 @@ impl Worker {
         self.availability.handle_attached(self.checked_at, is_first);
         self.attached_at = self.checked_at;
         if self.was_rerouted {
-            self.wait_for_route(self.checked_at);
+            self.wait_for_route(self.checked_at, REROUTING_TIMEOUT);
         }
         self.reporter.set_attached(true);
     }
@@ -248,11 +248,12 @@ impl Worker {
                 let lost = self.coverage.positions.expand_cells(&cells);
                 self.availability.handle_lost_cells(now, lost);
                 if self.was_rerouted && self.availability.has_detached_holder(now) {
-                    self.wait_for_route(now);
+                    // An attached holder that has lost a file looks the same, so this wait is short.
+                    self.wait_for_route(now, PROBE_INTERVAL);
                 }
             }
             WorkerCommand::Unrelayed => {}
-            WorkerCommand::Rerouting => self.wait_for_route(now),
+            WorkerCommand::Rerouting => self.wait_for_route(now, REROUTING_TIMEOUT),
             WorkerCommand::RelayBusy => self.availability.handle_rerouting(now),
             WorkerCommand::RoutesChecked(nodes) => self.availability.handle_checked_routes(nodes),
             WorkerCommand::Assign {
@@ -334,10 +335,10 @@ impl Worker {
         }
     }
 
-    /// Postpones the confirmation of a report, until [`REROUTING_TIMEOUT`] has passed without a byte.
-    fn wait_for_route(&mut self, now: Duration) {
+    /// Postpones the confirmation of a report, until `timeout` has passed without a byte.
+    fn wait_for_route(&mut self, now: Duration, timeout: Duration) {
         self.was_rerouted = true;
-        if self.checked_at < self.progress_at.max(self.attached_at) + REROUTING_TIMEOUT {
+        if self.checked_at < self.progress_at.max(self.attached_at) + timeout {
             self.availability.handle_rerouting(now);
         }
     }

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use cep_core::worker::PathError;
+use cep_messages::pull::ProbeReply;
 use cep_transport::send_ping;
 use rustix::io::Errno;
 use tokio_util::task::AbortOnDropHandle;
@@ -34,11 +35,33 @@ impl Pings {
         let task = receiver.runtime.spawn(async move {
             let result = send_ping(address)
                 .await
+                .map(|reply| discard_foreign_delivery(reply, address))
                 .map_err(|error| classify_error(&error));
             owner.update(|worker, now| worker.handle_ping_result(now, address, result));
         });
         self.0.push_back((address, AbortOnDropHandle::new(task)));
     }
+}
+
+/// Removes the delivery from the `reply` of `source` unless it went to this host's own address. Behind
+/// NAT it may have gone to another host, whose path differs.
+fn discard_foreign_delivery(mut reply: ProbeReply, source: SocketAddr) -> ProbeReply {
+    reply
+        .delivered_host
+        .take_if(|host| Some(host.to_canonical()) != find_local_ip(source));
+    reply
+}
+
+/// Returns the address from which the kernel connects to `target`. It sends no packet.
+fn find_local_ip(target: SocketAddr) -> Option<IpAddr> {
+    let socket = UdpSocket::bind(if target.is_ipv4() {
+        "0.0.0.0:0"
+    } else {
+        "[::]:0"
+    })
+    .ok()?;
+    socket.connect(target).ok()?;
+    Some(socket.local_addr().ok()?.ip().to_canonical())
 }
 
 /// Returns what `error` says about the path to a source.

@@ -92,7 +92,7 @@ impl ServerState {
     /// Returns the reply to a probe, or to a ping from `host`.
     fn get_probe_reply(&self, host: Option<IpAddr>) -> ProbeReply {
         ProbeReply {
-            has_recent_delivery: host.is_some_and(|host| self.deliveries.has_recent(host)),
+            delivered_host: host.filter(|&host| self.deliveries.has_recent(host)),
             node: self.holder.get().map(|&(node, _)| node),
             is_full: self
                 .evicted_use

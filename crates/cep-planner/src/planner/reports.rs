@@ -48,6 +48,13 @@ impl Planner {
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
             WorkerReport::Unreachable(nodes) => {
+                let State {
+                    peers, histories, ..
+                } = &mut self.state;
+                let attached = nodes
+                    .iter()
+                    .filter(|&&node| peers.find_node(node).is_some());
+                histories[key].failed_nodes.extend(attached);
                 self.state.histories[key]
                     .unreachable_nodes
                     .clone_from(nodes);

@@ -142,7 +142,7 @@ impl World {
             process,
             Message::PingReply(ProbeReply {
                 is_full: false,
-                has_recent_delivery: false,
+                delivered_host: None,
                 node,
             }),
         );

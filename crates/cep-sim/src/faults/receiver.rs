@@ -196,7 +196,7 @@ impl World {
                     address,
                     Ok(ProbeReply {
                         is_full: false,
-                        has_recent_delivery: false,
+                        delivered_host: None,
                         node,
                     }),
                 );

@@ -119,7 +119,7 @@ impl Simulation<'_> {
                         address,
                         Ok(ProbeReply {
                             is_full: false,
-                            has_recent_delivery: false,
+                            delivered_host: None,
                             node,
                         }),
                     );

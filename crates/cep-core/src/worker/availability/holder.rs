@@ -182,7 +182,7 @@ impl Holder {
         };
         // A holder at its connection limit fails pulls itself, which says nothing about the path.
         // Nor does a flow that others starve, on a congested path that carries their large packets.
-        if reply.is_full || reply.has_recent_delivery && is_slow && !self.has_failed_proof {
+        if reply.is_full || reply.delivered_host.is_some() && is_slow && !self.has_failed_proof {
             self.path = PathState::Open;
         }
         self.handle_activity(now);

@@ -344,7 +344,7 @@ impl Scenario {
                 Exchange::Request(Action::Ping(_)) => {
                     let reply = ProbeReply {
                         is_full: fault == Some(Fault::Full),
-                        has_recent_delivery: self.has_recent_delivery,
+                        delivered_host: self.has_recent_delivery.then_some(address.ip()),
                         node: Some(NodeId((address.port() - 1000).into())),
                     };
                     self.worker.handle_ping_result(now, address, Ok(reply));
