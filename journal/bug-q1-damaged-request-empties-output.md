@@ -11,6 +11,10 @@ any such state for that of another request.
 **Fix.** It is restored whenever the current request is not known to be the same. If `request.previous` is the damaged
 file, its journal decides, by verifying the output.
 
+**Failed attempt.** The first fix missed a `request` that was damaged before the overwrite, and a deleted `request.previous`
+(G4, found by the model tester `check-repairs`; `worker/damaged_state_empties_output.py`). The journal of another version is
+now set aside without its request too, and is consulted whenever it exists.
+
 **Cost.** None.
 
 **Test.** `damaged_request_file_does_not_lose_the_output_of_an_interrupted_overwrite`;

@@ -1,6 +1,6 @@
 //! Finds comments that are no header, but describe other columns than the standard ones.
 //!
-//! Only a comment that mentions the start of a range is examined. A doubtful one is refused.
+//! Only known words count, and a doubtful comment is refused.
 
 use super::header::{Column, parse_column};
 use super::rows::{DELIMITERS, count_numbers};
@@ -12,9 +12,9 @@ const UNITS: [&str; 8] = [
     "bits", "words", "elements", "items", "records", "blocks", "pages", "sectors",
 ];
 
-/// Returns whether `comment` mentions an offset or units, and another unit than the byte.
+/// Returns whether `comment` mentions an offset, a length or units, and another unit than the byte.
 pub(super) fn has_other_unit(comment: &str) -> bool {
-    let is_unit = |word: &String| match word.strip_suffix("bytes") {
+    let is_unit = |word: &String| match word.trim_end_matches('s').strip_suffix("byte") {
         Some(prefix) => ["k", "m", "g", "t"]
             .iter()
             .any(|initial| prefix.starts_with(initial)),
@@ -26,8 +26,11 @@ pub(super) fn has_other_unit(comment: &str) -> bool {
         }
     };
     let words = split_words(comment);
-    let is_subject =
-        |word: &String| word.starts_with("unit") || find_column(word) == Some(Column::Offset);
+    let is_subject = |word: &String| {
+        word.starts_with("unit")
+            || word.starts_with("length")
+            || find_column(word) == Some(Column::Offset)
+    };
     words.iter().any(is_subject) && words.iter().any(is_unit)
 }
 
@@ -46,7 +49,9 @@ pub(super) fn has_other_columns(comment: &str, row: &[&str]) -> bool {
     let split_at = |delimiter| Vec::from_iter(text.split(char::from(delimiter)));
     let mut name_lists = Vec::from(DELIMITERS.map(split_at));
     name_lists.push(text.split_whitespace().collect());
-    (mentions(&START_WORDS) && mentions(&END_WORDS))
+    let is_other_pair = matches!(&words[..], [first, second] if matches!((&**first, &**second), (_, "end") | ("from", "to") | ("count", "start" | "offset")));
+    (is_other_pair && !comment.contains(|c: char| c.is_ascii_digit()))
+        || (mentions(&START_WORDS) && mentions(&END_WORDS))
         || (!text.contains('=') && name_lists.iter().any(|names| contradicts_order(names, row)))
 }
 

@@ -161,12 +161,13 @@ pub(super) fn parse_commented_header(
         .transpose()?
         .unwrap_or_default();
     let names = get_fields(&record);
+    let refuse = || Err(ParseError::AmbiguousComment(comment.to_owned()));
+    // With a field for each name, a unit is the name of a column of notes.
+    if has_other_unit(comment) && (find_pair(&names).is_none() || names.len() > row.len()) {
+        return refuse();
+    }
     if find_pair(&names).is_some() {
         return Header::parse(&names).map(Some);
-    }
-    let refuse = || Err(ParseError::AmbiguousComment(comment.to_owned()));
-    if has_other_unit(comment) {
-        return refuse();
     }
     let skip = || {
         if has_other_columns(comment, row) {

@@ -93,13 +93,21 @@ impl WorkerStore {
         }
         lock.check_output_type(&request.form)?;
         paths.restore_journal()?;
+        // An unreadable output or journal of another request must not prevent its replacement.
+        if let Some(stored) = lock.stored_request.as_ref().filter(|_| has_other_request)
+            && Self::is_previous_state_stale(&paths, stored).unwrap_or(false)
+        {
+            paths.remove_previous_state()?;
+        }
         let is_resumed = lock.stored_request.is_some() && !has_other_request;
-        if lock.overwrite && !is_resumed && Self::is_previous_request(&paths, &request)? {
+        let digest = request.layout.version().digest;
+        let is_replaced = lock.overwrite && !is_resumed;
+        if is_replaced && Self::is_previous_request(&paths, &request)? {
             lock.has_displaced_writer = lock.remove_earlier_token()?;
             paths.restore_previous_state()?;
-            paths.mark_digest(&request.layout.version().digest)?;
+            paths.mark_digest(&digest)?;
             lock.stored_request = lock.load_request()?;
-        } else if has_other_request {
+        } else if has_other_request || (is_replaced && paths.has_digest(&digest)? == Some(false)) {
             lock.has_displaced_writer = lock.remove_earlier_token()?;
             paths.discard_request()?;
             lock.stored_request = None;
@@ -111,7 +119,6 @@ impl WorkerStore {
 
         // A damaged request file does not prevent reuse: only data that verifies is kept.
         let has_payload = get_metadata(&paths.payload)?.is_some();
-        let digest = request.layout.version().digest;
         let has_digest = match lock.stored_request {
             Some(_) => Some(true),
             None => paths.has_digest(&digest)?,
@@ -173,21 +180,51 @@ impl WorkerStore {
         if let Some(previous) = paths.load_previous_request()? {
             return Ok(previous.is_equivalent(request));
         }
-        if !paths.has_previous_state()? {
+        // Its request file is damaged or missing, so only the records can tell.
+        let byte_counts = Self::count_proven_bytes(&paths.get_previous_paths(), request)?;
+        Ok(byte_counts.is_some_and(|(proven_bytes, _)| proven_bytes > 0))
+    }
+
+    /// Returns whether the run of `stored` was killed after it had replaced the output, and before
+    /// it removed the previous state.
+    fn is_previous_state_stale(
+        paths: &StatePaths,
+        stored: &StoredRequest,
+    ) -> Result<bool, StoreError> {
+        let proves_output = |paths, request| {
+            let byte_counts = Self::count_proven_bytes(paths, request)?;
+            Ok::<_, StoreError>(byte_counts.is_some_and(|(proven, total)| proven == total))
+        };
+        let previous_paths = paths.get_previous_paths();
+        let has_files =
+            paths.has_previous_state()? || get_metadata(&previous_paths.journal)?.is_some();
+        let previous = paths.load_previous_request()?;
+        if !has_files || !proves_output(paths, stored)? {
             return Ok(false);
         }
-        // Its request file is damaged, so only the records can tell.
-        let paths = paths.get_previous_paths();
+        previous.as_ref().map_or(Ok(true), |previous| {
+            Ok(!proves_output(&previous_paths, previous)?)
+        })
+    }
+
+    /// Returns the number of the output's bytes that the journal proves for `request`, and that of
+    /// all its bytes. Returns `None` without a journal, or if the output contradicts `request`.
+    fn count_proven_bytes(
+        paths: &StatePaths,
+        request: &StoredRequest,
+    ) -> Result<Option<(u64, u64)>, StoreError> {
         let has_journal = get_metadata(&paths.journal)?.is_some();
-        let existing = has_journal.then(|| ExistingOutput::open(&paths, request));
+        let existing = has_journal.then(|| ExistingOutput::open(paths, request));
         let existing = existing.transpose()?.flatten();
         let Some(existing) = existing.filter(|existing| existing.defect.is_none()) else {
-            return Ok(false);
+            return Ok(None);
         };
-        let store = Self::open_read_only(&paths, request, existing.payload)?;
-        match store.verify_recorded_bytes(&paths) {
-            Err(StoreError::OutputMismatch { .. }) => Ok(false),
-            result => result.map(|()| store.get_held_bytes() > 0),
+        let store = Self::open_read_only(paths, request, existing.payload)?;
+        match store.verify_recorded_bytes(paths) {
+            Err(StoreError::OutputMismatch { .. }) => Ok(None),
+            result => {
+                result.map(|()| Some((store.get_held_bytes(), existing.packed_offsets.count())))
+            }
         }
     }
 

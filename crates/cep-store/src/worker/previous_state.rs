@@ -44,14 +44,11 @@ impl StatePaths {
     /// Discards the stored request with its data, but keeps what verifies the output.
     pub fn discard_request(&self) -> Result<(), StoreError> {
         let previous = self.get_previous_paths();
-        // A run creates its journal after its payload, and removes it before.
-        let is_finished =
-            get_metadata(&self.payload)?.is_none() && get_metadata(&self.journal)?.is_some();
         let has_output = get_metadata(&self.output)?.is_some();
-        if is_finished || !has_output {
+        if !has_output {
             self.remove_previous_state()?;
         }
-        if has_output && !self.has_previous_state()? {
+        if has_output && !self.has_previous_state()? && get_metadata(&previous.journal)?.is_none() {
             rename_if_present(&self.journal, &previous.journal)?;
             rename_if_present(&self.request, &previous.request)?;
         }

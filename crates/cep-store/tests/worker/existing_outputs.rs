@@ -415,3 +415,72 @@ fn damaged_request_file_does_not_lose_the_output_of_an_interrupted_overwrite() {
         assert!(store.is_finished(), "{name}");
     }
 }
+
+#[test]
+fn lost_request_file_does_not_lose_the_output_across_several_overwrites() {
+    for (name, is_deleted) in [
+        ("request", false),
+        ("request", true),
+        ("request.previous", true),
+    ] {
+        let (version, output) = create_complete_file();
+        let overwrite = |seed| {
+            drop(
+                output
+                    .try_open(&Version::generate_file(seed).select(None), true)
+                    .unwrap(),
+            )
+        };
+        if name != "request" {
+            overwrite(2);
+        }
+        fs::write(output.get_state_path(name), "").unwrap();
+        if is_deleted {
+            fs::remove_file(output.get_state_path(name)).unwrap();
+        }
+        overwrite(3);
+
+        let store = output.try_open(&version.select(None), true).unwrap();
+
+        assert!(store.is_finished(), "{name} {is_deleted}");
+    }
+}
+
+#[test]
+fn content_of_the_output_decides_whether_an_overwrite_has_replaced_it() {
+    for (is_replaced, seed) in [(true, 1), (true, 3), (false, 3)] {
+        let (old_version, output) = create_complete_file();
+        let new_version = Version::generate_file(2);
+        let store = output.try_open(&new_version.select(None), true).unwrap();
+        pull_missing(&store, &new_version);
+        let paths =
+            ["request.previous", "journal.previous"].map(|name| output.get_state_path(name));
+        let files = paths.map(|path| (fs::read(&path).unwrap(), path));
+        if is_replaced {
+            store.finish().unwrap();
+        } else {
+            fs::remove_file(output.get_state_path("payload")).unwrap();
+        }
+        drop(store);
+        for (content, path) in files {
+            fs::write(path, content).unwrap();
+        }
+
+        drop(
+            output
+                .try_open(&Version::generate_file(seed).select(None), true)
+                .unwrap(),
+        );
+
+        let expected = if is_replaced {
+            new_version
+        } else {
+            old_version
+        }
+        .select(None);
+        assert_eq!(
+            verify_output(&output.path).unwrap().version,
+            *expected.version()
+        );
+    }
+}
