@@ -13,3 +13,7 @@ address must have its family.
 **Cost.** A node with a translated host name looks it up every 2 s.
 
 **Tests.** `nodes/node_keeps_fallback_address.py`, `nodes/address_change_before_leader_is_ignored.py`.
+
+The model tester `check-repairs` broke that fix (G1): a translated name resolved to the private address for 6 s, and the
+node kept it. A node that has left its configured address now goes on resolving it, and returns to it.
+`nodes/translated_name_keeps_private_address.py` shows it.

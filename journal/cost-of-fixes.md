@@ -1,7 +1,7 @@
 # What the fixes of the `bug-*.md` files cost together
 
-e2b03d5 and 5aab6fc ran alternately, three times each, on an idle machine with 32 AMD EPYC cores. Later fixes were not timed,
-nor were `publish`, `seal` and `scrub`. The fixes were not timed separately.
+e2b03d5 and 5aab6fc ran alternately, three times each, on an idle machine with 32 AMD EPYC cores. `publish`, `seal`, `scrub` and
+`drain` were not timed, nor was any fix by itself.
 
 ```sh
 bench/datapath/run.py holders-4 dense-core files 1kB --gibibytes 2 --file-count 30000 --repeats 1
@@ -20,3 +20,16 @@ python bench/testbed/run.py mixed.json --adapter cep
 
 All outputs were correct. The probable cause of the workers' CPU time is that output writes and relay reads now run on
 another thread (bug 51).
+
+7ae4301 and 4773915 were compared in the same way, with seed 9202. Later fixes were not timed.
+
+| Case | 7ae4301: median (range) | 4773915 |
+|---|---|---|
+| `mixed`, makespan | 14.94 s (14.81 to 14.99) | 14.94 s (14.89 to 15.21) |
+| `mixed`, CPU time of the workers | 272 s (265 to 308) | 280 s (271 to 289) |
+| 2 GiB from four holders | 965 ms (882 to 1,935) | 1,092 ms (1,076 to 1,166) |
+| 2 GiB on one core | 2,793 ms (2,764 to 2,974) | 4,034 ms (3,861 to 4,229) |
+| 30,000 small files | 962 ms (952 to 1,031) | 1,318 ms (1,223 to 1,475) |
+| 1 kB | 16.8 ms (15.3 to 17.1) | 17.2 ms (16.8 to 17.6) |
+
+All outputs were correct. The probable cause of the longer downloads is the hash of each output before its rename (K55).

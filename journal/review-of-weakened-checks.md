@@ -12,12 +12,13 @@ A model that wrote none of these checks reviewed K59 to K72. It ran the first se
 | K62: a temporary report under overload | The promise demands a report of a holder that is silent for 30 s, and a starved one can be. The last run below had 121 such lines | Stays. An exit with 3 is a violation |
 | K62: `stalled` in place of progress; `retry` from an in-memory read | Neither is silence, and neither replaces a report that is due | Stays |
 | K59, K60 | The fixes of bug 56 and K50 have removed both exceptions. Since bug 36, the test of K59 provides a leader before it expects a confirmation | Restored |
-| K63: the silence of a Python call with a slow holder | A call shows no progress, so a record cannot tell a transfer from a hang | Open |
+| K63: the silence of a Python call with a slow holder | A record cannot tell a transfer from a hang, but could if it had `get_statistics()`. This probably hid W9 | Open |
 | K67 | A removal answers a request, and the consumer's count is the better evidence | No loss of strictness |
 | K68 | It tests a cache policy and no promise. Its assumption about time can fail it, but not pass it | Stays |
 | K69 | Three of the failing seeds are in `seeds_with_rare_faults_keep_every_promise`, as seeds and not as scenarios. `holder-link` has an ignored test | Partly open |
 | K72 | The episode removes `copy_count - 2` targets, but never the repaired copy, which hid a missing one | It now chooses among all. With `--copies` lowered by a wrapper, both clusters of a 40 s run had violations. The cases that it lists as not covered have no episode |
-| K70, K71 | Not examined beyond their descriptions | Open |
+| K70 | The model tester `check-python` ran the three cases. Big-endian `_Unsigned` is right | The others were bugs W4 and W5 |
+| K71 | That tester ran 12 skipped tests on Python 3.14, and four with real data. All passed | Stays |
 
 With the stricter checks:
 

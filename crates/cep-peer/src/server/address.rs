@@ -32,6 +32,7 @@ pub async fn find_advertised_ip(
 }
 
 /// Waits until this host has lost the advertised address `ip`, and returns its replacement.
+/// Returns the first configured address if the settings resolve to it again.
 /// `options` are what `settings` resolved to at the start. Fails if the listener's address is lost.
 pub async fn wait_for_new_ip(
     client: &SchedulerClient,
@@ -39,19 +40,24 @@ pub async fn wait_for_new_ip(
     options: &PeerOptions,
     ip: IpAddr,
 ) -> Result<IpAddr, Error> {
+    let configured_ip = get_configured_ip(options);
+    // With address translation, no interface ever has the advertised address. A configured
+    // interface that briefly lacks its address still has that of the other family.
+    let is_replacement = |new_ip: IpAddr| {
+        !is_local_ip(ip)
+            && is_local_ip(new_ip)
+            && (new_ip.is_ipv4() == ip.is_ipv4() || configured_ip.is_none())
+    };
     loop {
         tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
-        if is_local_ip(ip) {
+        if is_local_ip(ip) && configured_ip.is_none_or(|configured| configured == ip) {
             continue;
         }
         let settings = settings.clone();
         if let Ok(Ok(current)) = tokio::task::spawn_blocking(move || settings.resolve()).await
             && let Ok(new_ip) = find_advertised_ip(client, &current).await
             && new_ip != ip
-            // With address translation, no interface ever has the advertised address.
-            && is_local_ip(new_ip)
-            // A configured interface that briefly lacks its address still has the other family's.
-            && (new_ip.is_ipv4() == ip.is_ipv4() || get_configured_ip(options).is_none())
+            && (Some(new_ip) == configured_ip || is_replacement(new_ip))
         {
             return match options.listen {
                 Some(listen) if current.listen != options.listen => {
