@@ -57,7 +57,7 @@ def test_unselected_label_separates_steps(
             files.append(build_step({name: month}, x).assign(Times=("time", [label])))
     url, names = publish_datasets(cluster, files), sorted({"T", name})
     with cep.DatasetReader(url, concat_dim="time") as reader:
-        assert (reader.read(names, isel={"time": 2}).to_array() == 4).all()
+        assert (reader.read(names, isel={"time": 2}).to_dataarray() == 4).all()
         for read in (
             partial(reader.read, names),
             partial(list, reader.iter_blocks(names, "time", 1)),
