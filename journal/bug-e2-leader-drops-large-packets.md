@@ -7,7 +7,10 @@
 **Cause.** Heartbeats are small and use their own connection, so no follower campaigned.
 
 **Fix.** After three timeouts of entries at a follower that answers heartbeats, the leader sends it none for 8 s. Omitting messages cannot
-affect Raft's safety. No attempt failed.
+affect Raft's safety.
+
+**Failed attempt.** At first, followers whose syncs outlasted the timeout deposed the leader too (G5, by the model tester `check-repairs`,
+`slow_disks_depose_leader.py`). A follower now reports progress while it stores entries.
 
 **Cost.** The three timeouts take 9 s, and another 12 s for each MiB of the request. A single such follower is without a leader most of the time.
 

@@ -39,6 +39,10 @@ directories, and a third replica that restarts with both former addresses still 
 by definition a rebuild. The model counts an emptied, running machine as a lost disk. A probe of a moved peer that is down also
 tries its configured address, for up to 2 s.
 
+**Open.** In seed 6559, a return is agreed while the log has a move that nobody has applied. One replica then applies that move, another
+keeps the return, and after a restart of all there is no leader (`rebuild_after_an_interrupted_move_elects_a_leader`, expected to fail).
+No fix was tried, and I did not reproduce it with processes.
+
 **Tests.** `moves_and_restores_never_elect_two_leaders_or_lose_an_entry`, `only_a_backup_from_after_a_move_returns_to_the_former_address`,
 `an_applied_move_diverges_from_a_log_that_has_continued_without_it`, `diverged_disk_never_reaches_leader.py`, `two_replicas_cannot_return.py`.
 `excluded_leader_recruits_empty_replica.py` and `override_lets_excluded_replica_win.py` passed without a leader, and now require the version.

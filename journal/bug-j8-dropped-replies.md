@@ -18,4 +18,7 @@ load to congested links, which time out too.
 
 **Cost.** Each process loses one timeout: `ls` took 10 s, and `get` 14 s. A long one loses another every 5 minutes.
 
+**Open.** A tunnel that bypasses a full partition does not record its failure, so it can choose a lossy follower again (G6, by the model
+tester `check-repairs`, `partitioned_client_repeats_lossy_follower.py`). No fix was tried.
+
 **Tests.** `dropped_replies_hang_calls.py`, `large_packets_dropped_after_handshake.py`.

@@ -21,9 +21,10 @@ leaves the operator without an exact way to finish.
 
 **Failed attempt.** At first `issue` failed in a read-only directory too, which the model tester `check-outputs` reported as a
 regression (Q5, `read_only_key_directory_blocks_issue.py`). It now dates the credential 1 ms after the record, which every later revocation
-covers. That record may lack a revocation, so the command fails if a reachable scheduler refuses the result.
+covers. That record may lack a revocation, so the command fails unless a scheduler accepts the result. At first it passed if none
+answered, and replaced a valid credential by a revoked one (G2, by the model tester `check-repairs`, `read_only_issue_writes_revoked_credential.py`).
 
-**Cost.** Scripts that revoke on a scheduler's machine, or in a read-only directory, must change. Wall clocks still decide
+**Cost.** Scripts that revoke on a scheduler's machine, or in a read-only directory, or issue there offline, must change. Wall clocks still decide
 for a credential without a record: one of e2b03d5, one from a second copy of the key, or after damage to the record.
 That stays open (`unrecorded_credential_survives_revocation.py`); `--permanent` covers it.
 

@@ -16,6 +16,7 @@ const MAX_TERM_COUNT: usize = 1024;
 
 /// Identifies one leadership. A leader appends it after it has committed the first entry of `term`,
 /// so even an uncommitted marker proves that the log of every later leader has that entry.
+/// It appends nothing more until the marker is committed, so a further entry proves that of the marker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TermMarker {
     pub term: u64,
@@ -100,7 +101,18 @@ impl History {
     fn contradicts(&self, other: &Self) -> bool {
         let has_other_commit =
             self.committed.index >= other.committed.index && self.lacks_entry(other.committed);
-        has_other_commit || other.terms.iter().any(|term| self.contradicts_term(term))
+        has_other_commit
+            || other.terms.iter().any(|term| self.contradicts_term(term))
+            || (other.iter_committed_markers())
+                .any(|marker| self.last >= marker && self.lacks_entry(marker))
+    }
+
+    /// Returns the positions of the markers that are followed by an entry of their term.
+    fn iter_committed_markers(&self) -> impl Iterator<Item = LogPosition> {
+        self.terms.iter().filter_map(|record| {
+            let (index, TermMarker { term, .. }) = record.marker?;
+            (self.find_term(index + 1)?.first.term == term).then_some(LogPosition { term, index })
+        })
     }
 
     fn contradicts_term(&self, other: &TermRecord) -> bool {

@@ -46,6 +46,10 @@ impl RaftHandle {
         }
         let raft = self.get_raft()?;
         self.run_while_serving(async {
+            let mut applied_index = self.watch_applied_index();
+            while !self.0.can_append() {
+                let _ = applied_index.changed().await;
+            }
             loop {
                 match raft
                     .client_write(LogCommand::Application(encoded.clone()))

@@ -98,7 +98,7 @@ fn derive_leadership(
 ) -> Leadership {
     let context = &replica.context;
     let term = encode_term(&metrics.vote.leader_id);
-    // The marker need not be committed yet, because every later entry commits it too.
+    // Only proposals wait until the marker is committed.
     let is_serving = metrics.state.is_leader()
         && has_contact
         && context.check_disk().is_ok()
@@ -173,9 +173,8 @@ pub(super) async fn commit_credential_names(replica: &Replica, raft: &Raft) -> I
         let names =
             Vec::from_iter(peers.chain([(context.id, context.endpoint.identity().name.clone())]));
         for (id, name) in names {
-            let is_serving = replica.leadership.borrow().is_serving;
             let state_machine = &context.storage.state_machine;
-            if is_serving
+            if replica.can_append()
                 && state_machine.read(|state| state.credential_names.get(&id) != Some(&name))
             {
                 let _ = raft

@@ -136,9 +136,17 @@ impl Replica {
         result.map_err(|_| Refusal::Recovering)
     }
 
+    /// Returns whether this replica serves, and has committed its marker. Histories take each entry
+    /// after a marker as proof of that commit.
+    pub fn can_append(&self) -> bool {
+        let leadership = self.leadership.borrow();
+        leadership.is_serving
+            && self.context.storage.state_machine.get_marked_term() == leadership.term
+    }
+
     pub async fn answer_probe(&self, probe: Probe) -> ProbeReply {
         let committed = match self.raft.get() {
-            Some(raft) if probe.requests_commit && raft.is_leader() => {
+            Some(raft) if probe.requests_commit && self.can_append() => {
                 commit_blank_entry(raft).await
             }
             _ => None,
@@ -158,7 +166,7 @@ impl Replica {
         let raft = self
             .raft
             .get()
-            .filter(|_| self.leadership.borrow().is_serving)
+            .filter(|_| self.can_append())
             .ok_or(Refusal::NotLeader)?;
         replacement
             .validate()

@@ -111,10 +111,10 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
         )));
     }
     if !CredentialClock::new(config_path, &name)?.is_writable() {
-        get_cluster_status(&issued).await.context(
-            "the schedulers refuse the new credential; make the directory of authority.key writable, \
-             so that it can be dated after all revocations",
-        )?;
+        let message = "no scheduler has accepted the new credential; make the directory of \
+                       authority.key writable, so that it can be dated after all revocations";
+        let status = get_cluster_status(&issued).await.context(message)?;
+        status.overview.context(message)?;
     }
     issued.save(&path)?;
     print_line(path.display());

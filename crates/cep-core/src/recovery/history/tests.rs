@@ -98,3 +98,13 @@ fn only_a_more_recent_history_of_a_majority_supersedes_another() {
     assert!(!old.is_superseded(&[&current, &other], 3));
     assert!(!current.is_superseded(&[&old, &old], 3));
 }
+
+#[test]
+fn a_log_that_has_lost_the_marker_of_a_reused_term_diverges_once_that_term_has_served() {
+    let deposed = extend_history(&create_backup(), 2, 1, None);
+    let abandoned = extend_history(&deposed, 3, 9, Some(20));
+    for (entry_count, expected) in [(2, false), (3, true)] {
+        let current = extend_history(&create_backup(), 2, entry_count, Some(30));
+        assert_eq!(abandoned.diverges_from(&current), expected);
+    }
+}

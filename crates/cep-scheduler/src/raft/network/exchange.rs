@@ -54,6 +54,20 @@ pub(super) async fn read_request(
     Ok(None)
 }
 
+/// Returns the output of `handling`, and meanwhile keeps the sender from timing out.
+pub(super) async fn report_progress<T>(
+    writer: &mut FrameWriter<impl AsyncWrite + Unpin>,
+    handling: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let mut handling = std::pin::pin!(handling);
+    loop {
+        if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut handling).await {
+            return Ok(output);
+        }
+        writer.send(&Ok::<_, Refusal>(Response::Receiving)).await?;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};

@@ -2,7 +2,7 @@
 
 use cep_transport::{Connection, Service};
 
-use super::exchange::read_request;
+use super::exchange::{read_request, report_progress};
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{
     replacement::handle_return, replica::Replica, revocations::enforce_revocation,
@@ -29,7 +29,12 @@ pub(in crate::raft) async fn serve_connection(
         snapshot: Vec::new(),
     };
     while let Some(request) = read_request(&mut connection.reader, &mut connection.writer).await? {
-        let result = handler.handle_request(request).await;
+        let result = if matches!(&request, Request::Append(append) if !append.entries.is_empty()) {
+            // A slow sync must not look like a path that drops the entries.
+            report_progress(&mut connection.writer, handler.handle_request(request)).await?
+        } else {
+            handler.handle_request(request).await
+        };
         connection.writer.send(&result).await?;
     }
     Ok(())

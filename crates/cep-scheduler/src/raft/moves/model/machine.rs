@@ -10,7 +10,7 @@ use openraft::EntryPayload;
 use crate::raft::{
     metadata::ClusterMetadata,
     moves::{MoveReplay, ReportedMoves},
-    types::{Entry, LogCommand, LogId, decode_term, extend_history, get_log_position},
+    types::{Entry, LogCommand, LogId, decode_term, extend_history, get_log_position, get_marker},
 };
 
 #[derive(Clone)]
@@ -169,7 +169,11 @@ impl Machine {
     pub fn is_serving(&self) -> bool {
         self.is_running
             && matches!(self.process.role, Role::Leader(_))
-            && self.get_history().has_marker(self.disk.term)
+            && self.disk.log[..self.process.applied_count]
+                .iter()
+                .rev()
+                .find_map(|(_, entry)| get_marker(entry))
+                .is_some_and(|marker| marker.term == self.disk.term)
     }
 
     pub fn raise_term(&mut self, term: u64) {

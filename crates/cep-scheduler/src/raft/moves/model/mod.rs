@@ -17,6 +17,7 @@ use self::{
     faults::Fault,
     machine::{Disk, Machine, Role},
 };
+use crate::raft::types::get_marker;
 
 const FAULT_COUNT: usize = 30;
 
@@ -165,7 +166,9 @@ impl Model {
     fn record_commit(&mut self, leader: usize) {
         let machine = &self.machines[leader];
         let entry_ids = Vec::from_iter(machine.disk.log.iter().map(|&(entry_id, _)| entry_id));
-        if machine.is_serving() && !self.acknowledged.starts_with(&entry_ids) {
+        // No client is told of the marker itself.
+        let is_marker = get_marker(&machine.disk.log[entry_ids.len() - 1].1).is_some();
+        if machine.is_serving() && !is_marker && !self.acknowledged.starts_with(&entry_ids) {
             assert!(
                 entry_ids.starts_with(&self.acknowledged),
                 "{leader} has lost an entry: {:?}",
@@ -176,6 +179,26 @@ impl Model {
     }
 }
 
+/// Returns the kinds of rare steps that `seed` has.
+fn run_seed(seed: u64) -> BTreeSet<&'static str> {
+    let mut model = Model::new(seed);
+    for _ in 0..FAULT_COUNT {
+        let step_count =
+            (model.machines.len() * model.replica_count) << model.rng.random_range(1..7);
+        (0..step_count).for_each(|_| model.run_step());
+        model.inject_fault();
+    }
+    model.check_progress();
+    model.events
+}
+
+/// A known issue: one replica has applied a move that overtakes the return which another has stored.
+#[test]
+#[should_panic(expected = "a replica does not catch up")]
+fn rebuild_after_an_interrupted_move_elects_a_leader() {
+    run_seed(6559);
+}
+
 /// `CEP_MODEL_SEEDS` sets the number of seeds, which start at `CEP_MODEL_FIRST_SEED`.
 #[test]
 fn moves_and_restores_never_elect_two_leaders_or_lose_an_entry() {
@@ -183,15 +206,7 @@ fn moves_and_restores_never_elect_two_leaders_or_lose_an_entry() {
     let mut events = BTreeSet::new();
     let first_seed = std::env::var("CEP_MODEL_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
     for seed in first_seed..first_seed + seed_count {
-        let mut model = Model::new(seed);
-        for _ in 0..FAULT_COUNT {
-            let step_count =
-                (model.machines.len() * model.replica_count) << model.rng.random_range(1..7);
-            (0..step_count).for_each(|_| model.run_step());
-            model.inject_fault();
-        }
-        model.check_progress();
-        events.append(&mut model.events);
+        events.append(&mut run_seed(seed));
     }
     assert_eq!(events.len(), 7, "a rare step has not occurred: {events:?}");
 }
