@@ -153,6 +153,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _option: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
+        let _pending = self.get_client().pending_votes.read().await;
         Ok(self.request_vote(request, Request::Vote).await?)
     }
 
@@ -161,7 +162,12 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _option: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        if self.context.storage.log.is_election_pending() || self.context.is_leader_awaited() {
+        // Another term would void the vote that this peer is still syncing.
+        let is_voting = self.get_client().pending_votes.try_write().is_err();
+        if is_voting
+            || self.context.storage.log.is_election_pending()
+            || self.context.is_leader_awaited()
+        {
             return Ok(VoteResponse::new(decode_term(0), None, false));
         }
         Ok(self.request_vote(request, Request::PreVote).await?)

@@ -137,6 +137,8 @@ pub(in crate::raft) struct PeerClient {
     /// The result of the last connection attempt, so that only changes are logged.
     last_error: Mutex<Option<String>>,
     is_stopped: AtomicBool,
+    /// Each vote request holds it for reading until it is answered.
+    pub(super) pending_votes: tokio::sync::RwLock<()>,
     pub(super) delivery: Mutex<DeliveryMonitor>,
     /// The address of the last connection if it has a host name, and what it resolved to.
     last_lookup: Mutex<Option<(String, SocketAddr)>>,
@@ -161,6 +163,7 @@ impl PeerClient {
             idle_connections: Mutex::default(),
             last_error: Mutex::default(),
             is_stopped: AtomicBool::new(false),
+            pending_votes: tokio::sync::RwLock::default(),
             delivery: Mutex::default(),
             last_lookup: Mutex::default(),
             credential_name: Mutex::default(),
