@@ -1,8 +1,8 @@
-"""A routed stream exits with 3 after its route restarts, because the leader tries holders that it cannot reach.
+"""A routed stream exits with 3 after the loss of its route, because the leader tries holders that it cannot reach.
 
-Trigger: a stream cannot reach a rack of 40 holders, and one idle node carries its bytes. That node restarts after
-the consumer has read 30 of the 40 parts.
-Expected: status 0, through the restarted node.
+Trigger: a stream cannot reach a rack of 96 holders, and 2 idle nodes can carry its bytes. After 75% of them, MODE
+selects a fault: `route` kills the idle node in use, and `election` kills the leader.
+Expected: status 0, through an idle node that runs.
 Failure: status 3. The holders whose parts are complete count as reachable again, and are tried as routes one by one.
 CONTROL=1 has only the partition.
 """
@@ -29,7 +29,8 @@ while block := run.process.stdout.read(MIB):
     consumed += block
     if len(consumed) == 18 * MIB and not IS_CONTROL:
         print(f"kill at {run.get_duration():.1f} s")
-        cluster.kill_server(max(idle_hosts, key=lambda name: idle_hosts[name].read_counters()))
+        route = max(idle_hosts, key=lambda name: idle_hosts[name].read_counters())
+        cluster.kill_server(route if get_parameter("MODE", "route") == "route" else cluster.get_leader())
 wait_until(lambda: run.ended_at, "last line")
 print(f"status {run.process.wait()}, consumed {len(consumed)}: {describe_run(run, run.started_at)}")
 assert len(consumed) >= 18 * MIB, "the stream ended before the trigger"

@@ -7,6 +7,7 @@ use cep_messages::dispatch::{
     AssignmentId, AssignmentResult, Progress, Shortfall, ShortfallCause, Snapshot, UploadLoad,
     WorkerReport,
 };
+use cep_messages::liveness::MAX_WATCHED_NODE_COUNT;
 
 use super::Planner;
 use crate::assignments::{ActiveAssignment, Piece, Pieces};
@@ -48,13 +49,10 @@ impl Planner {
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
             WorkerReport::Unreachable(nodes) => {
-                let State {
-                    peers, histories, ..
-                } = &mut self.state;
-                let attached = nodes
-                    .iter()
-                    .filter(|&&node| peers.find_node(node).is_some());
-                histories[key].failed_nodes.extend(attached);
+                let failed_nodes = &mut self.state.histories[key].failed_nodes;
+                if failed_nodes.len() < MAX_WATCHED_NODE_COUNT {
+                    failed_nodes.extend(nodes);
+                }
                 self.state.histories[key]
                     .unreachable_nodes
                     .clone_from(nodes);

@@ -140,7 +140,12 @@ impl Availability {
 
     /// Returns the holders whose paths have failed, unless the leader has had that list.
     pub fn take_unreachable_nodes(&mut self, now: Duration) -> Option<Vec<NodeId>> {
-        let nodes = Vec::from_iter(self.iter_unreachable(now).map(|(&node, _)| node));
+        let mut nodes = Vec::from_iter(self.iter_unreachable(now).map(|(&node, _)| node));
+        // A leader's first list also has those that are no longer probed, so it tries them last as routes.
+        if !nodes.is_empty() && self.checked_nodes.is_empty() {
+            nodes = self.holders.keys().copied().collect();
+            nodes.retain(|node| self.holders[node].needs_route(now));
+        }
         (nodes != self.announced_nodes).then(|| {
             self.announced_nodes.clone_from(&nodes);
             nodes
