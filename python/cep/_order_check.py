@@ -22,6 +22,8 @@ from cep._concatenation import (
 )
 from cep.errors import InvalidRequestError
 
+# The lowercase names of texts with the model time, such as those of WRF and MPAS.
+_TIME_TEXT_NAMES = {"date", "dates", "datestr", "datetime", "time", "times", "xtime"}
 _REMEDY = "read each set of variables or each subdomain separately, or add the missing files"
 
 
@@ -40,9 +42,10 @@ def list_label_groups(concatenation: Concatenation) -> list[LabelGroup]:
         subdomain = frozenset(file.placements.items())
         for name in sorted(list_stacked_names(file, dimension), key=str):
             if (variable := file.dataset.variables[name]).dims in ((), (dimension,)):
-                # A number, such as a sum, may differ between subdomains.
+                # Any other value, such as a sum, may differ between subdomains.
                 is_time = " since " in str((variable.encoding | variable.attrs).get("units"))
-                is_text = variable.dtype.kind in "OSUT"
+                has_time_name = str(name).lower() in _TIME_TEXT_NAMES
+                is_text = variable.dtype.kind in "OSUT" and has_time_name
                 groups[name, None if is_time or is_text else subdomain].add(file.url)
     return [LabelGroup(dimension, name, urls) for (name, _), urls in groups.items()]
 
