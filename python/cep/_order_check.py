@@ -85,11 +85,24 @@ class _OrderCheck:
                     f"the files like {self._files[inner[0]].url} may be partial copies of those "
                     f"like {self._files[outer[0]].url}, or other steps with equal values",
                 )
+        mixed_sequences = []
         for series, members in enumerate(self._members):
             for indexes in () if members[0] in confirmed else self._iter_sequences(series):
                 if self._is_complete(indexes) and causes.keys().isdisjoint(indexes):
                     confirmed.update(indexes)
+                    if len({frozenset(self._files[i].placements.items()) for i in indexes}) > 1:
+                        mixed_sequences.append((self._names[series], indexes))
                     break
+        # A misplaced file of the same variable may have pushed one region behind another.
+        unconfirmed_names = {
+            name
+            for members, names in zip(self._members, self._names, strict=True)
+            if members[0] not in confirmed
+            for name in names
+        }
+        for names, indexes in mixed_sequences:
+            if names & unconfirmed_names:
+                confirmed.difference_update(indexes)
         for index in set(all_indexes) - confirmed:
             causes.setdefault(index, "none of its variables has exactly one file for each index")
         messages = {
