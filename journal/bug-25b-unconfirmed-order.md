@@ -14,7 +14,7 @@ any other file is an error. None of 3,000 seeds is wrong now.
 
 **Failed attempts.** Refusing the whole dataset for one unconfirmed file lost 120 of 1,350 readable seeds. Accepting a
 series that starts late kept a wrong seed (977). A simpler placement was rejected, because downloads replay the present one.
-Looking only at the center of a file refused widely overlapping regions (`overlapping_regions_are_refused.py` of the model
+Looking only at the center of a file refused widely overlapping regions (W7, `overlapping_regions_are_refused.py` of the model
 tester `check-python`), so a series that covers the length now confirms itself.
 The model tester `check-reruns` found repeated steps with three regions, two of them incomplete (U6,
 `incomplete_regions_repeat_steps.py`). Different regions now confirm each other only if all files of their variables are confirmed.

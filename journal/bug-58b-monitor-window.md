@@ -9,6 +9,6 @@
 **Cost.** The request of a small dataset stays active until the iterator ends.
 
 **Later.** The model tester `check-python` found that a loop which ended before the acknowledgement left its request active
-(`finished_iterators_leave_active_requests.py`). The monitor now waits for its first event before it cancels.
+(W8, `finished_iterators_leave_active_requests.py`). The monitor now waits for its first event before it cancels.
 
 **Test.** `test_blocks_warn_of_the_first_bytes_of_their_files`.

@@ -6,7 +6,7 @@
 
 **Fix.** Selecting from a file with neither the global nor its local size is an error. No attempt failed, and it costs nothing.
 
-**Refuted.** The same tester found that a slice of `nav_lat` fails if a subdomain of land has no file. Nothing tells
+**Refuted.** The same tester found that a slice of `nav_lat` fails if a subdomain of land has no file (B11). Nothing tells
 such a subdomain from a lost file with points in the slice, so the error stays, and now advises `isel`.
 
 **Test.** `test_file_without_a_subdomain_needs_the_global_size`.

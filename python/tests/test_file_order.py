@@ -11,7 +11,7 @@ import xarray as xr
 from local_cluster import LocalCluster
 
 import cep
-from cep import _download_plan, output
+from cep import _download_plan, _storage, output
 
 
 def publish_datasets(cluster: LocalCluster, datasets: list[xr.Dataset]) -> str:
@@ -125,3 +125,21 @@ def test_drop_variables_may_be_an_iterator(cluster: LocalCluster, tmp_path: Path
     assert list(cep.read_dataset(url, drop_variables=iter("w"))) == ["v"]
     cep.download_dataset(url, drop_variables=(name for name in "w"), output=tmp_path / "output")
     assert list(cep.open_output(tmp_path / "output")) == ["v"]
+
+
+def test_rerun_uses_the_stored_plan_of_an_earlier_release(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    url = publish_datasets(cluster, [xr.Dataset({"v": ("x", np.arange(9000.0))})])
+    download = partial(cep.download_dataset, url, isel={"x": -1}, output=tmp_path / "output")
+    # Smaller blocks stand for read-ahead whose holder was down.
+    with (
+        patch.object(_storage, "_METADATA_BLOCK_BYTES", 1024),
+        patch.object(_download_plan, "_PLANNER_VERSION", 1),
+    ):
+        byte_count = download().requested_bytes
+    assert download(output=tmp_path / "other").requested_bytes > byte_count
+    assert download() == (byte_count, 0, byte_count)
+    (tmp_path / "output.dataset.json").unlink()
+    assert download() == (byte_count, 0, byte_count)
+    assert cep.open_output(tmp_path / "output").v == 8999
