@@ -1,4 +1,4 @@
-# U1 (open): a damaged `request` and another selection cost the output
+# U1: a damaged `request` and another selection cost the output
 
 **Found by.** The model tester `check-reruns`.
 
@@ -7,7 +7,11 @@ first command runs with `--overwrite --allow-partial` while its holder is dead. 
 
 **Cause.** `WorkerStore::open` sets the journal of an unknown request aside only if the digest marker differs.
 
-**Fix.** None was attempted. Untested: also set it aside if it has records, and `count_proven_bytes` proves none of the
-output's bytes for the new request. More general: let no partial output delete an output that has bytes which it lacks.
+**Fix.** Before a partial output replaces another request's output, it verifies that output against the journal that was set
+aside. If every byte is proven for its own request, the output is kept unless the partial one has all of them.
 
-**Test.** `worker/other_selection_empties_output.py`, expected to fail.
+**Alternative.** Never replacing an output that is not judged would refuse `--overwrite --allow-partial` over any foreign file.
+
+**Cost.** That check may hash the old output, and a read error in it is status 1.
+
+**Test.** `worker/other_selection_empties_output.py`.

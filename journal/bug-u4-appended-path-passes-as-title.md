@@ -1,4 +1,4 @@
-# U4 (open): without a leader, an added path passes as a title
+# U4: without a leader, an added path passes as a title
 
 **Found by.** The model tester `check-reruns`.
 
@@ -7,6 +7,8 @@ leader, and with 2 with one. 7ae4301 does the same.
 
 **Cause.** The key of the stored request covers the ranges and not the titles, so the run counts as one that was checked.
 
-**Fix.** None was attempted. Untested: record a hash of the checked titles in the state, and skip the check only for those.
+**Fix.** The key also covers the titles. Without any, it is unchanged.
 
-**Test.** `worker/appended_path_passes_as_title.py`, expected to fail.
+**Cost.** The first rerun needs a leader after a title has changed, or if 7ae4301 has stored a selection with titles.
+
+**Test.** `worker/appended_path_passes_as_title.py`.

@@ -81,6 +81,8 @@ impl PriorWait {
 #[derive(Default)]
 struct StartupWait {
     waited: Duration,
+    /// The titles that the caller has checked against the version.
+    titles: Vec<String>,
     failed_holders: Vec<SocketAddr>,
 }
 
@@ -101,8 +103,21 @@ type StoreCell = Arc<OnceLock<Arc<WorkerStore>>>;
 impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
+        Self::start_with_titles(config, request, Vec::new())
+    }
+
+    /// Like [`Self::start`], and records for [`Query::has_state`] that the caller has checked the
+    /// `titles` of its selection file.
+    pub fn start_with_titles(config: &Config, request: GetRequest, titles: Vec<String>) -> Self {
         let client = (request.check_window()).and_then(|()| SchedulerClient::new(config));
-        Self::spawn(client, request, StartupWait::default())
+        Self::spawn(
+            client,
+            request,
+            StartupWait {
+                titles,
+                ..StartupWait::default()
+            },
+        )
     }
 
     /// Like [`Self::start`], for a caller that has a `client` of the cluster, and may have been
@@ -114,6 +129,7 @@ impl Transfer {
     ) -> Self {
         let client = request.check_window().map(|()| client.clone());
         let prior_wait = StartupWait {
+            titles: Vec::new(),
             waited: prior_wait.started_at.elapsed(),
             failed_holders: prior_wait.failed_holders,
         };

@@ -114,17 +114,19 @@ impl Query {
         )
     }
 
-    /// Returns whether an earlier run of this query, in the cluster of `client`, has stored the state
+    /// Returns whether an earlier run of this query and `titles`, in the cluster of `client`, has stored the state
     /// of `output`. Blocks on disk I/O.
-    pub fn has_state(&self, client: &SchedulerClient, output: &Path) -> bool {
-        read_request_key(output) == Some(self.compute_key(client))
+    pub fn has_state(&self, client: &SchedulerClient, titles: &[String], output: &Path) -> bool {
+        read_request_key(output) == Some(self.compute_key(client, titles))
     }
 
     /// Returns the key of its stored request. Only within one cluster does a version's name determine
     /// its bytes.
-    pub(super) fn compute_key(&self, client: &SchedulerClient) -> Hash {
+    pub(super) fn compute_key(&self, client: &SchedulerClient, titles: &[String]) -> Hash {
         let authority = client.endpoint().get_authority();
-        *blake3::hash(&cep_messages::encode(&(authority, self))).as_bytes()
+        let mut bytes = cep_messages::encode(&(authority, self));
+        bytes.extend(titles.iter().flat_map(cep_messages::encode));
+        *blake3::hash(&bytes).as_bytes()
     }
 
     /// Returns the patterns by their file name.

@@ -57,13 +57,20 @@ pub(super) async fn start(
 ) -> Result<Option<Started>, Error> {
     let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(wait.get_waited());
-    let (query, store, has_leader) =
-        match open_store(&startup_client, &endpoint.identity().name, request, wait).await? {
-            Opened::Store(query, store) => (query, store, true),
-            Opened::ResumedOffline(query, store) => (query, store, false),
-            Opened::VerifiedOffline(started) => return Ok(Some(*started)),
-            Opened::Empty => return Ok(None),
-        };
+    let (query, store, has_leader) = match open_store(
+        &startup_client,
+        &endpoint.identity().name,
+        request,
+        &prior_wait.titles,
+        wait,
+    )
+    .await?
+    {
+        Opened::Store(query, store) => (query, store, true),
+        Opened::ResumedOffline(query, store) => (query, store, false),
+        Opened::VerifiedOffline(started) => return Ok(Some(*started)),
+        Opened::Empty => return Ok(None),
+    };
     let layout = query.layout.clone();
     let request_id = store.get_request_id();
     let (was_acknowledged, saved_segments) = match request.destination.clone() {
@@ -143,6 +150,7 @@ async fn open_store(
     client: &SchedulerClient,
     owner: &str,
     request: &GetRequest,
+    titles: &[String],
     wait: &LeaderWait<'_>,
 ) -> Result<Opened, Error> {
     let resolve_query =
@@ -165,7 +173,7 @@ async fn open_store(
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
-    let key = request.query.compute_key(client);
+    let key = request.query.compute_key(client, titles);
     let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
     let acquire = move || lock_output(&output, overwrite, key, &name);
     let LockedOutput {

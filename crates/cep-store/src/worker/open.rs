@@ -209,7 +209,7 @@ impl WorkerStore {
 
     /// Returns the number of the output's bytes that the journal proves for `request`, and that of
     /// all its bytes. Returns `None` without a journal, or if the output contradicts `request`.
-    fn count_proven_bytes(
+    pub(super) fn count_proven_bytes(
         paths: &StatePaths,
         request: &StoredRequest,
     ) -> Result<Option<(u64, u64)>, StoreError> {

@@ -29,7 +29,14 @@ impl WorkerStore {
     pub fn finish_partial(&self) -> Result<u64, StoreError> {
         let output = self.get_output()?;
         let previous = output.paths.load_previous_request()?;
-        let is_other = previous.map(|previous| !previous.is_equivalent(output.get_open_request()));
+        let mut is_other =
+            previous.map(|previous| !previous.is_equivalent(output.get_open_request()));
+        // After damage to its file, another request may have taken over the journal of this one.
+        let previous_paths = output.paths.get_previous_paths();
+        let byte_counts = Self::count_proven_bytes(&previous_paths, output.get_open_request())?;
+        if byte_counts.is_some_and(|(proven, total)| proven == total && total > 0) {
+            is_other = Some(false);
+        }
         let is_different = self.unverified.lock().is_output_modified || is_other == Some(true);
         // The copy and its index must describe the same bytes.
         let _gate = self.write_gate.write();

@@ -178,11 +178,11 @@ async fn download(
     // The file may be a pipe, or on a blocked disk.
     let config = config.clone();
     let config = runtime.spawn_blocking(move || config.load()).await??;
-    let (query, titles) = arguments.load_query().await?;
+    let (query, mut titles) = arguments.load_query().await?;
     if arguments.batch.wait_for_version {
         wait_for_version(&SchedulerClient::new(&config)?, &query.version, reporter).await?;
     }
-    titles::check_titles(&config, arguments, &query, titles).await?;
+    titles::check_titles(&config, arguments, &query, &mut titles).await?;
     let Some(output) = arguments
         .output
         .clone()
@@ -192,7 +192,11 @@ async fn download(
     };
     let transfer = transfer.insert({
         let _guard = runtime.enter();
-        Transfer::start(&config, arguments.build_request(query, output, peer))
+        Transfer::start_with_titles(
+            &config,
+            arguments.build_request(query, output, peer),
+            titles,
+        )
     });
     let Some(reader) = transfer.take_reader() else {
         return Ok(report_events(transfer, reporter).await);

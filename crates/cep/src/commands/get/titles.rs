@@ -14,7 +14,7 @@ pub async fn check_titles(
     config: &Config,
     arguments: &Arguments,
     query: &Query,
-    mut titles: Vec<String>,
+    titles: &mut Vec<String>,
 ) -> Result<(), Error> {
     titles.retain(|title| validate_file_name(trim_path(title)).is_ok());
     if titles.is_empty() {
@@ -24,12 +24,14 @@ pub async fn check_titles(
     let detect_rerun = async {
         tokio::time::sleep(RERUN_TIMEOUT).await;
         let (query, client, output) = (query.clone(), client.clone(), arguments.output.clone());
+        let titles = titles.clone();
         // The output's disk may be blocked.
-        let has_state = move || output.is_some_and(|output| query.has_state(&client, &output));
+        let has_state =
+            move || output.is_some_and(|output| query.has_state(&client, &titles, &output));
         cep_transport::run_on_thread("cep-state", has_state).await
     };
     let entries = tokio::select! {
-        resolution = catalog::resolve(&client, &arguments.version, &titles) => resolution?.entries,
+        resolution = catalog::resolve(&client, &arguments.version, titles) => resolution?.entries,
         Ok(true) = detect_rerun => return Ok(()),
     };
     match entries.iter().position(Option::is_some) {
