@@ -6,6 +6,7 @@ variable whose files, concatenated in their order, have the whole length and put
 """
 
 import itertools
+import re
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 from typing import NamedTuple
@@ -22,8 +23,8 @@ from cep._concatenation import (
 )
 from cep.errors import InvalidRequestError
 
-# The lowercase names of texts with the model time, such as those of WRF and MPAS.
-_TIME_TEXT_NAMES = {"date", "dates", "datestr", "datetime", "time", "times", "xtime"}
+# Matches the name of a text with the model time, such as `xtime`, but not `time_written`.
+_TIME_NAME_PATTERN = re.compile(r"(?!.*(clock|creat|updat|wall|writ)).*(date|time)")
 _REMEDY = "read each set of variables or each subdomain separately, or add the missing files"
 
 
@@ -44,7 +45,7 @@ def list_label_groups(concatenation: Concatenation) -> list[LabelGroup]:
             if (variable := file.dataset.variables[name]).dims in ((), (dimension,)):
                 # Any other value, such as a sum, may differ between subdomains.
                 is_time = " since " in str((variable.encoding | variable.attrs).get("units"))
-                has_time_name = str(name).lower() in _TIME_TEXT_NAMES
+                has_time_name = _TIME_NAME_PATTERN.match(str(name).lower())
                 is_text = variable.dtype.kind in "OSUT" and has_time_name
                 groups[name, None if is_time or is_text else subdomain].add(file.url)
     return [LabelGroup(dimension, name, urls) for (name, _), urls in groups.items()]

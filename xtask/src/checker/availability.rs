@@ -211,7 +211,7 @@ impl Report<'_> {
             && logged_s >= loss_s
             && (outages.iter())
                 .any(|outage| outage.end > loss_s && outage.start < loss_s + REPORT_LIMIT_S)
-            && measure_longest_gap(&(logged_s..self.time_s), outages) <= REPORT_LIMIT_S;
+            && measure_longest_gap(&(loss_s..self.time_s), outages) <= REPORT_LIMIT_S;
         is_excused.then_some(logged_s)
     }
 

@@ -360,6 +360,13 @@ fn waiting_python_read_must_log_its_report() {
 fn python_download_without_a_quorum_logs_its_report_and_raises_afterwards() {
     for (client, logged_s, outage_end_s, raised_s, expected) in [
         ("python_download", Some(21.0), Some(40.0), 45.0, &[][..]),
+        (
+            "python_download",
+            Some(21.0),
+            Some(3.0),
+            50.0,
+            &[BoundedSilence],
+        ),
         ("python_download", None, Some(40.0), 45.0, &[BoundedSilence]),
         (
             "python_download",
