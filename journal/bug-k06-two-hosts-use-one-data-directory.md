@@ -26,3 +26,8 @@ that is paused within a disk operation finishes that operation, but never confir
 **Test.** The tests of `directory_lock.rs`, `replica_that_has_lost_its_directory_neither_confirms_nor_replaces_anything`,
 and in `tests/faults/worker`: `two_hosts_use_one_data_directory.py`, `two_hosts_use_one_scheduler_directory.py` and
 `paused_host_keeps_data_directory.py`.
+
+**Open (X3).** The model tester `check-elections` found that on real sshfs the second process displaces a healthy first one, which
+exits with 1 (4 of 4 runs). sshfs caches listings for 20 s, so the owner misses the new file; `dir_cache=no` passes. No fix was
+attempted. The owner could also open a request file with a fixed name. `second_start_with_cached_listing_stops_node.py` imitates
+that cache, and is expected to fail.

@@ -1,6 +1,7 @@
 """A FUSE view of a directory, whose locks exclude only the users of one mount, as with sshfs.
 
-Reads of a file fail with EIO while `NAME.eio` exists at the root of the directory.
+Reads of a file fail with EIO while `NAME.eio` exists at the root of the directory. While `cache-listings` exists
+there, a mount keeps each listing for 20 s, as sshfs does.
 """
 
 import atexit
@@ -8,6 +9,7 @@ import errno
 import os
 import subprocess
 import sys
+import time
 
 from fuse import FUSE, FuseOSError, Operations
 from recorder import wait_until
@@ -15,7 +17,7 @@ from recorder import wait_until
 
 class Passthrough(Operations):
     def __init__(self, root):
-        self.root = root
+        self.root, self.listings = root, {}
 
     def __call__(self, operation, path, *arguments):
         return super().__call__(operation, self.root + (path or ""), *arguments)
@@ -40,7 +42,11 @@ class Passthrough(Operations):
         os.truncate(handle or path, length)
 
     def readdir(self, path, handle):
-        return [".", "..", *os.listdir(path)]
+        expires_at, names = self.listings.get(path, (0, []))
+        if time.monotonic() >= expires_at or not os.path.exists(f"{self.root}/cache-listings"):
+            names = os.listdir(path)
+            self.listings[path] = (time.monotonic() + 20, names)
+        return [".", "..", *names]
 
     def rename(self, path, target):
         os.rename(path, self.root + target)
