@@ -17,3 +17,7 @@ address must have its family.
 The model tester `check-repairs` broke that fix (G1): a translated name resolved to the private address for 6 s, and the
 node kept it. A node that has left its configured address now goes on resolving it, and returns to it.
 `nodes/translated_name_keeps_private_address.py` shows it.
+
+The model tester `check-last` showed that readers still failed during those seconds (Y1). The flag for translation is
+back, but is now set at the node's start, before any wait. A translated name is no longer looked up again.
+`nodes/lookup_fallback_ends_download.py` shows it.

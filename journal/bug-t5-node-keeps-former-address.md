@@ -14,6 +14,6 @@ work.
 The first fix left out an interface, subnet or name in `--advertise` and `--listen`. Those are now resolved again.
 
 **Cost.** A node whose `--listen` address changes exits with 4, since its server cannot replace its listener. A translated
-address, which no interface has, is resolved every 2 s ([M3](bug-m3-fallback-address.md)).
+address, which no interface has, is resolved only at the start ([M3](bug-m3-fallback-address.md)).
 
 **Tests.** `node_keeps_former_address.py`, `node_keeps_former_interface_address.py`.

@@ -41,8 +41,7 @@ pub async fn wait_for_new_ip(
     ip: IpAddr,
 ) -> Result<IpAddr, Error> {
     let configured_ip = get_configured_ip(options);
-    // With address translation, no interface ever has the advertised address. A configured
-    // interface that briefly lacks its address still has that of the other family.
+    // A configured interface that briefly lacks its address still has that of the other family.
     let is_replacement = |new_ip: IpAddr| {
         !is_local_ip(ip)
             && is_local_ip(new_ip)
@@ -63,13 +62,18 @@ pub async fn wait_for_new_ip(
                 Some(listen) if current.listen != options.listen => {
                     Err(Error::retry(format_args!(
                         "the node listens on {listen}, but that address has changed to {new_ip}; \
-                     start the node again"
+                         start the node again"
                     )))
                 }
                 _ => Ok(new_ip),
             };
         }
     }
+}
+
+/// Returns whether no interface has the configured address, as behind an address translation.
+pub fn is_address_translated(options: &PeerOptions) -> bool {
+    get_configured_ip(options).is_some_and(|ip| !is_local_ip(ip))
 }
 
 fn get_configured_ip(options: &PeerOptions) -> Option<IpAddr> {
