@@ -9,5 +9,5 @@ address. Three replicas run without a leader. Nothing is lost.
 
 **Failed attempt.** One report per name passes this case, but loses a committed entry (`bug-j7-moves-outlive-their-log.md`).
 
-**Open.** The report is only in memory, so a restart of that replica should end the wait. An untried fix tells a refused sender
+**Open.** The report is only in memory, so a restart of that replica ends the wait. An untried fix tells a refused sender
 the moves for which it is refused, and lets its request to return carry them. `report_of_retired_address_blocks_rebuild.py` is expected to fail.

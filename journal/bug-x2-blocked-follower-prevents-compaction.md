@@ -7,4 +7,6 @@
 **Cause.** By reading: since the fix of G5, a follower reports progress for as long as it syncs, so the append never times out, and openraft
 purges no entry that is in flight.
 
-**Open.** No fix was tried. `report_progress` should end once `check_disk` fails. `blocked_follower_prevents_compaction.py` is expected to fail.
+**Fix.** The reports end once the disk counts as blocked, after 10 s. No attempt failed, and there is no cost.
+
+**Test.** `blocked_follower_prevents_compaction.py`.

@@ -54,15 +54,20 @@ pub(super) async fn read_request(
     Ok(None)
 }
 
-/// Returns the output of `handling`, and meanwhile keeps the sender from timing out.
+/// Returns the output of `handling`, and meanwhile keeps the sender from timing out, unless the disk
+/// `is_blocked`. A leader cannot purge the entries of a request that is in flight.
 pub(super) async fn report_progress<T>(
     writer: &mut FrameWriter<impl AsyncWrite + Unpin>,
     handling: impl Future<Output = T>,
+    is_blocked: impl Fn() -> bool,
 ) -> Result<T, Error> {
     let mut handling = std::pin::pin!(handling);
     loop {
         if let Ok(output) = tokio::time::timeout(PROGRESS_INTERVAL, &mut handling).await {
             return Ok(output);
+        }
+        if is_blocked() {
+            continue;
         }
         writer.send(&Ok::<_, Refusal>(Response::Receiving)).await?;
     }

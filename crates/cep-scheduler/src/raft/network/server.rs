@@ -31,7 +31,13 @@ pub(in crate::raft) async fn serve_connection(
     while let Some(request) = read_request(&mut connection.reader, &mut connection.writer).await? {
         let result = if matches!(&request, Request::Append(append) if !append.entries.is_empty()) {
             // A slow sync must not look like a path that drops the entries.
-            report_progress(&mut connection.writer, handler.handle_request(request)).await?
+            let is_blocked = || replica.context.storage.is_disk_blocked();
+            report_progress(
+                &mut connection.writer,
+                handler.handle_request(request),
+                is_blocked,
+            )
+            .await?
         } else {
             handler.handle_request(request).await
         };
