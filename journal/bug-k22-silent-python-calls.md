@@ -20,8 +20,8 @@ completed, although each range had a running holder. That run had no trace.
 
 **Late exceptions.** Seed 270110, at a load average of up to 500, flagged five Python calls whose exception came after 39 to 46 s.
 Three were examined. Each had logged its report within 18 s, and raised once the schedulers, which were all dead, could
-confirm it. The checker dated a Python report by its exception, because the log has no ranges. For a download or stream
-without a quorum, it now requires the last logged report within 30 s of the loss, and the exception within 30 s of the
-quorum's return (`python_download_without_a_quorum_logs_its_report_and_raises_afterwards`).
-That accepts all five. One read into memory of that run remains flagged: it logged its report after 21.5 s and raised after
+confirm it. The checker dates a Python report by its exception, because the log has no ranges, so it flags these calls.
+A change that accepted a logged report was undone: the model tester `check-final` showed that a log for one holder excused
+another's ranges, and a brief loss of the quorum 30 more seconds. A strict version must compare byte counts and sum the time with a quorum.
+One read into memory logged its report after 21.5 s and raised after
 31.3 s. The cause was not found.

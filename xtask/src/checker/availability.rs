@@ -1,13 +1,12 @@
 //! Promise 4: ranges without a reachable holder are reported in time, and no others are.
 
-use super::faults::measure_longest_gap;
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::{Loss, RECOVERY_LIMIT_S, REPORT_LIMIT_S, Severity, Sources};
 use super::{Promise, Verdict};
 use crate::blackbox::ranges::{
     Ranges, count_bytes, expand_selection, intersect_ranges, subtract_ranges,
 };
-use crate::blackbox::record::{Client, Effect, Line, UnavailableRange};
+use crate::blackbox::record::{Effect, Line, UnavailableRange};
 
 /// A report that takes longer is printed, since such reports precede late ones.
 const WARNING_DELAY_S: f64 = 28.0;
@@ -199,22 +198,6 @@ impl Report<'_> {
         ))
     }
 
-    /// Returns when a Python download or stream last logged further bytes of this exception, if the
-    /// lack of a quorum has kept it from confirming the loss at `loss_s`. The exception must follow
-    /// within 30 s of the return of a quorum.
-    fn find_logged_time(&self, loss_s: f64) -> Option<f64> {
-        let mut lines = self.attempt.lines.iter().rev();
-        let &(logged_s, _) =
-            lines.find(|(_, line)| line.event.as_deref() == Some("logged_report"))?;
-        let outages = self.history.list_quorum_losses(&self.request.request.host);
-        let is_excused = self.attempt.client == Client::PythonDownload
-            && logged_s >= loss_s
-            && (outages.iter())
-                .any(|outage| outage.end > loss_s && outage.start < loss_s + REPORT_LIMIT_S)
-            && measure_longest_gap(&(loss_s..self.time_s), outages) <= REPORT_LIMIT_S;
-        is_excused.then_some(logged_s)
-    }
-
     /// The first report of each byte must come within 30 s of the loss of its last holder.
     fn check_delay(&self, reported: &Ranges, verdict: &mut Verdict) {
         // Each entry is a time at which some of the bytes may still have had a holder.
@@ -251,7 +234,7 @@ impl Report<'_> {
             let Some(range) = remaining.intersection(&ranges).next() else {
                 continue;
             };
-            let delay_s = self.find_logged_time(loss_s).unwrap_or(self.time_s) - loss_s;
+            let delay_s = self.time_s - loss_s;
             verdict.update_maximum("report_delay_s", delay_s);
             if delay_s > WARNING_DELAY_S {
                 let subject = self.request.describe_attempt(self.attempt);

@@ -357,61 +357,6 @@ fn waiting_python_read_must_log_its_report() {
 }
 
 #[test]
-fn python_download_without_a_quorum_logs_its_report_and_raises_afterwards() {
-    for (client, logged_s, outage_end_s, raised_s, expected) in [
-        ("python_download", Some(21.0), Some(40.0), 45.0, &[][..]),
-        (
-            "python_download",
-            Some(21.0),
-            Some(3.0),
-            50.0,
-            &[BoundedSilence],
-        ),
-        ("python_download", None, Some(40.0), 45.0, &[BoundedSilence]),
-        (
-            "python_download",
-            Some(33.0),
-            Some(40.0),
-            45.0,
-            &[BoundedSilence],
-        ),
-        ("python_download", Some(21.0), None, 45.0, &[BoundedSilence]),
-        (
-            "python_download",
-            Some(21.0),
-            Some(40.0),
-            71.0,
-            &[BoundedSilence],
-        ),
-        (
-            "python_read",
-            Some(21.0),
-            Some(40.0),
-            45.0,
-            &[BoundedSilence],
-        ),
-    ] {
-        let mut scenario = Scenario::new();
-        scenario.start_python_read(1.0);
-        scenario.records.last_mut().unwrap()["attempt_started"]["client"] = json!(client);
-        if let Some(time_s) = logged_s {
-            scenario.add_line(time_s, json!({"event": "logged_report"}));
-        }
-        if let Some(end_s) = outage_end_s {
-            scenario
-                .add_fault(2.0, end_s, "s0", json!("down"))
-                .add_fault(2.0, end_s, "s1", json!("down"));
-        }
-        scenario
-            .add_fault(0.0, 99.0, "h1", json!("down"))
-            .add_stalled_event(26.0)
-            .add_stalled_event(44.0)
-            .report_unavailable(raised_s, 5_000_000, 5_000_000)
-            .assert_violations(expected);
-    }
-}
-
-#[test]
 fn verification_of_a_complete_output_needs_no_quorum() {
     Scenario::new()
         .add_fault(2.0, 25.0, "s0", json!("down"))
