@@ -2,6 +2,7 @@
 
 mod format_1;
 mod format_2;
+mod format_3;
 
 use cep_layout::PeerId;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
@@ -15,6 +16,7 @@ use crate::nodes::NodeTable;
 use crate::requests::RequestTable;
 pub use format_1::ClusterStateV1;
 pub use format_2::ClusterStateV2;
+pub use format_3::ClusterStateV3;
 
 /// Everything that survives a scheduler failure. Its serialization is the Raft snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -63,9 +63,11 @@ pub enum CatalogCall {
     /// Makes `node` adopt a publication from its data directory: [`CatalogReply::Done`], or
     /// [`CatalogReply::Replicated`] if the version is sealed and the publication became a replica.
     Publish(PublishRequest),
-    /// Seals an open version: [`CatalogReply::Sealed`], also if it was sealed already.
+    /// Seals an open version: [`CatalogReply::Sealed`], also if it was sealed already. A repetition
+    /// has the same `seal`.
     Seal {
         name: VersionName,
+        seal: SealId,
         options: SealOptions,
     },
     /// Removes a version, open or sealed: [`CatalogReply::Removed`]. A repetition has the same
@@ -231,6 +233,10 @@ pub struct PublishRequest {
     pub part: Option<PartNumber>,
 }
 
+/// One run of `cep seal`: random, chosen by its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SealId(pub u64);
+
 /// The conditions of a seal.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SealOptions {
@@ -366,4 +372,12 @@ pub enum CatalogCommand {
         source: String,
         publication: PublicationId,
     },
+    /// Makes the open `version` refuse publications until `seal` ends. Fails if `seal` has ended
+    /// before, and other publications have been added since.
+    StartSeal {
+        version: VersionId,
+        seal: SealId,
+    },
+    /// Ends a seal that leaves its version open.
+    EndSeal(SealId),
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cep_layout::{RangeSet, RecordCursor, Selection, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{
-    CatalogCall, CatalogReply, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution,
+    CatalogCall, CatalogReply, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution, SealId,
     SealOptions, VersionSummary,
 };
 use cep_messages::replication::{PinnedTotals, ReplicationCall};
@@ -131,7 +131,12 @@ pub async fn seal(
     name: &VersionName,
     options: SealOptions,
 ) -> Result<VersionInfo, Error> {
-    Ok(call_catalog!(client, CatalogCall::Seal { name: name.clone(), options } => Sealed))
+    let call = CatalogCall::Seal {
+        name: name.clone(),
+        seal: SealId(rand::random()),
+        options,
+    };
+    Ok(call_catalog!(client, call => Sealed))
 }
 
 /// Removes the open or sealed version `name`. The published files stay on their nodes. Returns

@@ -8,11 +8,13 @@ mod assembly;
 mod batches;
 mod format_1;
 mod format_2;
+mod format_3;
 mod listing;
 mod open;
 mod pinned;
 mod runs;
 mod seal_error;
+mod seals;
 #[cfg(test)]
 mod tests;
 
@@ -22,7 +24,9 @@ use std::sync::Arc;
 use cep_layout::{
     Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName,
 };
-use cep_messages::catalog::{CatalogCommand, CatalogReply, NodeVersion, Removal};
+use cep_messages::catalog::{
+    CatalogCommand, CatalogReply, NodeVersion, PublishRequest, Removal, SealId,
+};
 use cep_messages::publication::{PublicationId, TaskId};
 use cep_messages::replication::{DrainId, PinnedTotals};
 use cep_messages::session::CallError;
@@ -31,10 +35,12 @@ use serde::{Deserialize, Serialize};
 pub use assembly::{Assembly, Inventory};
 pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
+pub(crate) use format_3::CatalogV3;
 pub use open::{OpenVersion, SealedContent};
 use pinned::PinnedSegments;
 pub use runs::{NodeRuns, PublicationRun};
 pub use seal_error::SealError;
+use seals::SealTable;
 
 /// The limit of the open and sealed versions of a cluster.
 pub const MAX_VERSION_COUNT: usize = 65_536;
@@ -63,6 +69,7 @@ pub struct Catalog {
     pinned: BTreeMap<(VersionId, NodeId), PinnedSegments>,
     drains: BTreeMap<NodeId, DrainId>,
     removals: BTreeMap<VersionId, Removal>,
+    seals: SealTable,
 }
 
 impl Catalog {
@@ -138,6 +145,8 @@ impl Catalog {
                 let run = PublicationRun::new_adopted(publication, Some(part));
                 self.add_run(log_index, version, node, source, run)?;
             }
+            CatalogCommand::StartSeal { version, seal } => self.start_seal(version, seal)?,
+            CatalogCommand::EndSeal(seal) => self.seals.end_seal(seal),
             CatalogCommand::AddManifestChunk {
                 version,
                 attempt,
@@ -257,6 +266,24 @@ impl Catalog {
         self.open.get(&version)
     }
 
+    /// Returns `version` if it is still open, and an error otherwise.
+    pub fn require_open(&self, version: VersionId) -> Result<&Arc<OpenVersion>, CallError> {
+        self.get_open(version)
+            .ok_or_else(|| describe_closed_version(version))
+    }
+
+    /// Returns a seal for which the publications into `name` must wait.
+    pub fn find_running_seal(&self, name: &VersionName) -> Option<SealId> {
+        self.seals.find_running_seal(*self.ids.get(name)?)
+    }
+
+    /// Returns whether an open version has recorded the adoption of `request`.
+    pub fn has_adopted(&self, request: &PublishRequest) -> bool {
+        let open = self.ids.get(&request.name).and_then(|id| self.open.get(id));
+        let runs = open.and_then(|open| open.runs.get(&request.node)?.0.get(&request.source));
+        (runs.into_iter().flatten()).any(|run| run.id == request.publication && run.is_adopted)
+    }
+
     /// Returns those `publications` of `node` that belong to no open version.
     pub fn find_obsolete_publications(
         &self,
@@ -315,19 +342,35 @@ impl Catalog {
         run: PublicationRun,
     ) -> Result<(), CallError> {
         self.check_not_draining(node)?;
+        if self.seals.find_running_seal(version).is_some() {
+            return Err(CallError::Retry(format!(
+                "version with ID {version} is being sealed"
+            )));
+        }
         self.get_open_mut(version)?
-            .add_publication(log_index, node, source, run)
+            .add_publication(log_index, node, source, run)?;
+        if run.is_adopted {
+            self.seals.record_publication(version);
+        }
+        Ok(())
+    }
+
+    fn start_seal(&mut self, version: VersionId, seal: SealId) -> Result<(), CallError> {
+        let name = self.require_open(version)?.name.clone();
+        if self.seals.start_seal(seal, version) {
+            return Ok(());
+        }
+        Err(CallError::Invalid(format!(
+            "cannot seal {name}, which stays open: it was removed, or has gained a publication, \
+             since this command started; run it again to seal the current publications"
+        )))
     }
 
     fn get_open_mut(&mut self, version: VersionId) -> Result<&mut OpenVersion, CallError> {
         self.open
             .get_mut(&version)
             .map(Arc::make_mut)
-            .ok_or_else(|| {
-                CallError::Retry(format!(
-                    "version with ID {version} was sealed or removed meanwhile"
-                ))
-            })
+            .ok_or_else(|| describe_closed_version(version))
     }
 
     fn open_version(
@@ -374,6 +417,7 @@ impl Catalog {
         self.check_name_reuse(&name, &digest)?;
         self.removed_digests.remove(&name);
         self.open.remove(&version);
+        self.seals.close_version(version);
         let info = manifest.get_version_info(version, name);
         self.sealed.insert(
             version,
@@ -414,6 +458,7 @@ impl Catalog {
         self.pinned.retain(|&(other, _), _| other != version);
         self.ids.remove(name);
         self.open.remove(&version);
+        self.seals.close_version(version);
         let sealed = self.sealed.remove(&version).map(|sealed| sealed.info);
         if let Some(info) = &sealed {
             self.removed_digests.insert(name.clone(), info.digest);
@@ -430,4 +475,10 @@ impl Catalog {
         self.generation += 1;
         Ok(pinned)
     }
+}
+
+fn describe_closed_version(version: VersionId) -> CallError {
+    CallError::Retry(format!(
+        "version with ID {version} was sealed or removed meanwhile"
+    ))
 }

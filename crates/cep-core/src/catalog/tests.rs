@@ -448,3 +448,48 @@ fn draining_node_gains_nothing_from_commands_that_were_proposed_before_its_drain
     assert_eq!(segments, [[0..1, 2..3]]);
     assert_error(log.remove(1), "1 bytes of pinned copies");
 }
+
+#[test]
+fn seal_never_includes_a_publication_from_after_its_first_start() {
+    let mut log = Log::default();
+    let open_version = |log: &mut Log| {
+        log.apply(CatalogCommand::Open { name: get_name() })
+            .unwrap();
+        log.catalog.find_version(&get_name()).unwrap()
+    };
+    let version = open_version(&mut log);
+    let publication = CatalogCommand::AddPublication {
+        version,
+        node: NodeId(0),
+        source: "a".into(),
+        publication: PublicationId(1),
+    };
+    let [first, second, third] = [1, 2, 3].map(SealId);
+    for seal in [first, second] {
+        log.apply(CatalogCommand::StartSeal { version, seal })
+            .unwrap();
+        log.apply(CatalogCommand::EndSeal(seal)).unwrap();
+        log.apply(CatalogCommand::StartSeal { version, seal })
+            .unwrap();
+    }
+    for seal in [first, second] {
+        assert_error(log.apply(publication.clone()), "is being sealed");
+        log.apply(CatalogCommand::EndSeal(seal)).unwrap();
+    }
+
+    log.apply(publication).unwrap();
+    let start = CatalogCommand::StartSeal {
+        version,
+        seal: first,
+    };
+    assert_error(log.apply(start), "since this command started");
+
+    let seal = third;
+    log.apply(CatalogCommand::StartSeal { version, seal })
+        .unwrap();
+    log.remove(1).unwrap();
+    let version = open_version(&mut log);
+    let start = CatalogCommand::StartSeal { version, seal };
+    assert_error(log.apply(start), "since this command started");
+    assert_eq!(log.catalog.find_running_seal(&get_name()), None);
+}

@@ -23,10 +23,6 @@ impl CatalogService {
         options: SealOptions,
     ) -> Result<Vec<Inventory>, CallError> {
         let convert_error = |error: SealError| describe_failure(&open.name, error);
-        // This check needs no node, so a seal that comes too early fails at once.
-        let adopted = open.runs.values().flat_map(|runs| runs.iter_adopted());
-        let parts: Vec<_> = adopted.filter_map(|run| run.part).collect();
-        open.check_numbered_parts(&parts).map_err(convert_error)?;
         let checks_totals =
             options.expected_file_count.is_some() || options.expected_byte_count.is_some();
 
@@ -47,7 +43,7 @@ impl CatalogService {
         let reports = SealError::collect_results(reports).map_err(convert_error)?;
         for (node, states) in &reports {
             let mut adopted = open.runs[node].iter_adopted();
-            // The publisher may be repeating its call, which waits for the end of this seal.
+            // The publisher may be repeating its call, which waits for the end of this one.
             if adopted.any(|run| states.get(&run.id) == Some(&PublicationState::Running)) {
                 return Err(CallError::Retry(format!(
                     "cannot seal {} yet: a `cep publish` on {} has yet to confirm its publication",

@@ -1,5 +1,6 @@
 //! Answers the catalog calls: reads on any replica; publication, seal and removal on the leader.
 
+mod exclusion;
 mod inventory;
 mod publication;
 mod reads;
@@ -7,21 +8,19 @@ mod replication;
 mod seal;
 mod tasks;
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 
-use cep_layout::{NodeId, VersionName};
+use cep_layout::NodeId;
 use cep_messages::catalog::{CatalogCall, CatalogCommand, CatalogReply};
 use cep_messages::log::{Applied, Command};
 use cep_messages::publication::{Task, TaskId, TaskOutput};
 use cep_messages::replication::ReplicationCall;
 use cep_messages::session::CallError;
 use cep_transport::{Identity, Role};
-use parking_lot::Mutex;
-use tokio::sync::RwLock;
 
 use crate::raft::RaftHandle;
+use exclusion::VersionLocks;
 use tasks::{NODE_TIMEOUT, TaskQueues};
 
 /// The catalog service of one replica.
@@ -29,8 +28,7 @@ use tasks::{NODE_TIMEOUT, TaskQueues};
 pub struct CatalogService {
     raft: RaftHandle,
     tasks: Arc<TaskQueues>,
-    /// Publications share a version's lock. A seal holds it exclusively.
-    version_locks: Arc<Mutex<BTreeMap<VersionName, Weak<RwLock<()>>>>>,
+    version_locks: Arc<VersionLocks>,
     next_sequence: Arc<AtomicU64>,
 }
 
@@ -122,9 +120,13 @@ impl CatalogService {
             CatalogCall::Publish(request) => {
                 self.raft.run_while_serving(self.publish(request)).await
             }
-            CatalogCall::Seal { name, options } => self
+            CatalogCall::Seal {
+                name,
+                seal,
+                options,
+            } => self
                 .raft
-                .run_while_serving(self.seal(&name, options))
+                .run_while_serving(self.seal(&name, seal, options))
                 .await
                 .map(CatalogReply::Sealed),
             CatalogCall::Remove {
@@ -176,14 +178,6 @@ impl CatalogService {
             Applied::Catalog(reply) => Ok(*reply),
             other => unreachable!("a catalog command was applied as {other:?}"),
         }
-    }
-
-    fn get_version_lock(&self, name: &VersionName) -> Arc<RwLock<()>> {
-        let mut locks = self.version_locks.lock();
-        locks.retain(|_, lock| lock.strong_count() > 0);
-        let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
-        locks.insert(name.clone(), Arc::downgrade(&lock));
-        lock
     }
 
     /// Returns an ID that exceeds all earlier ones of every leader.

@@ -21,8 +21,9 @@ impl CatalogService {
         &self,
         request: PublishRequest,
     ) -> Result<CatalogReply, CallError> {
-        let lock = self.get_version_lock(&request.name);
-        let _no_seal = lock.read().await;
+        let Some(_no_seal) = self.lock_for_publication(&request).await? else {
+            return Ok(CatalogReply::Done);
+        };
         let CatalogReply::Opened(version) = self.open_version(&request).await? else {
             return Ok(CatalogReply::Done);
         };
@@ -37,8 +38,9 @@ impl CatalogService {
     }
 
     pub(super) async fn publish(&self, request: PublishRequest) -> Result<CatalogReply, CallError> {
-        let lock = self.get_version_lock(&request.name);
-        let _no_seal = lock.read().await;
+        let Some(_no_seal) = self.lock_for_publication(&request).await? else {
+            return Ok(CatalogReply::Done);
+        };
         match self.open_version(&request).await? {
             CatalogReply::Opened(version) => self.add_publication(version, request).await,
             CatalogReply::Sealed(version) => self.add_replica(version, request).await,

@@ -1,8 +1,8 @@
 //! The seal coordinator.
 //!
-//! It collects the parts of all nodes, has them compute the roots at the cuts, uploads the manifest
-//! to the log and commits its digest. Nothing is visible before that commit, so after a leader
-//! change the caller simply repeats the call.
+//! It logs its start, collects the parts of all nodes, has them compute the roots at the cuts, uploads
+//! the manifest to the log and commits its digest. Nothing is visible before that commit, so after a
+//! leader change the caller simply repeats the call.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use cep_core::catalog::{Assembly, Inventory, OpenVersion, SealError, SealedConte
 use cep_layout::{
     Extent, Hash, MAX_MANIFEST_PIECE_BYTES, NodeId, PartOrder, VersionId, VersionInfo, VersionName,
 };
-use cep_messages::catalog::{CatalogCommand, CatalogReply, SealOptions};
+use cep_messages::catalog::{CatalogCommand, CatalogReply, SealId, SealOptions};
 use cep_messages::publication::{PartIndex, Task, TaskOutput};
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
@@ -29,9 +29,10 @@ impl CatalogService {
     pub(super) async fn seal(
         &self,
         name: &VersionName,
+        seal: SealId,
         options: SealOptions,
     ) -> Result<VersionInfo, CallError> {
-        let info = self.commit_seal(name, options).await?;
+        let info = self.commit_seal(name, seal, options).await?;
         if options.is_dry_run {
             return Ok(info);
         }
@@ -53,10 +54,10 @@ impl CatalogService {
     async fn commit_seal(
         &self,
         name: &VersionName,
+        seal: SealId,
         options: SealOptions,
     ) -> Result<VersionInfo, CallError> {
-        let lock = self.get_version_lock(name);
-        let _no_publication = lock.write().await;
+        let _no_publication = self.lock_for_seal(name, seal).await;
         let lookup = self.read_linearizably(|catalog| {
             let version = catalog.find_version(name)?;
             Ok((version, catalog.get_open(version).cloned()))
@@ -70,6 +71,35 @@ impl CatalogService {
             })?;
             return Ok(info);
         };
+        // This check needs no node, so a seal that comes too early fails at once.
+        let adopted = open.runs.values().flat_map(|runs| runs.iter_adopted());
+        let parts: Vec<_> = adopted.filter_map(|run| run.part).collect();
+        open.check_numbered_parts(&parts)
+            .map_err(|error| describe_failure(name, error))?;
+
+        self.propose(CatalogCommand::StartSeal { version, seal })
+            .await?;
+        let result = self.seal_publications(version, options).await;
+        let needs_end = match &result {
+            Ok(_) => options.is_dry_run,
+            Err(error) => !matches!(error, CallError::Retry(_)),
+        };
+        if needs_end {
+            self.propose(CatalogCommand::EndSeal(seal)).await?;
+        }
+        result
+    }
+
+    /// Seals the publications of `version`, to which a running seal keeps the log from adding.
+    async fn seal_publications(
+        &self,
+        version: VersionId,
+        options: SealOptions,
+    ) -> Result<VersionInfo, CallError> {
+        let open = self
+            .raft
+            .read(|state| state.catalog.require_open(version).cloned())?;
+        let name = &open.name;
         let assemble = async |order| {
             let inventories = self.collect_inventories(version, &open, options).await?;
             let content = self.assemble_content(version, &open, inventories, options, order);

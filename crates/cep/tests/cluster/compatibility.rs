@@ -245,6 +245,11 @@ macro_rules! test_each_release {
             fn commit_e2b03d5() {
                 super::$name("e2b03d5");
             }
+
+            #[test]
+            fn commit_7ae4301() {
+                super::$name("7ae4301");
+            }
         }
     )*};
 }

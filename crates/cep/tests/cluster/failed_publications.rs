@@ -9,7 +9,7 @@ use cep_store::holder::{NodeDirectory, PublicationMarker, PublicationSource, Sta
 use cep_transport::Config;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, Worker, wait_until};
 
 /// Runs the steps of `cep publish` until the log has recorded the start, or with `is_adopted` the
 /// publication. The result decides the outcome.
@@ -317,4 +317,53 @@ fn old_disk_from_just_before_a_confirmation_serves_the_sealed_publication() {
     cluster.restart_missing();
 
     cluster.assert_download(b"a");
+}
+
+/// Starts a seal that waits for the confirmation of `late/a`, and returns once the log has its start.
+fn start_waiting_seal(cluster: &Cluster) -> (Worker, PublicationMarker) {
+    start_publication(cluster, "failed/a", 0, true).withdraw();
+    let marker = start_publication(cluster, "late/a", 0, true);
+    let versions_path = cluster.get_path("cluster/node-0/versions");
+    let version = versions_path.read_dir().unwrap().next().unwrap().unwrap();
+    let seal = cluster.cep("seal ocean@v1").spawn();
+    wait_until("the seal's first task", || {
+        !version.path().join("1.parts").exists()
+    });
+    (seal, marker)
+}
+
+#[test]
+fn killed_seal_delays_publications_only_temporarily() {
+    let cluster = Cluster::start(1);
+    let (seal, mut marker) = start_waiting_seal(&cluster);
+    seal.send_signal(Signal::KILL);
+
+    cluster.write_file("b", "later");
+    publish_path(&cluster, "b", 0);
+
+    marker.confirm().unwrap();
+    cluster
+        .cep("seal ocean@v1 --expect-files 2")
+        .expect_success();
+}
+
+#[test]
+fn paused_seal_does_not_include_a_later_publication() {
+    let cluster = Cluster::start(1);
+    let (seal, mut marker) = start_waiting_seal(&cluster);
+    seal.send_signal(Signal::STOP);
+
+    cluster.write_file("b", "later");
+    publish_path(&cluster, "b", 0);
+    marker.confirm().unwrap();
+    seal.send_signal(Signal::CONT);
+
+    let outcome = seal.wait().expect_status(2);
+    assert!(
+        outcome.stderr.contains("has gained a publication"),
+        "{outcome}"
+    );
+    cluster
+        .cep("seal ocean@v1 --expect-files 2")
+        .expect_success();
 }

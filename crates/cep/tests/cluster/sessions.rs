@@ -6,7 +6,7 @@ use cep_layout::{
     Location, NodeId, PeerId, RequestId, Selection, SelectionItem, VersionId, VersionName,
 };
 use cep_messages::admin::{AdminCall, AdminReply, RequestState};
-use cep_messages::catalog::{CatalogCall, PublishRequest, SealOptions};
+use cep_messages::catalog::{CatalogCall, PublishRequest, SealId, SealOptions};
 use cep_messages::publication::{PublicationId, TaskId, TaskOutput};
 use cep_messages::session::{
     Call, HolderRegistration, InstanceId, MAX_FRAME_BYTES, Outcome, Registration, Reply,
@@ -122,6 +122,7 @@ impl Fixture {
             }),
             CatalogCall::Seal {
                 name: name.clone(),
+                seal: SealId(1),
                 options: SealOptions::default(),
             },
             CatalogCall::Remove {

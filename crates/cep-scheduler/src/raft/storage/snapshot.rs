@@ -42,6 +42,7 @@ pub(in crate::raft) fn parse_snapshot(
     let state = match version {
         1 => AppliedState::convert_encoding::<ClusterStateV1>(bytes)?.into(),
         2 => AppliedState::convert_encoding::<ClusterStateV2>(bytes)?.into(),
+        3 => AppliedState::convert_format_3(bytes)?.into(),
         _ => bytes.into(),
     };
     Ok((summary.meta, state))

@@ -11,7 +11,11 @@ use std::{
     },
 };
 
-use cep_core::{catalog::SealedContent, recovery::History, state::ClusterState};
+use cep_core::{
+    catalog::SealedContent,
+    recovery::History,
+    state::{ClusterState, ClusterStateV3},
+};
 use cep_messages::{
     DecodeError,
     catalog::CatalogCommand,
@@ -76,6 +80,19 @@ impl AppliedState {
             metadata,
             cluster: cluster.into(),
             ..Self::default()
+        }))
+    }
+
+    /// Like [`Self::convert_encoding`], for format 3, which has all fields.
+    pub(super) fn convert_format_3(bytes: &[u8]) -> Result<Vec<u8>, FormatError> {
+        let (metadata, cluster, history, credential_names): (_, ClusterStateV3, _, _) =
+            cep_messages::decode(bytes)?;
+        Ok(cep_messages::encode(&Self {
+            meta: SnapshotMeta::default(),
+            metadata,
+            cluster: cluster.into(),
+            history,
+            credential_names,
         }))
     }
 

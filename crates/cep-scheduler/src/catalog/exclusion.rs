@@ -1,0 +1,110 @@
+//! Orders the publications and the seals of a version.
+//!
+//! A fair lock orders the calls that this leader is executing. Between the calls of one seal, as after
+//! an election, its start in the log keeps publications waiting until a timeout. Safety does not depend
+//! on that timeout, because the log refuses to resume a seal after a publication.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cep_layout::VersionName;
+use cep_messages::catalog::{CatalogCommand, PublishRequest, SealId};
+use cep_messages::session::CallError;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
+use tokio::time::{Instant, sleep};
+
+use super::CatalogService;
+
+/// How long a new leader awaits the callers of running seals. They search it for at most 20 s.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a leader awaits the repetition of a call that it has executed itself.
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct VersionLocks {
+    /// Publications share a version's lock. A seal holds it exclusively.
+    locks: Mutex<BTreeMap<VersionName, Weak<RwLock<()>>>>,
+    /// When the last call of each seal has ended, by its term. Kept for [`FAILOVER_TIMEOUT`].
+    call_end_times: Mutex<BTreeMap<(u64, SealId), Instant>>,
+}
+
+impl VersionLocks {
+    fn get_lock(&self, name: &VersionName) -> Arc<RwLock<()>> {
+        let mut locks = self.locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(name.clone(), Arc::downgrade(&lock));
+        lock
+    }
+}
+
+/// Exists during one call of a seal.
+pub(super) struct SealGuard<'a> {
+    locks: &'a VersionLocks,
+    term: u64,
+    seal: SealId,
+    _exclusive: OwnedRwLockWriteGuard<()>,
+}
+
+impl Drop for SealGuard<'_> {
+    fn drop(&mut self) {
+        let (mut end_times, now) = (self.locks.call_end_times.lock(), Instant::now());
+        end_times.retain(|_, end_time| now < *end_time + FAILOVER_TIMEOUT);
+        end_times.insert((self.term, self.seal), now);
+    }
+}
+
+impl CatalogService {
+    /// Waits for the earlier calls on `name`, and delays the later ones.
+    pub(super) async fn lock_for_seal(&self, name: &VersionName, seal: SealId) -> SealGuard<'_> {
+        SealGuard {
+            locks: &self.version_locks,
+            term: self.raft.get_leadership().term,
+            seal,
+            _exclusive: self.version_locks.get_lock(name).write_owned().await,
+        }
+    }
+
+    /// Waits until the version of `request` has no running seal, and delays the next one. Returns
+    /// `None` if the log has its adoption already: a seal then waits for this publisher.
+    pub(super) async fn lock_for_publication(
+        &self,
+        request: &PublishRequest,
+    ) -> Result<Option<OwnedRwLockReadGuard<()>>, CallError> {
+        let lock = self.version_locks.get_lock(&request.name);
+        loop {
+            let guard = lock.clone().read_owned().await;
+            let (is_adopted, running_seal) = self.raft.read(|state| {
+                let catalog = &state.catalog;
+                (
+                    catalog.has_adopted(request),
+                    catalog.find_running_seal(&request.name),
+                )
+            });
+            match running_seal {
+                _ if is_adopted => return Ok(None),
+                None => return Ok(Some(guard)),
+                Some(seal) if self.is_seal_abandoned(seal) => {
+                    self.propose(CatalogCommand::EndSeal(seal)).await?;
+                }
+                Some(_) => {
+                    drop(guard);
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Returns whether the caller of `seal`, which has no running call, is overdue.
+    fn is_seal_abandoned(&self, seal: SealId) -> bool {
+        let key = (self.raft.get_leadership().term, seal);
+        let end_time = self.version_locks.call_end_times.lock().get(&key).copied();
+        match end_time {
+            Some(end_time) => end_time.elapsed() >= REPETITION_TIMEOUT,
+            None => self.raft.get_role_duration() >= FAILOVER_TIMEOUT,
+        }
+    }
+}
