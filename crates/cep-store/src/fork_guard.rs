@@ -23,13 +23,7 @@ thread_local! {
 pub(crate) struct UninheritedFile(File);
 
 impl UninheritedFile {
-    #[expect(unsafe_code, reason = "no safe binding has pthread_atfork")]
     pub fn new(file: File) -> Self {
-        static REGISTRATION: Once = Once::new();
-        // SAFETY: the handlers are functions of this library, and the child's does not allocate.
-        REGISTRATION.call_once(|| unsafe {
-            libc::pthread_atfork(Some(prepare_fork), Some(resume_parent), Some(start_child));
-        });
         lock_descriptors().push(file.as_raw_fd());
         Self(file)
     }
@@ -49,7 +43,19 @@ impl Drop for UninheritedFile {
     }
 }
 
+/// Runs `operation` while no thread forks, so that no child inherits a mutex that it has locked.
+pub(crate) fn exclude_fork<T>(operation: impl FnOnce() -> T) -> T {
+    let _guard = lock_descriptors();
+    operation()
+}
+
+#[expect(unsafe_code, reason = "no safe binding has pthread_atfork")]
 fn lock_descriptors() -> Descriptors {
+    static REGISTRATION: Once = Once::new();
+    // SAFETY: the handlers are functions of this library, and the child's does not allocate.
+    REGISTRATION.call_once(|| unsafe {
+        libc::pthread_atfork(Some(prepare_fork), Some(resume_parent), Some(start_child));
+    });
     DESCRIPTORS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 

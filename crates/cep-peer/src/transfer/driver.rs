@@ -41,15 +41,6 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often one run fetches the bytes that its final check has found damaged.
 const MAX_REPAIR_COUNT: usize = 3;
 
-/// Ends the final check of a store when its transfer is dropped.
-struct FinalCheckGuard(Arc<WorkerStore>);
-
-impl Drop for FinalCheckGuard {
-    fn drop(&mut self) {
-        self.0.cancel_final_check();
-    }
-}
-
 /// The result of a step on a blocking thread.
 enum DiskResult {
     RequestSynced,
@@ -124,7 +115,7 @@ pub(super) async fn run_transfer(
     };
     let started = tokio::select! {
         started = async {
-            startup::start(client?, &request, &prior_wait, &leader_wait).await
+            startup::start(client?, &request, &prior_wait, &leader_wait, &store_cell).await
         } => started,
         _ = &mut stop => Err(describe_interruption()),
     };
@@ -133,7 +124,6 @@ pub(super) async fn run_transfer(
         Err(error) => summary.error = Some(error),
         Ok(None) => {}
         Ok(Some(started)) => {
-            store_cell.get_or_init(|| started.store.clone());
             summary.request_id = Some(started.request_id);
             summary.requested_bytes = started.layout.requested_bytes();
             if started.store.is_finished() {
@@ -191,7 +181,6 @@ fn describe_interruption() -> Error {
 
 impl Driver {
     async fn run(mut self, deadline: Duration, mut stop: oneshot::Receiver<StopReason>) -> Summary {
-        let _guard = FinalCheckGuard(self.store.clone());
         let (result, stop_reason) = match self.download(deadline, &mut stop).await {
             Ok(result) => (result, None),
             Err(reason) => (Err(describe_interruption()), Some(reason)),
@@ -324,17 +313,17 @@ impl Driver {
         if !is_due || !std::mem::take(&mut self.has_unsaved_holders) {
             return;
         }
-        let Destination::Path { path, .. } = &self.destination else {
+        if !self.store.is_on_disk() {
             return self.announce_acknowledgement();
-        };
-        let (path, store) = (path.clone(), self.store.clone());
+        }
+        let store = self.store.clone();
         let (holders, segments) = (
             self.attachment.holders.clone(),
             self.attachment.held_segments.clone(),
         );
         self.is_saving_holders = true;
         self.disk_tasks.spawn_blocking(move || {
-            holders.save(&path, store.get_request_id(), &segments)?;
+            holders.save(&store, &segments)?;
             Ok(DiskResult::HoldersSaved)
         });
     }

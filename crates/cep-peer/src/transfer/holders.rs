@@ -10,8 +10,7 @@ use std::path::Path;
 use cep_layout::{NodeId, RangeSet, RequestId, SegmentRecord};
 use cep_messages::catalog::NodeContact;
 use cep_store::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
-use cep_store::files::write_file;
-use cep_store::worker::get_state_directory;
+use cep_store::worker::{WorkerStore, get_state_directory};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -86,20 +85,13 @@ impl Holders {
         (id == request).then_some(holders)
     }
 
-    pub(super) fn save(
-        &self,
-        output: &Path,
-        request: RequestId,
-        segments: &HeldSegments,
-    ) -> Result<(), Error> {
-        let mut bytes = Vec::new();
+    pub(super) fn save(&self, store: &WorkerStore, segments: &HeldSegments) -> Result<(), Error> {
+        let (request, mut bytes) = (store.get_request_id(), Vec::new());
         append_record(
             &mut bytes,
             &[&[FORMAT_VERSION], &cep_messages::encode(&(request, self))],
         );
         append_record(&mut bytes, &[&cep_messages::encode(segments)]);
-        let path = get_state_directory(output)?.join(FILE_NAME);
-        write_file(&path, &bytes)
-            .map_err(|error| Error::failed(format_args!("write {}", path.display()), error))
+        Ok(store.write_state_file(FILE_NAME, &bytes)?)
     }
 }

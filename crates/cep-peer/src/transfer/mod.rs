@@ -15,11 +15,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cep_store::worker::WorkerStore;
+use cep_store::worker::{Cancellation, WorkerStore};
 use cep_transport::Config;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinError;
+use tokio::task::{JoinError, JoinHandle};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Error, PeerOptions, SchedulerClient};
@@ -88,17 +88,45 @@ struct StartupWait {
 
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
 pub struct Transfer {
+    store: StoreGuard,
     events: mpsc::UnboundedReceiver<TransferEvent>,
     stop: oneshot::Sender<driver::StopReason>,
-    store: StoreCell,
     reader: Option<StreamReader>,
     task: AbortOnDropHandle<Summary>,
-    runtime: Handle,
     has_finished: bool,
 }
 
-/// The store of a transfer, once it has been opened.
-type StoreCell = Arc<OnceLock<Arc<WorkerStore>>>;
+/// What a transfer shares with its task.
+#[derive(Clone, Default)]
+struct StoreCell {
+    /// Empty until the store has been opened.
+    store: Arc<OnceLock<Arc<WorkerStore>>>,
+    cancellation: Cancellation,
+}
+
+/// Cancels the disk operations of a dropped transfer, which aborting its task does not reach.
+struct StoreGuard {
+    cell: StoreCell,
+    runtime: Handle,
+    is_closed: bool,
+}
+
+impl StoreGuard {
+    /// Starts to close a store on disk, once. Tasks that pull or relay may hold it for a while.
+    fn close_store(&mut self) -> Option<JoinHandle<()>> {
+        self.cell.cancellation.cancel();
+        let store = self.cell.store.get()?.clone();
+        let is_open = store.is_on_disk() && !std::mem::replace(&mut self.is_closed, true);
+        // That runtime has an idle thread, whereas the caller's may have to start one.
+        is_open.then(|| self.runtime.spawn(run_blocking(move || store.close())))
+    }
+}
+
+impl Drop for StoreGuard {
+    fn drop(&mut self) {
+        self.close_store();
+    }
+}
 
 impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
@@ -172,10 +200,13 @@ impl Transfer {
         Self {
             events,
             stop,
-            store,
+            store: StoreGuard {
+                cell: store,
+                runtime: Handle::current(),
+                is_closed: false,
+            },
             reader: is_stream.then(|| StreamReader(stream_receiver)),
             task: AbortOnDropHandle::new(task),
-            runtime: Handle::current(),
             has_finished: false,
         }
     }
@@ -218,16 +249,13 @@ impl Transfer {
         self.stop_task(driver::StopReason::Cancellation).await
     }
 
-    async fn stop_task(self, reason: driver::StopReason) -> Summary {
+    async fn stop_task(mut self, reason: driver::StopReason) -> Summary {
         let _ = self.stop.send(reason);
         let summary = resume_panic(self.task.await).await;
-        // Tasks that pull or relay may hold the store for a while.
-        if let Some(store) = self.store.get().filter(|store| store.is_on_disk()).cloned() {
-            // That runtime has an idle thread, whereas the caller's may have to start one.
-            let close = self.runtime.spawn_blocking(move || store.close());
-            if let Ok(result) = tokio::time::timeout(CLOSE_TIMEOUT, close).await {
-                resume_panic(result).await;
-            }
+        if let Some(close) = self.store.close_store()
+            && let Ok(result) = tokio::time::timeout(CLOSE_TIMEOUT, close).await
+        {
+            resume_panic(result).await;
         }
         summary
     }
@@ -238,7 +266,7 @@ impl Transfer {
     }
 
     pub(crate) fn get_store(&self) -> Option<&Arc<WorkerStore>> {
-        self.store.get()
+        self.store.cell.store.get()
     }
 
     /// Returns the packed bytes of a complete [`Destination::Memory`], without copying them.

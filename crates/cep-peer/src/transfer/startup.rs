@@ -8,12 +8,12 @@ use cep_core::worker::{PROBE_INTERVAL, Worker};
 use cep_layout::{Hash, RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
-use cep_store::worker::{OutputForm, OutputLock, StoredRequest, WorkerStore};
+use cep_store::worker::{Cancellation, OutputForm, OutputLock, StoredRequest, WorkerStore};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
 use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
-use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait};
+use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell};
 use crate::pull::Receiver;
 use crate::server::RangeServer;
 use crate::server::address::{bind_worker_listener, find_advertised_ip};
@@ -54,6 +54,7 @@ pub(super) async fn start(
     request: &GetRequest,
     prior_wait: &StartupWait,
     wait: &LeaderWait<'_>,
+    store_cell: &StoreCell,
 ) -> Result<Option<Started>, Error> {
     let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(wait.get_waited());
@@ -63,6 +64,7 @@ pub(super) async fn start(
         request,
         &prior_wait.titles,
         wait,
+        store_cell.cancellation.clone(),
     )
     .await?
     {
@@ -71,6 +73,7 @@ pub(super) async fn start(
         Opened::VerifiedOffline(started) => return Ok(Some(*started)),
         Opened::Empty => return Ok(None),
     };
+    store_cell.store.get_or_init(|| store.clone());
     let layout = query.layout.clone();
     let request_id = store.get_request_id();
     let (was_acknowledged, saved_segments) = match request.destination.clone() {
@@ -152,6 +155,7 @@ async fn open_store(
     request: &GetRequest,
     titles: &[String],
     wait: &LeaderWait<'_>,
+    cancellation: Cancellation,
 ) -> Result<Opened, Error> {
     let resolve_query =
         |limit| wait.wait_for_call(limit_call(client, request.query.resolve(client), limit));
@@ -175,7 +179,7 @@ async fn open_store(
     };
     let key = request.query.compute_key(client, titles);
     let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
-    let acquire = move || lock_output(&output, overwrite, key, &name);
+    let acquire = move || lock_output(&output, overwrite, key, &name, cancellation);
     let LockedOutput {
         lock,
         previous,
@@ -240,8 +244,9 @@ fn lock_output(
     overwrite: bool,
     key: Hash,
     owner: &str,
+    cancellation: Cancellation,
 ) -> Result<LockedOutput, Error> {
-    let lock = OutputLock::acquire(path, overwrite)?;
+    let lock = OutputLock::acquire_cancellable(path, overwrite, cancellation)?;
     let previous = lock
         .get_finished_request()
         .filter(|stored| stored.key == key)

@@ -94,6 +94,7 @@ impl WorkerStore {
     /// Returns the guard that a writer of the payload holds.
     pub(super) fn lock_for_writing(&self) -> Result<RwLockReadGuard<'_, bool>, StoreError> {
         let is_closed = self.write_gate.read();
+        self.check_active()?;
         if *is_closed {
             return Err(StoreError::Unsupported("the store is closed"));
         }

@@ -54,7 +54,7 @@ pub enum StoreError {
         marker_path: PathBuf,
         cause: std::io::Error,
     },
-    #[error("the verification of the output was cancelled")]
+    #[error("the transfer was cancelled")]
     Cancelled,
     #[error("another program changed {path:?} during the transfer; run again to repair it")]
     StateChanged { path: PathBuf },

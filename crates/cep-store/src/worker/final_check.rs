@@ -78,6 +78,7 @@ impl WorkerStore {
         let steps = Vec::from_iter(blocks.chunks(STEP_BLOCK_COUNT));
         run_steps_in_parallel(&steps, |&blocks| {
             for (segment, entry) in blocks {
+                self.check_active()?;
                 if self.is_check_cancelled.load(Ordering::Relaxed) {
                     return Err(StoreError::Cancelled);
                 }

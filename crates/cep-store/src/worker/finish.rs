@@ -8,7 +8,7 @@ use super::error::StoreError;
 use super::existing_output::Comparison;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata, remove_path};
-use crate::files::{get_parent_directory, sync_directory, sync_file};
+use crate::files::{get_parent_directory, sync_directory, sync_file, write_file};
 use crate::io_error::IoContext;
 
 /// What has been fsynced. Its mutex serializes `sync` and `finish`.
@@ -54,6 +54,7 @@ impl WorkerStore {
         if durability.is_finished {
             return Ok(());
         }
+        self.check_active()?;
         self.check_complete()?;
         if let Some(output) = &self.output {
             if let Payload::Tree(tree) = &self.payload {
@@ -91,6 +92,14 @@ impl WorkerStore {
         let _durability = self.durability.lock();
         self.journal.close();
         output.release();
+        *output.registration.lock() = None;
+    }
+
+    /// Writes the file `name` of the state directory without an fsync, unless the store is closed.
+    pub fn write_state_file(&self, name: &str, content: &[u8]) -> Result<(), StoreError> {
+        let path = self.get_output()?.paths.directory.join(name);
+        let _gate = self.lock_for_writing()?;
+        Ok(write_file(&path, content).context("write", &path)?)
     }
 
     /// Returns whether the complete output exists. Waits for a running `sync`.
@@ -190,6 +199,8 @@ impl OutputLock {
         self.check_output_type(&self.get_open_request().form)?;
         let existing = get_metadata(output)?;
         let changes_index = index.is_some() || self.has_output_index()?;
+        // A cancellation between the renames would leave no output.
+        self.paths.cancellation.check_active()?;
         // Only a file can replace another one in a single rename.
         if existing.is_some_and(|metadata| changes_index || metadata.is_dir() || source.is_dir()) {
             remove_path(&replaced_path)?;

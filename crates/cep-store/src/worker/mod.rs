@@ -24,6 +24,7 @@
 
 mod block_index;
 mod blocks;
+mod cancellation;
 mod error;
 mod existing_output;
 mod extraction;
@@ -54,6 +55,7 @@ use std::sync::atomic::AtomicBool;
 use cep_layout::{RequestId, RequestLayout};
 use parking_lot::{Mutex, RwLock};
 
+pub use self::cancellation::Cancellation;
 pub use self::error::{StoreError, StoreErrorKind, WriteError};
 pub use self::open::{VerifiedOutput, verify_output};
 pub use self::reverify::Reverified;
@@ -147,6 +149,11 @@ impl WorkerStore {
             held_bytes,
             requested_bytes,
         })
+    }
+
+    fn check_active(&self) -> Result<(), StoreError> {
+        let mut output = self.output.iter();
+        output.try_for_each(|output| output.paths.cancellation.check_active())
     }
 
     fn get_output(&self) -> Result<&OutputLock, StoreError> {

@@ -92,17 +92,21 @@ impl WorkerStore {
             return Err(StoreError::OtherRequest { path });
         }
         lock.check_output_type(&request.form)?;
+        paths.cancellation.check_active()?;
         paths.restore_journal()?;
         // An unreadable output or journal of another request must not prevent its replacement.
         if let Some(stored) = lock.stored_request.as_ref().filter(|_| has_other_request)
             && Self::is_previous_state_stale(&paths, stored).unwrap_or(false)
         {
+            paths.cancellation.check_active()?;
             paths.remove_previous_state()?;
         }
         let is_resumed = lock.stored_request.is_some() && !has_other_request;
         let digest = request.layout.version().digest;
         let is_replaced = lock.overwrite && !is_resumed;
-        if is_replaced && Self::is_previous_request(&paths, &request)? {
+        let is_previous = is_replaced && Self::is_previous_request(&paths, &request)?;
+        paths.cancellation.check_active()?;
+        if is_previous {
             lock.has_displaced_writer = lock.remove_earlier_token()?;
             paths.restore_previous_state()?;
             paths.mark_digest(&digest)?;
@@ -131,6 +135,7 @@ impl WorkerStore {
             evict_state_file(&paths, &paths.journal)?;
         }
         let inspection = Self::inspect_output(&lock, &request, has_payload)?;
+        paths.cancellation.check_active()?;
         let has_output = inspection.is_some();
         let output = match inspection {
             Some(Inspection::Complete(store)) => {
@@ -146,6 +151,7 @@ impl WorkerStore {
         if !has_payload && has_output {
             evict_state_file(&paths, &paths.journal)?;
         }
+        paths.cancellation.check_active()?;
         let has_earlier_writer = lock.remove_earlier_token()?;
         lock.write_token()?;
         if has_earlier_writer {
@@ -168,6 +174,7 @@ impl WorkerStore {
         if !is_saved || !is_request_on_disk(&paths)? {
             request.save(&paths.request)?;
         }
+        paths.cancellation.check_active()?;
         lock.check_token()?;
         Ok(Self::open_payload(&paths, &request, output)?.attach(lock, request))
     }
@@ -360,6 +367,7 @@ impl WorkerStore {
     /// Fails if the output has a recorded byte that is wrong or unreadable.
     fn verify_recorded_bytes(&self, paths: &StatePaths) -> Result<(), StoreError> {
         while let Some((step, damage)) = self.verify_next_record()? {
+            paths.cancellation.check_active()?;
             match damage.filter(|_| !step.damaged.is_empty()) {
                 None => {}
                 Some(Damage::Unreadable(error)) => Err(error).context("read", &paths.output)?,

@@ -40,6 +40,7 @@ impl WorkerStore {
         let is_different = self.unverified.lock().is_output_modified || is_other == Some(true);
         // The copy and its index must describe the same bytes.
         let _gate = self.write_gate.write();
+        self.check_active()?;
         self.sync()?;
         let copy_path = output.get_copy_path();
         remove_path(&copy_path)?;
@@ -147,6 +148,7 @@ impl WorkerStore {
                 .flat_map(|run| packed_offsets.iter_within(run))
             {
                 for start in run.clone().step_by(buffer.len()) {
+                    self.check_active()?;
                     let chunk = &mut buffer[..COPY_BUFFER_BYTES.min(run.end - start) as usize];
                     self.payload
                         .read(file.id, start, chunk)

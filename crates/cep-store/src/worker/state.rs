@@ -11,6 +11,7 @@ use cep_layout::{Hash, RequestId, RequestLayout};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::cancellation::{Cancellation, Registration};
 use super::error::StoreError;
 use super::writer_token::WriterToken;
 use crate::checksummed_record::{append_record, parse_record};
@@ -24,7 +25,7 @@ use crate::io_error::IoContext;
 
 /// The version of all formats in the state directory. The request file records it.
 const FORMAT_VERSION: u32 = 1;
-/// How long a lock is waited for. A cancelled or killed transfer keeps it until its I/O has ended.
+/// How long a lock is waited for. A killed transfer keeps it until its I/O has ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -109,6 +110,8 @@ pub(super) struct StatePaths {
     pub request: PathBuf,
     pub payload: PathBuf,
     pub journal: PathBuf,
+    /// That of the transfer which accesses these paths.
+    pub cancellation: Cancellation,
 }
 
 impl StatePaths {
@@ -127,6 +130,7 @@ impl StatePaths {
             payload: directory.join("payload"),
             journal: directory.join("journal"),
             directory,
+            cancellation: Cancellation::default(),
         })
     }
 
@@ -196,6 +200,8 @@ pub struct OutputLock {
     pub(super) has_displaced_writer: bool,
     /// `None` after [`Self::release`].
     file: Mutex<Option<UninheritedFile>>,
+    /// `None` once the store is closed.
+    pub(super) registration: Mutex<Option<Registration>>,
 }
 
 impl OutputLock {
@@ -203,7 +209,24 @@ impl OutputLock {
     ///
     /// Without `overwrite`, an existing `output` that has no state is an error.
     pub fn acquire(output: &Path, overwrite: bool) -> Result<Self, StoreError> {
-        let paths = StatePaths::new(output)?;
+        Self::acquire_cancellable(output, overwrite, Cancellation::default())
+    }
+
+    /// Like [`Self::acquire`]. `cancellation` also applies to the store that gets the lock.
+    pub fn acquire_cancellable(
+        output: &Path,
+        overwrite: bool,
+        cancellation: Cancellation,
+    ) -> Result<Self, StoreError> {
+        let paths = StatePaths {
+            cancellation,
+            ..StatePaths::new(output)?
+        };
+        let registration = Registration::new(&paths.output, paths.cancellation.clone());
+        while registration.has_cancelled_writer() {
+            paths.cancellation.check_active()?;
+            std::thread::sleep(LOCK_POLL_INTERVAL);
+        }
         if paths.get_output_metadata()?.is_some()
             && !overwrite
             && get_metadata(&paths.directory)?.is_none()
@@ -211,9 +234,11 @@ impl OutputLock {
             return Err(StoreError::OutputExists { path: paths.output });
         }
         let parent = get_parent_directory(&paths.output);
+        paths.cancellation.check_active()?;
         create_directories(parent).context("create", parent)?;
         let mut lock = Self {
             file: Mutex::new(Some(lock_directory(&paths)?)),
+            registration: Mutex::new(Some(registration)),
             paths,
             overwrite,
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
@@ -288,6 +313,7 @@ impl Drop for OutputLock {
 fn lock_directory(paths: &StatePaths) -> Result<UninheritedFile, StoreError> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
+        paths.cancellation.check_active()?;
         if let Some(file) = try_lock_directory(paths)? {
             return Ok(file);
         }

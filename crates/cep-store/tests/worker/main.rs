@@ -1,5 +1,6 @@
 //! Tests of the worker store through its public interface.
 
+mod cancellation;
 mod existing_outputs;
 mod final_check;
 mod fixture;
