@@ -47,8 +47,8 @@ pub enum AdminCall {
     ForgetNode(NodeId),
     /// Lists one page of the cells of `version`, from `start`, without an intact copy on a live node.
     ListLostCells { version: VersionId, start: CellId },
-    /// Revokes the credentials of `name` that were issued up to the later of `time` and the
-    /// leader's clock. Needs the scheduler role.
+    /// Revokes the credentials of `name` that have been issued so far, and at least those up to
+    /// `time`. Needs the scheduler role.
     RevokeCredentials {
         name: String,
         time: UnixMilliseconds,

@@ -1,4 +1,8 @@
 //! The revoked credentials of a cluster.
+//!
+//! A revocation is dated after every wall clock and after each earlier revocation of its name. A
+//! credential is dated by its issuer's clock, or 1 ms after the last revocation that the issuer knows.
+//! Only an issuer that knows of a revocation can therefore date a credential after it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +14,9 @@ pub const MAX_REVOKED_NAME_COUNT: usize = 10_000;
 
 /// Milliseconds since the Unix epoch.
 pub type UnixMilliseconds = u64;
+
+/// Added to the wall clock to date a revocation: 146 million years.
+pub const REVOCATION_TIME_OFFSET: UnixMilliseconds = 1 << 62;
 
 /// For each name, the time of issue of its last revoked credential. Cheap to clone.
 ///
@@ -30,6 +37,13 @@ impl Revocations {
     /// Returns the time up to which the credentials of `name` are revoked.
     pub fn get_time(&self, name: &str) -> Option<UnixMilliseconds> {
         self.0.get(name).copied()
+    }
+
+    /// Returns the time of a new revocation of `name`. The wall clock `now` only orders it after the
+    /// revocations that a restore has removed from this list.
+    pub fn compute_next_time(&self, name: &str, now: UnixMilliseconds) -> UnixMilliseconds {
+        let after_previous = self.get_time(name).unwrap_or(0).saturating_add(1);
+        after_previous.max(REVOCATION_TIME_OFFSET + now)
     }
 
     /// Returns whether `name` can be added within [`MAX_REVOKED_NAME_COUNT`].

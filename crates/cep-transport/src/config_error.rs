@@ -42,8 +42,8 @@ pub enum ConfigError {
     #[error("validity of {0:?} is outside the range 1 second to 100 years")]
     InvalidValidity(std::time::Duration),
     #[error(
-        "{0:?} does not exist, and only the directory of that key records which credentials were \
-         issued; nothing was revoked. Pass the scheduler configuration of that directory, or pass \
+        "{0:?} does not exist, and only the directory of that key can record a revocation for \
+         later credentials; nothing was revoked. Pass the scheduler configuration of that directory, or pass \
          --permanent to also revoke all future credentials of the name"
     )]
     MissingAuthorityKey(PathBuf),
@@ -52,6 +52,11 @@ pub enum ConfigError {
          readable and writable"
     )]
     ClockAccess { path: PathBuf, cause: io::Error },
+    #[error(
+        "{0:?}, which has the last revocation of that name, is damaged; repeat the command while a \
+         majority of the schedulers answers, or delete the file if the name was never revoked"
+    )]
+    DamagedClock(PathBuf),
     #[error("the name {0:?} has been revoked permanently; choose another")]
     PermanentlyRevoked(String),
     #[error("cannot create a certificate: {0}")]

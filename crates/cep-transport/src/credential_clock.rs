@@ -1,8 +1,7 @@
 //! Orders the issues and revocations of one name, however wrong the clocks are.
 //!
-//! A revocation covers the credentials up to a time of issue, and issuing needs no cluster. A file
-//! beside the authority's key therefore has the latest time that either operation has used. No
-//! credential is dated more than 1 ms after that record, and no revocation runs without it.
+//! A credential is valid only if it is dated after the last revocation of its name, and issuing needs
+//! no cluster. A file beside the authority's key therefore has the time of that revocation.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -12,13 +11,12 @@ use cep_messages::revocation::UnixMilliseconds;
 
 use crate::config::write_private_file;
 use crate::credentials::AUTHORITY_KEY_FILE;
-use crate::{ConfigError, get_unix_milliseconds, validate_name};
+use crate::{ConfigError, validate_name};
 
 const DIRECTORY_NAME: &str = "authority.times";
 
 /// A durable clock that never runs backwards.
 pub struct CredentialClock {
-    name: String,
     path: PathBuf,
 }
 
@@ -34,51 +32,36 @@ impl CredentialClock {
             return Err(ConfigError::MissingAuthorityKey(key_path));
         }
         Ok(Self {
-            name: name.to_owned(),
             path: config_path.with_file_name(DIRECTORY_NAME).join(name),
         })
     }
 
-    /// Records and returns the wall clock, or the first time after all recorded ones if that is later.
-    pub fn allocate_time(&self) -> Result<UnixMilliseconds, ConfigError> {
-        self.update_time(|recorded| get_unix_milliseconds().max(recorded.saturating_add(1)))
-    }
-
-    /// Like [`Self::allocate_time`], also in a read-only directory. Fails after a permanent revocation.
-    pub(crate) fn allocate_issue_time(&self) -> Result<UnixMilliseconds, ConfigError> {
-        // The next revocation covers the first time after the record, so that time needs no write.
-        let get_next_time = |error| Ok(self.read_time().or(Err(error))?.saturating_add(1));
-        let time: Result<_, ConfigError> = self.allocate_time().or_else(get_next_time);
-        match time? {
-            Self::MAX_TIME => Err(ConfigError::PermanentlyRevoked(self.name.clone())),
-            time => Ok(time),
-        }
-    }
-
-    /// Returns whether times can be recorded. If not, the record may lack revocations.
-    pub fn is_writable(&self) -> bool {
-        self.record_time(0).is_ok()
-    }
-
-    /// Records `time`, unless a later one is recorded.
-    pub fn record_time(&self, time: UnixMilliseconds) -> Result<(), ConfigError> {
-        self.update_time(|recorded| recorded.max(time)).map(drop)
-    }
-
-    fn update_time(
-        &self,
-        compute_time: impl FnOnce(UnixMilliseconds) -> UnixMilliseconds,
-    ) -> Result<UnixMilliseconds, ConfigError> {
-        let create_error = |cause| ConfigError::ClockAccess {
-            path: self.path.clone(),
-            cause,
+    /// Returns the recorded time, or 0 if there is no record. Fails if the record is damaged.
+    pub fn read_time(&self) -> Result<UnixMilliseconds, ConfigError> {
+        let content = match fs::read(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
+            result => result.map_err(|cause| self.create_error(cause))?,
         };
-        let _lock = self.lock_directory().map_err(create_error)?;
-        let time = compute_time(self.read_time().map_err(create_error)?);
+        let time = String::from_utf8_lossy(&content).trim().parse();
+        time.map_err(|_| ConfigError::DamagedClock(self.path.clone()))
+    }
+
+    /// Records `time` unless a later one is recorded, and returns the result. Replaces a damaged record.
+    pub fn record_time(&self, time: UnixMilliseconds) -> Result<UnixMilliseconds, ConfigError> {
+        let _lock = (self.lock_directory()).map_err(|cause| self.create_error(cause))?;
+        let time = match self.read_time() {
+            Err(ConfigError::DamagedClock(_)) => time,
+            recorded => time.max(recorded?),
+        };
         match write_private_file(&self.path, &format!("{time}\n")) {
-            Err(ConfigError::Io { cause, .. }) => Err(create_error(cause)),
+            Err(ConfigError::Io { cause, .. }) => Err(self.create_error(cause)),
             result => result.map(|()| time),
         }
+    }
+
+    fn create_error(&self, cause: io::Error) -> ConfigError {
+        let path = self.path.clone();
+        ConfigError::ClockAccess { path, cause }
     }
 
     fn lock_directory(&self) -> io::Result<File> {
@@ -89,16 +72,6 @@ impl CredentialClock {
         // Some file systems cannot lock a directory. Only concurrent commands need the lock.
         let _ = directory.lock();
         Ok(directory)
-    }
-
-    /// A damaged record counts as none, so that it cannot prevent a revocation.
-    fn read_time(&self) -> io::Result<UnixMilliseconds> {
-        let content = match fs::read(&self.path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            result => result?,
-        };
-        let text = String::from_utf8_lossy(&content);
-        Ok(text.trim().parse().unwrap_or_default())
     }
 }
 
@@ -115,10 +88,9 @@ mod tests {
     fn late_reply_to_a_revocation_does_not_erase_the_time_of_a_later_issue() {
         let directory = tempfile::tempdir().unwrap();
         let clock = create_clock(directory.path());
-        let revocation_time = get_unix_milliseconds() + 3_600_000;
-        clock.record_time(revocation_time).unwrap();
-        let issue_times = [(); 2].map(|()| clock.allocate_issue_time().unwrap());
-        clock.record_time(revocation_time).unwrap();
-        assert!(clock.allocate_time().unwrap() > issue_times[1]);
+        for (time, expected) in [(5, 5), (9, 9), (5, 9)] {
+            assert_eq!(clock.record_time(time).unwrap(), expected);
+            assert_eq!(clock.read_time().unwrap(), expected);
+        }
     }
 }

@@ -50,7 +50,8 @@ pub fn init_cluster(directory: &Path, schedulers: &[SchedulerAddress]) -> Result
     fs::create_dir_all(directory).map_err(ConfigError::from_io(directory))?;
     write_private_file(&key_path, &authority.issuer.key().serialize_pem())?;
     for (role, path) in Role::ALL.into_iter().zip(config_paths) {
-        let config = authority.issue_in_order(&path, role, role.as_str(), DEFAULT_VALIDITY)?;
+        CredentialClock::new(&path, role.as_str())?.record_time(0)?;
+        let config = authority.issue(role, role.as_str(), DEFAULT_VALIDITY)?;
         config.save(path)?;
     }
     Ok(())
@@ -66,6 +67,20 @@ pub fn issue_credential(
     name: &str,
     validity: Duration,
 ) -> Result<Config, ConfigError> {
+    issue_credential_after(config_path, role, name, validity, 0)
+}
+
+/// Like [`issue_credential`], for a `name` that has been revoked up to `revocation_time`.
+pub fn issue_credential_after(
+    config_path: &Path,
+    role: Role,
+    name: &str,
+    validity: Duration,
+    revocation_time: UnixMilliseconds,
+) -> Result<Config, ConfigError> {
+    if revocation_time == CredentialClock::MAX_TIME {
+        return Err(ConfigError::PermanentlyRevoked(name.to_owned()));
+    }
     let config = Config::load(config_path)?;
     if config.get_identity()?.role != Role::Publisher {
         config.require_role(Role::Scheduler, "issuing a credential")?;
@@ -78,7 +93,8 @@ pub fn issue_credential(
         certificate: config.authority,
         schedulers: config.schedulers,
     };
-    let issued = authority.issue_in_order(config_path, role, name, validity)?;
+    let issued_at = get_unix_milliseconds().max(revocation_time + 1);
+    let issued = authority.sign_credential(role, name, issued_at, compute_expiry(validity)?)?;
     // Detects a key file that belongs to another cluster.
     tls::build_configs(&issued, &SharedRevocations::default())
         .map_err(ConfigError::from_field(AUTHORITY_KEY_FILE))?;
@@ -110,19 +126,6 @@ impl Authority {
     /// It is valid from 1970 on, so a clock that is behind the issuer's does not reject it.
     pub fn issue(&self, role: Role, name: &str, validity: Duration) -> Result<Config, ConfigError> {
         self.issue_until(role, name, compute_expiry(validity)?)
-    }
-
-    /// Like [`Self::issue`], dated by the [`CredentialClock`] beside `config_path`.
-    fn issue_in_order(
-        &self,
-        config_path: &Path,
-        role: Role,
-        name: &str,
-        validity: Duration,
-    ) -> Result<Config, ConfigError> {
-        let expiry = compute_expiry(validity)?;
-        let issued_at = CredentialClock::new(config_path, name)?.allocate_issue_time()?;
-        self.sign_credential(role, name, issued_at, expiry)
     }
 
     /// Issues a credential that expires at `expiry`.

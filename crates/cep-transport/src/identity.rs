@@ -61,7 +61,7 @@ pub struct Identity {
     pub role: Role,
     /// The owner of the requests submitted with this credential.
     pub name: String,
-    /// By the issuer's clock. Zero if the certificate does not state it.
+    /// By the issuer's clock, or just after a revocation. Zero if the certificate does not state it.
     pub issued_at: UnixMilliseconds,
 }
 

@@ -33,7 +33,7 @@ use self::{
 pub use self::{
     handle::RaftHandle,
     network::{Refusal, RpcError},
-    operator::{force_recovery, replace_replica},
+    operator::{force_recovery, query_revocations, replace_replica},
     storage::{FormatError, StorageError},
 };
 use crate::Error;

@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use cep_core::recovery::History;
+use cep_messages::revocation::Revocations;
 use cep_transport::{Config, Endpoint, Role, SchedulerAddress};
-use futures_util::future::select_all;
+use futures_util::future::{join_all, select_all};
 
 use super::{
     metadata::ClusterMetadata,
-    network::{Hello, Request, RpcConnection, RpcError},
+    network::{Hello, Request, Response, RpcConnection, RpcError},
 };
 use crate::Error;
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a command waits for a leader, like those of clients.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Makes every other replica finish its recovery without the replicas named in `excluded`.
@@ -57,6 +59,22 @@ pub async fn replace_replica(config: &Config, replacement: &SchedulerAddress) ->
         .map(|replica| Box::pin(call_until_leader(config, &endpoint, replica, &request)));
     let result = tokio::time::timeout(LEADER_TIMEOUT, select_all(attempts)).await;
     result.map_or(Err(Error::NoLeader), |(result, ..)| result)
+}
+
+/// Returns the revocations of each replica that answers. It needs no leader.
+pub async fn query_revocations(config: &Config) -> Result<Vec<Revocations>, Error> {
+    let endpoint = &Endpoint::new(config)?;
+    let queries = config.schedulers.iter().map(async |replica| {
+        let mut connection = connect_replica(config, endpoint, replica).await.ok()?;
+        match connection
+            .call(&Request::GetRevocations, QUERY_TIMEOUT)
+            .await
+        {
+            Ok(Response::Revocations(revocations)) => Some(revocations),
+            _ => None,
+        }
+    });
+    Ok(join_all(queries).await.into_iter().flatten().collect())
 }
 
 /// Repeats `request` until `replica` executes it, or refuses it permanently.

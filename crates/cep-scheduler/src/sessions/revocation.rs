@@ -26,7 +26,7 @@ impl Sessions {
         }
     }
 
-    /// The issuer's clock dates a credential, and the caller's `time` is most likely that clock.
+    /// The caller's `time` follows the revocations in its record, which a restore may have undone.
     /// Returns the time up to which the credentials are now revoked.
     pub(super) async fn revoke_credentials(
         &self,
@@ -51,10 +51,8 @@ impl Sessions {
                 "cannot revoke {name:?} with a credential of that name"
             )));
         }
-        let known_time = self.0.endpoint.watch_revocations().borrow().get_time(&name);
-        let time = time
-            .max(get_unix_milliseconds())
-            .max(known_time.unwrap_or(0));
+        let revocations = self.0.endpoint.watch_revocations().borrow().clone();
+        let time = time.max(revocations.compute_next_time(&name, get_unix_milliseconds()));
         tracing::info!("{:?} revokes the credentials of {name:?}", caller.name);
         let command = Command::RevokeCredentials { name, time };
         self.0.raft.propose(command).await.map(|_| time)

@@ -1,13 +1,14 @@
 //! `cep credential`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cep_messages::admin::{AdminCall, AdminReply};
-use cep_peer::get_cluster_status;
-use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
-use cep_transport::{CredentialClock, Role, validate_name};
+use cep_messages::revocation::{REVOCATION_TIME_OFFSET, UnixMilliseconds};
+use cep_scheduler::raft::query_revocations;
+use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential, issue_credential_after};
+use cep_transport::{Config, CredentialClock, Role, validate_name};
 
 use crate::arguments::{ConfigArguments, parse_duration};
 use crate::exit::build_invalid_error;
@@ -71,7 +72,8 @@ async fn revoke_credentials(
     let time = if is_permanent {
         CredentialClock::MAX_TIME
     } else {
-        open_clock()?.allocate_time()?
+        // The write shows that the result can be recorded.
+        open_clock()?.record_time(0)?.saturating_add(1)
     };
     let call = AdminCall::RevokeCredentials {
         name: name.clone(),
@@ -97,12 +99,7 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
         overwrite,
     } = arguments;
     let config_path = config.get_path()?;
-    let issued = issue_credential(
-        config_path,
-        role,
-        &name,
-        valid_for.unwrap_or(DEFAULT_VALIDITY),
-    )?;
+    validate_name(&name)?;
     let path = output.unwrap_or_else(|| config_path.with_file_name(format!("{role}-{name}.toml")));
     if !overwrite && path.exists() {
         return Err(build_invalid_error(format_args!(
@@ -110,13 +107,50 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
             path.display()
         )));
     }
-    if !CredentialClock::new(config_path, &name)?.is_writable() {
-        let message = "no scheduler has accepted the new credential; make the directory of \
-                       authority.key writable, so that it can be dated after all revocations";
-        let status = get_cluster_status(&issued).await.context(message)?;
-        status.overview.context(message)?;
-    }
-    issued.save(&path)?;
+    let revocation_time = find_revocation_time(config_path, &name, &path).await?;
+    let validity = valid_for.unwrap_or(DEFAULT_VALIDITY);
+    issue_credential_after(config_path, role, &name, validity, revocation_time)?.save(&path)?;
     print_line(path.display());
     Ok(())
+}
+
+/// Returns the time of the last revocation of `name`, by the schedulers and by the record beside the key.
+///
+/// Without a majority of the schedulers, it fails if that record shows a sign of being incomplete.
+async fn find_revocation_time(
+    config_path: &Path,
+    name: &str,
+    output_path: &Path,
+) -> Result<UnixMilliseconds> {
+    // The configuration's own credential may be expired or revoked. This one stays in memory.
+    let issuer_name = format!("issuer-{:016x}", rand::random::<u64>());
+    let issuer = issue_credential(config_path, Role::Scheduler, &issuer_name, DEFAULT_VALIDITY)?;
+    let lists = query_revocations(&issuer).await?;
+    let reported_times = lists.iter().filter_map(|list| list.get_time(name));
+    let reported_time = reported_times.max().unwrap_or(0);
+    let clock = CredentialClock::new(config_path, name)?;
+    if lists.len() > issuer.schedulers.len() / 2 {
+        let recorded_time = clock
+            .record_time(reported_time)
+            .or_else(|_| clock.read_time());
+        return Ok(reported_time.max(recorded_time.unwrap_or(0)));
+    }
+    let message = format!(
+        "no majority of the schedulers has answered, and the directory of authority.key may lack \
+         a revocation of {name:?}"
+    );
+    clock.read_time()?;
+    let time = clock.record_time(reported_time).context(message.clone())?;
+    // The file is not verified, so its time must not date the new credential.
+    let replaced = Config::load(output_path).ok();
+    let replaced = replaced
+        .filter(|replaced| replaced.parse_authority().ok() == issuer.parse_authority().ok());
+    if let Some(Ok(identity)) = replaced.map(|replaced| replaced.get_identity()) {
+        let latest_time = REVOCATION_TIME_OFFSET.max(time.saturating_add(1));
+        ensure!(
+            identity.name != name || identity.issued_at <= latest_time,
+            "{message}: {output_path:?} was issued after one that it does not record"
+        );
+    }
+    Ok(time)
 }

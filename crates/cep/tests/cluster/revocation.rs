@@ -197,6 +197,49 @@ fn issues_and_revocations_keep_their_order_after_a_clock_was_ahead() {
 }
 
 #[test]
+fn copies_of_the_authority_key_need_no_common_clock_or_record() {
+    let cluster = Cluster::start(0);
+    std::fs::create_dir_all(cluster.get_path("copy/authority.times")).unwrap();
+    for file in ["authority.key", "scheduler.toml"] {
+        let [source, target] = ["cluster", "copy"].map(|name| cluster.get_path(name).join(file));
+        std::fs::copy(source, target).unwrap();
+    }
+    // Like a clock that is an hour ahead.
+    let future_time = (get_unix_milliseconds() + 3_600_000).to_string();
+    std::fs::write(cluster.get_path("copy/authority.times/leaver"), future_time).unwrap();
+    for _ in 0..2 {
+        for _ in 0..3 {
+            let command = "credential issue --role reader --name leaver --output leaver.toml \
+                           --overwrite --config copy/scheduler.toml";
+            cluster.cep(command).expect_success();
+        }
+        cluster.cep("ls --config leaver.toml").expect_success();
+        revoke_name(&cluster, "leaver");
+        wait_until("the refusal", || {
+            (cluster.cep("ls --config leaver.toml").run().stderr).contains(REVOKED_MESSAGE)
+        });
+    }
+}
+
+#[test]
+fn issue_without_schedulers_follows_the_record_unless_that_is_incomplete() {
+    let cluster = Cluster::start(0);
+    revoke_name(&cluster, "leaver");
+    cluster.cep("cluster down cluster").expect_success();
+    issue_reader(&cluster, "leaver", "new", "");
+
+    let command = "credential issue --role reader --name leaver --output new.toml --overwrite";
+    let record_path = cluster.get_path("cluster/authority.times/leaver");
+    std::fs::write(&record_path, "").unwrap();
+    cluster.cep(command).expect_failure(2, &["is damaged"]);
+    std::fs::remove_file(&record_path).unwrap();
+    cluster.cep(command).expect_failure(1, &["does not record"]);
+
+    cluster.restart_missing();
+    cluster.cep("ls --config new.toml").expect_success();
+}
+
+#[test]
 fn revocation_without_the_authority_key_must_be_permanent() {
     let cluster = Cluster::start(0);
     let config_path = cluster.get_path("cluster/scheduler.toml");
