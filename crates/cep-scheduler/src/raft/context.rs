@@ -10,7 +10,7 @@ use cep_messages::raft::{Incarnation, ReplicaId, ReplicaPosition};
 use cep_transport::{Endpoint, SchedulerAddress};
 use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, RwLock, watch};
 
 use super::{
     contact::ContactHistory,
@@ -31,6 +31,8 @@ pub(super) struct ReplicaContext {
     /// The peers whose latest reply to a probe had a history that diverges from this replica's.
     pub diverged_peers: Mutex<BTreeMap<ReplicaId, History>>,
     pub contacts: Mutex<ContactHistory>,
+    /// Each vote request of a peer holds it for reading until the vote is durable.
+    pub syncing_votes: RwLock<()>,
     /// Signals that the current snapshot is unusable and must be rebuilt.
     pub snapshot_request: Notify,
     /// The address of the status page, if there is one.
@@ -71,6 +73,7 @@ impl ReplicaContext {
             diverged_peers: Mutex::default(),
             recovery: watch::Sender::new(recovery),
             contacts: Mutex::new(ContactHistory::new(Instant::now())),
+            syncing_votes: RwLock::default(),
             snapshot_request: Notify::new(),
             http_address: OnceLock::new(),
         }

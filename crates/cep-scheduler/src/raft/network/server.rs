@@ -1,12 +1,13 @@
 //! The receiving side of the Raft service. It enforces the recovery rule on inbound requests.
 
 use cep_transport::{Connection, Service};
+use openraft::raft::VoteResponse;
 
 use super::exchange::{read_request, report_progress};
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{
     replacement::handle_return, replica::Replica, revocations::enforce_revocation,
-    snapshot_install::install_snapshot,
+    snapshot_install::install_snapshot, types::decode_term,
 };
 
 /// The maximum size of a snapshot.
@@ -117,6 +118,14 @@ impl RequestHandler<'_> {
             Request::PreVote(request, history) => {
                 let raft = replica.wait_for_raft().await?;
                 context.check_candidate(&request, &history)?;
+                // Another term would void the vote for which a candidate is waiting.
+                if context.syncing_votes.try_write().is_err() {
+                    return Ok(Response::Vote(VoteResponse::new(
+                        decode_term(0),
+                        None,
+                        false,
+                    )));
+                }
                 Response::Vote(
                     raft.pre_vote(request)
                         .await
@@ -126,6 +135,7 @@ impl RequestHandler<'_> {
             Request::Vote(request, history) => {
                 let raft = replica.wait_for_raft().await?;
                 context.check_candidate(&request, &history)?;
+                let _syncing = context.syncing_votes.read().await;
                 Response::Vote(raft.vote(request).await.map_err(Refusal::from_failure)?)
             }
             Request::SnapshotChunk(chunk) => self.append_snapshot_chunk(&chunk).await?,
