@@ -93,12 +93,16 @@ impl ReplicaAddresses {
         self.announcements.subscribe()
     }
 
-    /// Notes that the path of a link to the replica `index` has failed, which led through `follower`.
-    pub(super) fn handle_path_failure(&self, index: usize, follower: Option<usize>) {
-        let mut silent_followers = self.silent_followers.lock();
-        silent_followers.retain(|&other| Some(other) != follower);
-        silent_followers.extend(follower);
+    /// Notes that the direct path to the replica `index` has failed, or is still to be avoided.
+    pub(super) fn handle_path_failure(&self, index: usize) {
         self.path_failed_at.lock()[index] = Some(Instant::now());
+    }
+
+    /// Notes whether the latest tunnel through `follower` `is_silent`. If so, it is tried last.
+    pub(super) fn set_follower_silent(&self, follower: usize, is_silent: bool) {
+        let mut silent_followers = self.silent_followers.lock();
+        silent_followers.retain(|&other| other != follower);
+        silent_followers.extend(is_silent.then_some(follower));
     }
 
     /// Like [`Self::connect`], for large messages. Also returns the minimum duration of a tunnel.
@@ -191,7 +195,10 @@ impl ReplicaAddresses {
             .await
             .ok()?
             .ok()?;
+        // A handshake that stalls may be cancelled before it fails.
+        self.set_follower_silent(follower, true);
         let connection = start_session_tls(&self.endpoint, socket).await.ok()?;
+        self.set_follower_silent(follower, false);
         self.was_tunneled.lock()[index] = true;
         Some(ReplicaConnection {
             connection,

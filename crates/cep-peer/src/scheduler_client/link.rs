@@ -254,13 +254,15 @@ pub(super) async fn run_link(
     };
     *link.pending_calls.lock() = None;
     let error = result.err().unwrap_or(Error::Closed);
-    let has_failed = if is_tunneled {
-        !min_tunnel_duration.is_zero() && matches!(error, Error::Idle(_) | Error::Io(_))
+    let has_failed = if let Some(follower) = follower {
+        let is_silent = matches!(error, Error::Idle(_) | Error::Io(_));
+        addresses.set_follower_silent(follower, is_silent);
+        is_silent && !min_tunnel_duration.is_zero()
     } else {
         is_path_failure(&error, link.last_received().elapsed())
     };
     if has_failed {
-        addresses.handle_path_failure(index, follower);
+        addresses.handle_path_failure(index);
     }
     error
 }
