@@ -246,15 +246,7 @@ impl Claim {
 /// Returns a name that two processes share only if their locks on `file` exclude each other.
 fn get_mount_id(file: &File) -> io::Result<String> {
     // Only one kernel at a time mounts these, so a reboot or a moved disk needs no delay.
-    if matches!(
-        rustix::fs::fstatfs(file).map(|status| status.f_type),
-        Ok(libc::EXT4_SUPER_MAGIC
-            | libc::XFS_SUPER_MAGIC
-            | libc::BTRFS_SUPER_MAGIC
-            | libc::F2FS_SUPER_MAGIC
-            | libc::TMPFS_MAGIC
-            | ZFS_SUPER_MAGIC)
-    ) {
+    if is_local_filesystem(file) {
         return Ok("local".to_owned());
     }
     let device = file.metadata()?.dev();
@@ -262,6 +254,19 @@ fn get_mount_id(file: &File) -> io::Result<String> {
         Some(boot_id) => format!("{boot_id}-{device:x}"),
         None => format!("{:032x}", rand::random::<u128>()),
     })
+}
+
+/// Returns whether `file` is on a file system that is known to have no server.
+pub(crate) fn is_local_filesystem(file: &File) -> bool {
+    matches!(
+        rustix::fs::fstatfs(file).map(|status| status.f_type),
+        Ok(libc::EXT4_SUPER_MAGIC
+            | libc::XFS_SUPER_MAGIC
+            | libc::BTRFS_SUPER_MAGIC
+            | libc::F2FS_SUPER_MAGIC
+            | libc::TMPFS_MAGIC
+            | ZFS_SUPER_MAGIC)
+    )
 }
 
 /// Opens `path`, since NFS and sshfs answer a `stat` from their caches.

@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use cep_layout::{Hash, NodeId, VersionId, VersionName};
 use cep_messages::catalog::Removal;
+use cep_messages::publication::{PartNumber, PublicationId, TaskId};
 use cep_messages::replication::DrainId;
 use serde::Deserialize;
 
-use super::{Catalog, OpenVersion, PinnedSegments, SealedVersion};
+use super::{Catalog, NodeRuns, OpenVersion, PinnedSegments, PublicationRun, SealedVersion};
 
 #[derive(Deserialize)]
 pub(crate) struct CatalogV3 {
     ids: BTreeMap<VersionName, VersionId>,
-    open: BTreeMap<VersionId, Arc<OpenVersion>>,
+    open: BTreeMap<VersionId, OpenVersionV3>,
     sealed: BTreeMap<VersionId, SealedVersion>,
     removed_digests: BTreeMap<VersionName, Hash>,
     recent_removals: VecDeque<u64>,
@@ -27,7 +28,9 @@ impl From<CatalogV3> for Catalog {
     fn from(catalog: CatalogV3) -> Self {
         Self {
             ids: catalog.ids,
-            open: catalog.open,
+            open: (catalog.open.into_iter())
+                .map(|(id, open)| (id, Arc::new(open.into())))
+                .collect(),
             sealed: catalog.sealed,
             removed_digests: catalog.removed_digests,
             recent_removals: catalog.recent_removals,
@@ -37,5 +40,39 @@ impl From<CatalogV3> for Catalog {
             removals: catalog.removals,
             ..Self::default()
         }
+    }
+}
+
+/// The ID, the number, and whether the run was adopted.
+type PublicationRunV3 = (PublicationId, Option<PartNumber>, bool);
+
+#[derive(Deserialize)]
+struct OpenVersionV3 {
+    name: VersionName,
+    revision: u64,
+    runs: BTreeMap<NodeId, BTreeMap<String, Vec<PublicationRunV3>>>,
+    part_count: Option<u32>,
+    attempt: TaskId,
+    chunks: BTreeMap<u32, Arc<[u8]>>,
+}
+
+impl From<OpenVersionV3> for OpenVersion {
+    fn from(stored: OpenVersionV3) -> Self {
+        let convert_run = |(id, part, is_adopted)| PublicationRun {
+            id,
+            part,
+            is_adopted,
+            log_index: 0,
+        };
+        let mut open = Self::new(stored.name, stored.revision);
+        for (node, sources) in stored.runs {
+            let sources = (sources.into_iter())
+                .map(|(source, runs)| (source, runs.into_iter().map(convert_run).collect()));
+            open.runs
+                .insert(node, Arc::new(NodeRuns(sources.collect())));
+        }
+        open.part_count = stored.part_count;
+        (open.attempt, open.chunks) = (stored.attempt, stored.chunks);
+        open
     }
 }

@@ -99,6 +99,7 @@ impl Catalog {
                     id: publication,
                     part,
                     is_adopted: false,
+                    log_index,
                 };
                 self.add_run(log_index, version, node, source, run)?;
             }

@@ -141,7 +141,10 @@ impl OpenVersion {
             }
             None => {}
         }
-        runs.push(publication);
+        runs.push(PublicationRun {
+            log_index,
+            ..publication
+        });
         if publication.is_adopted {
             self.part_count = self.part_count.or(publication.part.map(PartNumber::count));
         }

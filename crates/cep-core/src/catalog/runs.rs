@@ -15,6 +15,8 @@ pub struct PublicationRun {
     pub part: Option<PartNumber>,
     /// Whether the node has stored its hashes. Only then can the publisher have succeeded.
     pub is_adopted: bool,
+    /// The log entry of its start or adoption, or 0 if it is from a snapshot before format 4.
+    pub log_index: u64,
 }
 
 impl PublicationRun {
@@ -23,6 +25,7 @@ impl PublicationRun {
             id,
             part,
             is_adopted: true,
+            log_index: 0,
         }
     }
 }
@@ -39,6 +42,8 @@ pub struct RunSummary<'a> {
     /// The sources whose last successful publication the node may lack or cannot confirm, as with an
     /// old disk.
     pub lost_sources: Vec<&'a str>,
+    /// The sources whose parts a publication that the node lacks may have replaced.
+    pub possibly_replaced_sources: Vec<&'a str>,
     /// The sources with a run that was interrupted, killed or is running, and after which none has
     /// succeeded. Numbered parts are left out, because a seal requires their indexes anyway.
     pub unfinished_sources: Vec<&'a str>,
@@ -64,15 +69,20 @@ impl NodeRuns {
         states: &BTreeMap<PublicationId, PublicationState>,
     ) -> RunSummary<'_> {
         let mut summary = RunSummary::default();
+        let (mut confirmed, mut last_lost_index) = (Vec::new(), None);
         for (source, runs) in &self.0 {
             for run in runs.iter().rev() {
                 match states.get(&run.id) {
                     Some(PublicationState::Confirmed) => {
                         summary.parts.extend(run.part);
+                        confirmed.push((source.as_str(), run.log_index));
                         break;
                     }
                     None | Some(PublicationState::Undecided) if run.is_adopted => {
                         summary.lost_sources.push(source);
+                        if !states.contains_key(&run.id) {
+                            last_lost_index = last_lost_index.max(Some(run.log_index));
+                        }
                         break;
                     }
                     Some(PublicationState::Withdrawn) => {}
@@ -82,6 +92,9 @@ impl NodeRuns {
             }
         }
         summary.unfinished_sources.dedup();
+        confirmed.retain(|&(_, log_index)| Some(log_index) <= last_lost_index);
+        summary.possibly_replaced_sources =
+            confirmed.into_iter().map(|(source, _)| source).collect();
         summary
     }
 }
@@ -91,6 +104,22 @@ mod tests {
     use PublicationState::*;
 
     use super::*;
+
+    #[test]
+    fn lost_run_may_have_replaced_only_the_earlier_ones() {
+        let runs = (1..)
+            .zip(["earlier", "lost", "later"])
+            .map(|(log_index, source)| {
+                let run = PublicationRun::new_adopted(PublicationId(log_index), None);
+                (source.to_owned(), vec![PublicationRun { log_index, ..run }])
+            });
+        let runs = NodeRuns(runs.collect());
+        let states = [1, 3].map(|id| (PublicationId(id), Confirmed)).into();
+        assert_eq!(
+            runs.summarize_runs(&states).possibly_replaced_sources,
+            ["earlier"]
+        );
+    }
 
     #[test]
     fn last_run_that_was_not_withdrawn_decides_about_its_source() {
@@ -119,6 +148,7 @@ mod tests {
                     id,
                     part,
                     is_adopted,
+                    log_index: index,
                 });
                 states.extend(state.map(|state| (id, state)));
             }

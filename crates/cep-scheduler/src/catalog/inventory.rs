@@ -96,6 +96,13 @@ impl CatalogService {
                      the node was down; publish it again"
                 ));
             }
+            let replaced_sources = summary.possibly_replaced_sources.iter();
+            for source in replaced_sources.filter(|_| options.ignore_lost_parts) {
+                error.add_problem(format_args!(
+                    "{label} has lost a publication that may have replaced parts of {source}; if \
+                     those parts are current, publish them again"
+                ));
+            }
             for source in summary.unfinished_sources.iter().filter(|_| !checks_totals) {
                 error.add_problem(format_args!(
                     "the publication of {source} on {label} has not finished; wait for it, publish \

@@ -109,12 +109,7 @@ impl SealedRecords<'_> {
     pub(super) fn assign_segments<'a>(&'a self, table: &'a PartTable) -> Vec<Assignments<'a>> {
         let sources = self.segments.par_iter().map(|segment| {
             record_progress();
-            let mut entries = self.find_sources(&table.entries, segment);
-            if entries.is_empty() {
-                // A seal by an earlier release may have included a replaced part.
-                entries = self.find_sources(&table.replaced_entries, segment);
-            }
-            (entries, segment)
+            (self.select_sources(table, segment), segment)
         });
         let mut bindings = vec![Assignments::new()];
         for (entries, segment) in sources.collect::<Vec<_>>() {
@@ -150,25 +145,33 @@ impl SealedRecords<'_> {
         segments
     }
 
-    /// Returns the newest of `entries` that covers `segment`, for each file that has one.
-    fn find_sources<'a>(
+    /// Returns the current parts that cover `segment`, unless only replaced ones have its content. An
+    /// old copy of the data directory may have later publications that the seal has discarded, and a seal
+    /// by an earlier release may have included a replaced part.
+    fn select_sources<'a>(
         &self,
-        entries: &'a [PartEntry],
+        table: &'a PartTable,
         segment: &SegmentRecord,
     ) -> Vec<&'a PartEntry> {
-        let mut sources: Vec<&PartEntry> = Vec::new();
-        for entry in find_window_parts(entries, self.get_file_name(segment), &segment.extent) {
-            let part = &entry.part;
-            if sources.len() < MAX_SOURCES_PER_SEGMENT
-                && !sources
-                    .iter()
-                    .any(|newer| newer.part.source.has_same_location(&part.source))
-                && part.summary.extent.covers(&segment.extent)
-            {
-                sources.push(entry);
-            }
+        let name = self.get_file_name(segment);
+        let iter_covering = |entries| {
+            let entries = find_window_parts(entries, name, &segment.extent).iter();
+            entries.filter(|entry| entry.part.summary.extent.covers(&segment.extent))
+        };
+        let current = select_distinct_files(iter_covering(&table.entries));
+        let replaced = iter_covering(&table.replaced_entries).filter(|entry| {
+            let root = entry.part.summary.root;
+            current.iter().all(|other| other.part.summary.root != root)
+        });
+        if replaced.clone().next().is_none()
+            || current.iter().any(|entry| has_content(entry, segment))
+        {
+            return current;
         }
-        sources
+        let matching = replaced.clone().filter(|entry| has_content(entry, segment));
+        let mut choices = [select_distinct_files(matching), current.clone()].into_iter();
+        (choices.find(|entries| !entries.is_empty()))
+            .unwrap_or_else(|| select_distinct_files(replaced))
     }
 
     /// Writes and syncs the trees of the segments in `assignments`, and returns their binding.
@@ -208,6 +211,34 @@ impl SealedRecords<'_> {
             segments,
         })
     }
+}
+
+/// Returns the first of `entries` for each file.
+fn select_distinct_files<'a>(entries: impl Iterator<Item = &'a PartEntry>) -> Vec<&'a PartEntry> {
+    let mut selected: Vec<&PartEntry> = Vec::new();
+    for entry in entries {
+        let source = &entry.part.source;
+        if !selected
+            .iter()
+            .any(|other| other.part.source.has_same_location(source))
+        {
+            selected.push(entry);
+            if selected.len() == MAX_SOURCES_PER_SEGMENT {
+                break;
+            }
+        }
+    }
+    selected
+}
+
+/// Returns whether the part of `entry`, which covers `segment`, is known to yield its root.
+fn has_content(entry: &PartEntry, segment: &SegmentRecord) -> bool {
+    let summary = &entry.part.summary;
+    if summary.extent.byte_count() == segment.extent.byte_count() {
+        return summary.root == segment.root;
+    }
+    let root = PartTree::load(entry).and_then(|tree| tree.compute_root(&segment.extent));
+    root.is_ok_and(|root| root == segment.root)
 }
 
 /// Fails unless `directory` has about the space that the bindings of `table` will need. An

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{Hash, RangeSet};
@@ -21,7 +22,7 @@ use super::groups::{
 };
 use super::progress::{ProgressClock, record_progress};
 use super::scrub::direct_file::DirectFile;
-use super::segment::{Health, HeldSegment};
+use super::segment::{Health, HeldSegment, UnsavedHashes};
 use super::source_file::{Fingerprint, SourceFile};
 use super::stored_tree::StoredTree;
 
@@ -188,7 +189,8 @@ impl HeldSegment {
             None => Row::new(GROUP_LEVEL, list_groups(&bound.extent), vec![bound.root]),
         };
         let (rows, root) = tree.fold_rows(expected.clone());
-        if root != bound.root || rows != stored {
+        // After a failed sync, the page cache may have hashes that the disk lacks.
+        if root != bound.root || rows != stored || self.unsaved_hashes.lock().is_some() {
             return self.rebuild_tree(tree, &stored, is_direct);
         }
         let expected = expected
@@ -236,8 +238,17 @@ impl HeldSegment {
                     .map(|(&index, &hash)| (Node { level, index }, hash)),
             );
         }
-        if let Err(error) = self.write_hashes(tree, confirmed) {
+        let result = self.write_hashes(tree, &confirmed);
+        let unsaved = result
+            .is_err()
+            .then(|| UnsavedHashes::new(confirmed))
+            .flatten();
+        let has_hashes = result.is_ok() || unsaved.is_some();
+        *self.unsaved_hashes.lock() = unsaved.map(Arc::new);
+        if let Err(error) = result {
             tracing::warn!(path = ?self.trees_path, "cannot repair hashes: {error}");
+        }
+        if !has_hashes {
             return groups.subtract(bound.get_absent_groups());
         }
         tracing::info!(path = ?bound.source.path, "rebuilt the hashes of {}", bound.extent.format_runs());
@@ -270,7 +281,7 @@ impl HeldSegment {
         Row::new(GROUP_LEVEL, stored.indexes().clone(), hashes.collect())
     }
 
-    fn write_hashes(&self, tree: &StoredTree, hashes: BTreeMap<Node, Hash>) -> io::Result<()> {
+    fn write_hashes(&self, tree: &StoredTree, hashes: &BTreeMap<Node, Hash>) -> io::Result<()> {
         let mut options = File::options();
         let file = options
             .write(true)
@@ -278,7 +289,7 @@ impl HeldSegment {
             .truncate(false)
             .open(&self.trees_path)?;
         tree.extend_file(&file)?;
-        tree.write_hashes(&file, hashes.into_iter())?;
+        tree.write_hashes(&file, hashes.iter().map(|(&node, &hash)| (node, hash)))?;
         crate::files::sync_file(&file)
     }
 

@@ -22,9 +22,11 @@ use super::progress::run_steps_in_parallel;
 use super::scan::ScannedFile;
 use super::scrub::direct_file::DirectFile;
 use super::source_file::SourceFile;
-use crate::directory_lock::BOOT_ID;
+use crate::directory_lock::{BOOT_ID, is_local_filesystem};
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
-use crate::files::{get_parent_directory, sync_directory, sync_file, sync_filesystem};
+use crate::files::{
+    evict_clean_pages, get_parent_directory, sync_directory, sync_file, sync_filesystem,
+};
 use crate::io_error::IoContext;
 
 /// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
@@ -150,7 +152,9 @@ pub(super) fn sync_changed_file(source: &SourceFile) -> Result<bool, HolderError
     let Ok(file) = File::open(&source.path) else {
         return Ok(false);
     };
-    ignore_unsupported(file.sync_data(), &source.path)?;
+    // No later sync returns this error, so later reads must show what the disk has.
+    ignore_unsupported(file.sync_data(), &source.path)
+        .inspect_err(|_| drop(evict_clean_pages(&file)))?;
     let directory = get_parent_directory(&source.path);
     ignore_unsupported(sync_directory(directory), directory).map(|()| true)
 }
@@ -166,23 +170,24 @@ fn sync_filesystems(directories: &BTreeSet<&Path>) -> Result<bool, HolderError> 
             if !sync_filesystem(&directory).context("sync", path)? {
                 return Ok(false);
             }
+            // Unlike fsync, `syncfs` succeeds if an error has made the file system read-only.
+            ignore_unsupported(directory.sync_all(), path)?;
         }
     }
     Ok(true)
 }
 
-/// A read-only file system has nothing to sync, and an unlistable directory cannot be synced.
+/// Some file systems have no fsync, and an unlistable directory cannot be synced. A server may refuse
+/// to sync a read-only mount, whereas a local file system does that only after it has dropped writes.
 pub(super) fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderError> {
-    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
-    match result {
-        Err(error)
-            if matches!(
-                error.kind(),
-                InvalidInput | ReadOnlyFilesystem | PermissionDenied
-            ) =>
-        {
-            Ok(())
-        }
-        result => Ok(result.context("sync", path)?),
+    let is_remote = |file: File| {
+        let status = rustix::fs::fstatfs(&file);
+        !is_local_filesystem(&file)
+            && status.is_ok_and(|status| status.f_type != libc::OVERLAYFS_SUPER_MAGIC)
+    };
+    match result.as_ref().map_err(io::Error::kind) {
+        Err(ErrorKind::InvalidInput | ErrorKind::PermissionDenied) => Ok(()),
+        Err(ErrorKind::ReadOnlyFilesystem) if File::open(path).is_ok_and(is_remote) => Ok(()),
+        _ => Ok(result.context("sync", path)?),
     }
 }

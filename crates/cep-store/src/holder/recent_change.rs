@@ -3,12 +3,18 @@
 //! A write in the same timestamp interval as the previous one leaves the fingerprint as it is; git
 //! calls such a file *racily clean*. A fingerprint therefore vouches only for bytes that were read
 //! after its interval. See `journal/recent-fingerprints.md` for the choice to wait for that.
+//!
+//! A write sets the timestamps at its start, and may last for any time. A fingerprint therefore also
+//! vouches for nothing if the file is open for writing at the end of that interval.
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::time::{Duration, SystemTime};
 
-use super::source_file::Fingerprint;
+use super::source_file::{Fingerprint, SourceFile};
 
+/// The `fcntl` command that selects the signal for a broken lease. The crate `libc` lacks it.
+const F_SETSIG: libc::c_int = 10;
 /// The longest tick of a clock from which a file system takes timestamps with fractions.
 const CLOCK_TICK: Duration = Duration::from_millis(20);
 /// The resolution of timestamps without fractions: 1 s on Lustre and sshfs, and 2 s on FAT.
@@ -29,10 +35,37 @@ pub(super) fn has_reliable_timestamps(file: &File) -> bool {
 
 /// Returns once any write changes each of `fingerprints`, which the caller has read before.
 pub(super) fn wait_for_timestamp_intervals(fingerprints: impl Iterator<Item = Fingerprint>) {
-    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH);
-    let now = now.unwrap_or_default();
+    let now = get_unix_time();
     let delays = fingerprints.map(|fingerprint| compute_delay(fingerprint.change_time, now));
     std::thread::sleep(delays.max().unwrap_or_default());
+}
+
+/// Returns whether the write that has set the reliable timestamps of `source` may not have ended.
+pub(super) fn may_have_running_write(source: &SourceFile) -> bool {
+    let is_recent = || !compute_delay(source.fingerprint.change_time, get_unix_time()).is_zero();
+    File::open(&source.path).is_ok_and(|file| {
+        has_reliable_timestamps(&file) && has_writer(&file).unwrap_or_else(is_recent)
+    })
+}
+
+/// Returns whether any process has `file` open for writing, in which case Linux refuses a read lease.
+/// Returns `None` if leases are not permitted, as for the file of another user.
+#[expect(unsafe_code, reason = "no safe binding has leases")]
+fn has_writer(file: &File) -> Option<bool> {
+    // SAFETY: these commands take no pointer.
+    let control =
+        |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
+    // A process that opens the file meanwhile causes a signal. SIGURG is ignored by default.
+    if control(F_SETSIG, libc::SIGURG) && control(libc::F_SETLEASE, libc::F_RDLCK) {
+        control(libc::F_SETLEASE, libc::F_UNLCK);
+        return Some(false);
+    }
+    (std::io::Error::last_os_error().kind() == std::io::ErrorKind::WouldBlock).then_some(true)
+}
+
+fn get_unix_time() -> Duration {
+    let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH);
+    time.unwrap_or_default()
 }
 
 /// Returns the whole interval unless it has certainly ended, since the two clocks may differ.

@@ -1,5 +1,6 @@
 //! A segment that the node serves: its blocks, and the record of its damaged groups.
 
+mod unsaved_hashes;
 mod verified_source;
 
 use std::io;
@@ -13,6 +14,7 @@ use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource, get_covering_leaves}
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::unsaved_hashes::UnsavedHashes;
 use self::verified_source::VerifiedSource;
 use super::binding::{BoundSegment, EDGES_EXTENSION};
 use super::check::FailedReads;
@@ -84,6 +86,8 @@ pub(super) struct HeldSegment {
     /// The clock of the latest holder of `check_lock`.
     pub check_clock: Mutex<Option<ProgressClock>>,
     pub failed_reads: Mutex<FailedReads>,
+    /// If set, reads use it in place of the tree file.
+    pub unsaved_hashes: Mutex<Option<Arc<UnsavedHashes>>>,
     tree: OnceLock<StoredTree>,
 }
 
@@ -111,6 +115,7 @@ impl HeldSegment {
             check_lock: Mutex::new(()),
             check_clock: Mutex::default(),
             failed_reads: Mutex::default(),
+            unsaved_hashes: Mutex::default(),
             tree: OnceLock::new(),
         }
     }
@@ -167,8 +172,8 @@ impl HeldSegment {
         };
         let data_file = files.open(&self.bound.source.path, mode)?;
         let tree = self.get_tree();
-        let has_levels = !tree.get_levels().is_empty();
-        let trees_file = has_levels
+        let unsaved_hashes = self.unsaved_hashes.lock().clone();
+        let trees_file = (!tree.get_levels().is_empty() && unsaved_hashes.is_none())
             .then(|| files.open(&self.trees_path, mode))
             .transpose()?;
         // Hashes are 0.4% of the data, so the kernel's read-ahead suffices for them.
@@ -198,6 +203,7 @@ impl HeldSegment {
             fragment: self.bound.fragment.as_deref(),
             tree,
             trees_reader: trees_file.as_ref().map(|file| file.with_mode(trees_mode)),
+            unsaved_hashes,
             hash_page: HashPage::default(),
         };
         if !self.is_pinned() && !data_file.is_original(self.bound.source.fingerprint.inode) {
@@ -275,6 +281,7 @@ struct SegmentSource<'a> {
     fragment: Option<&'a Fragment>,
     tree: &'a StoredTree,
     trees_reader: Option<ModalReader<'a>>,
+    unsaved_hashes: Option<Arc<UnsavedHashes>>,
     hash_page: HashPage,
 }
 
@@ -282,10 +289,13 @@ impl TreeSource for SegmentSource<'_> {
     type Error = io::Error;
 
     fn get_stored_hash(&mut self, node: Node) -> io::Result<Option<Hash>> {
-        let file = self
-            .trees_reader
-            .as_ref()
-            .filter(|_| self.tree.get_levels().contains(&node.level));
+        if !self.tree.get_levels().contains(&node.level) {
+            return Ok(None);
+        }
+        if let Some(hashes) = &self.unsaved_hashes {
+            return Ok(Some(hashes.get_hash(node)));
+        }
+        let file = self.trees_reader.as_ref();
         file.map(|file| self.tree.read_hash(file, node, &mut self.hash_page))
             .transpose()
     }

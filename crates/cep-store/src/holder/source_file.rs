@@ -37,6 +37,13 @@ impl From<&Metadata> for Fingerprint {
     }
 }
 
+impl Fingerprint {
+    /// Makes the fingerprint differ from that of any file, so that its file counts as changed.
+    pub(super) fn invalidate(&mut self) {
+        self.change_time = (i64::MIN, 0);
+    }
+}
+
 /// Where the bytes of a part or a segment are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SourceFile {

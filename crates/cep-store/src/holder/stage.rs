@@ -17,7 +17,8 @@ use super::file_sync::{check_written_back, sync_with_record};
 use super::groups::{fold_groups, hash_groups, list_groups};
 use super::index_file::write_index;
 use super::parts::{HASHES_EXTENSION, Part, Publication};
-use super::recent_change::wait_for_timestamp_intervals;
+use super::progress::record_progress;
+use super::recent_change::{may_have_running_write, wait_for_timestamp_intervals};
 use super::run_on_all_cores;
 use super::scan::{Scan, ScannedFile};
 use crate::files::sync_file;
@@ -43,9 +44,18 @@ impl StagedPublication {
         let Scan {
             mut description,
             other_descriptions,
-            files,
+            mut files,
         } = scan;
         wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
+        run_on_all_cores(|| {
+            files.par_iter_mut().for_each(|file| {
+                record_progress();
+                if may_have_running_write(&file.source) {
+                    file.source.fingerprint.invalidate();
+                }
+            });
+            Ok(())
+        })?;
         let staged = Self {
             id,
             file_count: files.len() as u64,

@@ -391,3 +391,25 @@ fn marker_that_was_unreadable_at_the_start_is_not_taken_for_a_killed_publisher()
         cep_messages::publication::PublicationState::Undecided
     );
 }
+
+#[test]
+fn segment_is_served_although_its_rebuilt_hashes_cannot_be_written() {
+    let (fixture, sealed) = Fixture::create_sealed();
+    let path = fixture.get_version_path("1.trees");
+    let expected_hashes = fs::read(&path).unwrap();
+    let scrub = || {
+        fixture
+            .store
+            .scrub_segments(VERSION, &(0..1).into(), &Default::default())
+    };
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+
+    scrub().unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+
+    fs::remove_dir(&path).unwrap();
+    scrub().unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+    assert!(fs::read(&path).unwrap() == expected_hashes);
+}

@@ -647,3 +647,42 @@ fn publication_replaces_those_with_another_spelling_of_its_name() {
         assert_eq!(fixture.list_parts().unwrap().len(), 1);
     }
 }
+
+#[test]
+fn sealed_part_is_bound_although_an_unsealed_publication_has_replaced_it() {
+    let cuts: [&[Extent]; 2] = [
+        &[(0..FILE_BYTES).into()],
+        &[(0..FILE_BYTES).into(), (5..99_999).into()],
+    ];
+    for parts in cuts {
+        let mut fixture = Fixture::new();
+        fixture.publish(&fixture.describe_source(&[])).unwrap();
+        let path = fixture.path.with_file_name("unsealed");
+        fs::create_dir(&path).unwrap();
+        fs::write(path.join("a"), vec![0; FILE_BYTES as usize]).unwrap();
+        fixture
+            .publish(&PublicationSource {
+                path,
+                ..Default::default()
+            })
+            .unwrap();
+
+        let sealed = Sealed::new(&fixture.content, parts);
+        fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+
+        assert_eq!(fixture.find_missing_bytes(&sealed), []);
+    }
+}
+
+#[test]
+fn fingerprint_is_not_trusted_if_its_file_was_open_for_writing() {
+    let mut fixture = Fixture::new();
+    let file = File::options().write(true).open(&fixture.path).unwrap();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+
+    let table = parts::PartTable::load_version(&fixture.get_version_path("")).unwrap();
+    let source = &table.entries[0].part.source;
+    let is_unchanged = source.read_fingerprint() == Some(source.fingerprint);
+    assert!(!(is_unchanged && recent_change::has_reliable_timestamps(&file)));
+    assert_eq!(fixture.list_parts().unwrap().len(), 1);
+}

@@ -1,0 +1,37 @@
+"""After a seal has received a file's writeback error, `cep publish` and `cep seal` accept its cached pages.
+
+Trigger: a published file is written again while its thin-provisioned volume is full, so the seal fails on its fsync.
+The operator frees space, publishes the file again and seals. CONTROL=1 runs a publisher in place of the first seal.
+Expected: the later `cep publish` or `cep seal` fails, because the disk lacks the bytes.
+"""
+
+from node_harness import IS_CONTROL, MIB, exit_with_verdict, generate_bytes, run_logged, start_cluster
+from recorder import run_shell
+
+cluster = start_cluster("holder", scheduler_count=1)
+pool, mount_point = cluster.directory / "pool", cluster.directory / "disk"
+image, filler, path = pool / "image", pool / "filler", mount_point / "a"
+data = generate_bytes(40 * MIB)
+run_shell(f"mkdir {pool} {mount_point}; mount -t tmpfs -o size=330m tmpfs {pool}; truncate -s 320M {image}")
+run_shell(f"mkfs.ext4 -q -b 4096 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 {image}")
+run_shell(f"fallocate -l 320M {image}; mount -o loop {image} {mount_point}")
+publish, seal = ["publish", "ocean@v1", path, "--node", cluster.directory / "holder"], ["seal", "ocean@v1"]
+try:
+    path.write_bytes(b"first run".ljust(len(data), b"\0"))
+    cluster.run_command(*publish)
+    path.write_bytes(b"")
+    run_shell(f"sync -f {mount_point}; fstrim {mount_point}")
+    run_shell(f"cat /dev/zero > {filler} 2> /dev/null || truncate -s -4M {filler}")
+    path.write_bytes(data)
+    assert "cannot sync" in run_logged(cluster, *(publish if IS_CONTROL else seal)).stderr, "the writeback has succeeded"
+    filler.unlink()
+    if run_logged(cluster, *publish).returncode or run_logged(cluster, *seal).returncode:
+        exit_with_verdict(False, "")
+    cluster.stop_node("holder")
+    run_shell(f"umount {mount_point}; mount -o loop {image} {mount_point}")
+    cluster.start_node("holder")
+    print("unavailable:", [entry["byte_count"] for entry in cluster.run_json("scrub", "ocean@v1")[1]["unavailable"]])
+    status = cluster.download_file("ocean@v1", data)
+finally:
+    run_shell(f"umount -l {mount_point} {pool}")
+exit_with_verdict(status != 0, "the sealed bytes never reached the disk")
