@@ -24,7 +24,3 @@ K25 may be no defect: a call that receives any byte logs no stall, and the check
 | 270109, 270110 | A blocked disk was reported after 33.3 and 34.7 s | The checker counts from the fault, and the record lacks the first read. The first run predates the fix of Z4 |
 | 270110 | A starved rerun reported only part of a loss | Not traced. The rest may have been resumed bytes that it was still verifying |
 | 270110 | Python calls raised after 39 to 46 s | In the three that were read, the report was logged after 13 to 17 s, and the exception waited for a leader (bug A2). The checker times only the exception |
-
-## Simulator seed 7,411,847 (open)
-
-One of 30,000 seeds of the last sweep has no report 30 s after a loss. A replica is added at 7 s and lost at 9 s, and the worker first probes it when a leader returns at 36 s. It was found too late to be traced further. The ignored test `replica_that_is_added_and_lost_without_a_leader_is_reported_in_time` shows it.

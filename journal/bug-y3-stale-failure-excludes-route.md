@@ -1,11 +1,13 @@
-# Bug Y3 (open): a node that was unreachable earlier can lose its role as a route
+# Bug Y3: a node that was unreachable earlier lost its role as a route
 
 **Found by:** A model tester (`check-last`).
 
-**Symptom.** 3 of 16 streams exited with 3 when their only route was a node that they could not reach 21 s earlier. This is part of D3, which the second fix of R3 has reopened. 7ae4301 fails too.
+**Symptom.** 3 of 16 streams exited with 3 when their only route was a node that they could not reach 21 s earlier. This was part of D3, which the second fix of R3 had reopened.
 
-**Cause.** From reading: the first list after any healed partition, and not only that for a new leader, includes holders that are no longer probed. If such a node already has a stage, the planner excludes it as a route for 120 s.
+**Cause.** The first list after a healed partition had holders that were no longer probed. If such a node had a stage, the planner excluded it as a route for 120 s. A route that had really failed in an earlier partition was excluded for as long.
 
-**Fix.** None yet. Those nodes need a field of their own, which only ranks routes. The fix of R3 stays, since without it an election gave status 3 in 3 of 3 runs.
+**Fix.** Only current evidence excludes a route; earlier failures rank it last. The worker lists those holders in a field of their own. A failed route is excluded only until the worker receives bytes or needs no route.
 
-**Tests.** `record/stale_failure_excludes_route.py`, which fails intermittently.
+**Cost.** A worker that still receives other bytes tries failed routes again.
+
+**Tests.** `holder_that_is_no_longer_probed_is_not_announced_as_currently_unreachable`, `node_that_was_unreachable_earlier_is_a_route`, `route_that_failed_in_an_earlier_partition_is_tried_again`, `record/stale_failure_excludes_route.py`.

@@ -76,9 +76,10 @@ pub enum WorkerCommand {
     /// A stage that has not failed is to carry cells whose holders the receiver cannot reach. It is
     /// sent periodically while that is so.
     Rerouting,
-    /// Some lost cells have a relay whose link is saturated, so their turn may be far away.
+    /// Some lost cells have a relay whose link is saturated, or the node for a route is full of other
+    /// routes. The receiver's turn may be far away.
     RelayBusy,
-    /// Echoes a [`WorkerReport::Unreachable`]. If there is a route, [`Self::Rerouting`] precedes it.
+    /// Echoes [`UnreachableNodes::current`]. If there is a route, [`Self::Rerouting`] precedes it.
     RoutesChecked(Vec<NodeId>),
     /// Answers a session's first snapshot if some missing cells have no attached holder, and no relay
     /// or cache offers any missing byte. A lack of assignments may only mean that a relay is busy.
@@ -97,8 +98,17 @@ pub struct Revocation {
 pub enum WorkerReport {
     Snapshot(Snapshot),
     Progress(Progress),
-    /// All holders to which the receiver's path has failed. It is sent when that list changes.
-    Unreachable(Vec<NodeId>),
+    /// It is sent when the `current` nodes change.
+    Unreachable(UnreachableNodes),
+}
+
+/// The holders to which a receiver's path has failed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreachableNodes {
+    /// Those that it still probes.
+    pub current: Vec<NodeId>,
+    /// Those that it no longer probes. Their paths may have returned, so they only rank last as routes.
+    pub earlier: Vec<NodeId>,
 }
 
 impl WorkerReport {

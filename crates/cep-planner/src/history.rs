@@ -15,7 +15,7 @@ const BASELINE_SOURCE_COUNT: usize = 3;
 const BACKOFF_S: [f64; 2] = [0.2, 3.2];
 /// How long failed pulls make a source unreachable. The receiver's probes take over within that time.
 const FAILURE_TIMEOUT_S: f64 = 20.0;
-/// How long a node whose stage has failed a receiver gets no further stage for it.
+/// How long a node whose stage has failed a receiver gets no further stage for it, at most.
 const FAILED_ROUTE_TIMEOUT_S: f64 = 120.0;
 /// How long the consecutive failures of relays count after the last one.
 const RELAY_FAILURE_TIMEOUT_S: f64 = 30.0;
@@ -63,6 +63,8 @@ pub struct History {
     relay_failed_at: f64,
     /// The nodes whose stages could not carry cells to the receiver, and when that was last seen.
     failed_routes: FxHashMap<PeerKey, f64>,
+    /// When it last received bytes or needed no route. Routes that failed earlier may have returned.
+    pub route_search_at: f64,
     /// The node of the last stage that was started because the receiver cannot reach a holder.
     pub last_route: PeerKey,
     /// Until when its routes are maintained without a further failure.
@@ -178,11 +180,21 @@ impl History {
 
     pub fn record_failed_route(&mut self, now: f64, node: PeerKey) {
         self.failed_routes.insert(node, now);
+        if self.last_route == node {
+            self.last_route = PeerKey::default();
+        }
     }
 
-    pub fn has_failed_route(&self, now: f64, node: PeerKey) -> bool {
-        let failed_at = self.failed_routes.get(&node);
-        failed_at.is_some_and(|time| now < time + FAILED_ROUTE_TIMEOUT_S)
+    pub fn has_failed_route(&self, node: PeerKey) -> bool {
+        self.failed_routes.contains_key(&node)
+    }
+
+    /// Returns whether the route through `node` has failed in the current search.
+    pub fn is_route_excluded(&self, now: f64, node: PeerKey) -> bool {
+        let start = self.route_search_at.max(now - FAILED_ROUTE_TIMEOUT_S);
+        self.failed_routes
+            .get(&node)
+            .is_some_and(|&time| time >= start)
     }
 
     pub fn add_exclusion(&mut self, region: RegionId, exclusion: Exclusion) {

@@ -4,7 +4,7 @@
 //! reach their holders.
 
 use cep_layout::{RangeSet, Selection, SelectionItem, VersionId};
-use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
+use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand, WorkerCommand};
 use rustc_hash::FxHashMap;
 
 use crate::cells::{self, CellCounts, CellMask, RegionId};
@@ -23,6 +23,8 @@ const MAX_STAGE_COUNT: usize = 8;
 const MAX_REGION_COUNT: usize = 256;
 /// The time without demand, or without a registration, after which a stage is stopped.
 const UNUSED_TIMEOUT_S: f64 = 3.0;
+/// The time for which a stage must have been no worker's route before a route may replace it.
+const ROUTE_LEASE_S: f64 = 6.0;
 
 type Masks = Vec<(RegionId, CellMask)>;
 
@@ -36,6 +38,8 @@ pub struct Stage {
     /// Empty for a stage of an earlier term, until it has reported.
     cells: Masks,
     last_used_at: f64,
+    /// When it started, or last was a route that had not failed its worker.
+    routed_at: f64,
 }
 
 #[derive(Debug, Default)]
@@ -43,6 +47,8 @@ pub struct Stages {
     stages: Vec<Stage>,
     /// The number of stages of each cell.
     copies: FxHashMap<(VersionId, RegionId), CellCounts>,
+    /// The receivers of the stages that routes have replaced since the last [`Stages::stop_unused`].
+    replaced_peers: Vec<PeerKey>,
 }
 
 /// Removes and returns the last `cell_count` cells of `masks`.
@@ -244,27 +250,33 @@ impl Stages {
     }
 
     /// Stages the needed cells of the worker `key` whose holders it keeps failing to reach. Returns
-    /// whether there are such cells, and a stage for some of them that has not failed.
-    pub fn stage_unreachable_cells(&mut self, state: &mut State, key: PeerKey) -> bool {
+    /// the command for the worker if some have a stage that has not failed, or wait for one.
+    pub fn stage_unreachable_cells(
+        &mut self,
+        state: &mut State,
+        key: PeerKey,
+    ) -> Option<WorkerCommand> {
         let mut masks = find_unreachable_cells(state, key);
         if masks.is_empty() {
-            return false;
+            state.histories[key].route_search_at = state.now;
+            return None;
         }
         let (id, unreachable) = (
             state.index[key].version,
             cells::collect_cells(masks.iter().copied()),
         );
         let mut carried = RangeSet::new();
-        for stage in self.stages.iter().filter(|stage| stage.version == id) {
+        for stage in self.stages.iter_mut().filter(|stage| stage.version == id) {
             let staged = stage
                 .cells
                 .iter()
                 .map(|&(region, cells)| (region, cells & cells::get_mask(&unreachable, region)));
             let staged: Masks = staged.filter(|&(_, cells)| cells != 0).collect();
-            if can_carry_cells(state, stage, key, &staged) {
-                carried = carried.union(&cells::collect_cells(staged.into_iter()));
-            } else {
+            if !can_carry_cells(state, stage, key, &staged) {
                 state.histories[key].record_failed_route(state.now, stage.holder);
+            } else if !staged.is_empty() {
+                stage.routed_at = state.now;
+                carried = carried.union(&cells::collect_cells(staged.into_iter()));
             }
         }
         masks.retain_mut(|(region, cells)| {
@@ -275,19 +287,35 @@ impl Stages {
         let holder = (!masks.is_empty())
             .then(|| self.select_route(state, key))
             .flatten();
-        if let Some(holder) = holder {
-            let slice = take_slice(
-                &mut masks,
-                self.count_free_cells(state, holder, id).div_ceil(2),
-            );
-            state.histories[key].last_route = holder;
-            self.start_stage(state, holder, id, slice);
+        let Some(holder) = holder else {
+            return (!carried.is_empty()).then_some(WorkerCommand::Rerouting);
+        };
+        if carried.is_empty() && self.count_free_cells(state, holder, id) == 0 {
+            // Every remaining stage then delivers or fails, so the wait for it ends.
+            let deadline = state.now - ROUTE_LEASE_S;
+            let peers = self.stop(state, |stage| {
+                stage.holder == holder && stage.routed_at < deadline
+            });
+            self.replaced_peers.extend(peers);
         }
-        holder.is_some() || !carried.is_empty()
+        match self.count_free_cells(state, holder, id) {
+            0 if carried.is_empty() => return Some(WorkerCommand::RelayBusy),
+            0 => {}
+            free_count => {
+                state.histories[key].last_route = holder;
+                self.start_stage(
+                    state,
+                    holder,
+                    id,
+                    take_slice(&mut masks, free_count.div_ceil(2)),
+                );
+            }
+        }
+        Some(WorkerCommand::Rerouting)
     }
 
     /// Returns the node for the next stage of the worker `key`. A stream needs one per window, so a
-    /// node that has not failed it is kept.
+    /// node that has not failed it is kept. A full node precedes those that have ever failed it.
     fn select_route(&self, state: &State, key: PeerKey) -> Option<PeerKey> {
         let (history, holders) = (&state.histories[key], state.peers.list_holders());
         let last = holders
@@ -296,13 +324,14 @@ impl Stages {
         let has_failed = |holder: PeerKey| {
             let node = state.peers.get(holder).and_then(|peer| peer.node);
             history.count_failures(holder) > 0
+                || history.has_failed_route(holder)
                 || node.is_some_and(|node| history.failed_nodes.contains(&node))
         };
         let mut others = Vec::from_iter(state.sampler.scan(&holders));
         others.sort_by_cached_key(|&&holder| has_failed(holder));
         last.chain(others)
             .filter(|&&holder| {
-                is_reachable(state, key, holder) && !history.has_failed_route(state.now, holder)
+                is_reachable(state, key, holder) && !history.is_route_excluded(state.now, holder)
             })
             .take(16)
             .map(|&holder| {
@@ -311,11 +340,11 @@ impl Stages {
                     self.count_free_cells(state, holder, state.index[key].version),
                 )
             })
-            .filter(|&(_, free_count)| free_count > 0)
             .max_by_key(|&(holder, free_count)| {
+                let is_last = holder == history.last_route;
                 (
-                    holder == history.last_route,
-                    !has_failed(holder),
+                    is_last && free_count > 0,
+                    is_last || !has_failed(holder),
                     free_count,
                 )
             })
@@ -358,6 +387,7 @@ impl Stages {
                 id: name.2,
                 cells: Masks::new(),
                 last_used_at: now,
+                routed_at: now,
             });
             self.stages.len() - 1
         });
@@ -407,7 +437,13 @@ impl Stages {
             }
         }
         let deadline = state.now - UNUSED_TIMEOUT_S;
-        self.stop(state, |stage| stage.last_used_at < deadline)
+        let mut peers = self.stop(state, |stage| stage.last_used_at < deadline);
+        peers.extend(
+            self.replaced_peers
+                .drain(..)
+                .filter(|&peer| state.peers.contains(peer)),
+        );
+        peers
     }
 
     /// Stops the stages that satisfy `predicate`, and returns their receivers.

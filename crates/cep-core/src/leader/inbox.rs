@@ -6,8 +6,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cep_layout::{NodeId, VersionId};
-use cep_messages::dispatch::{Holdings, Progress, Snapshot, UploadLoad, WorkerReport};
+use cep_layout::VersionId;
+use cep_messages::dispatch::{
+    Holdings, Progress, Snapshot, UnreachableNodes, UploadLoad, WorkerReport,
+};
 use cep_messages::session::{HolderReport, Report};
 use rustc_hash::FxHashMap;
 
@@ -67,7 +69,7 @@ struct MergedReports {
     earlier_progress: Option<Progress>,
     snapshot: Option<Snapshot>,
     progress: Option<Progress>,
-    unreachable: Option<Vec<NodeId>>,
+    unreachable: Option<UnreachableNodes>,
     holdings: BTreeMap<VersionId, Holdings>,
     upload_load: Option<UploadLoad>,
     cache: MergedCacheReports,

@@ -31,11 +31,11 @@ impl Leader {
         }
     }
 
-    /// Routes the cells of `session_id` around a partition, and tells it if it has such a route.
+    /// Routes the cells of `session_id` around a partition, and tells it if it has or waits for such a route.
     pub(super) fn maintain_routes(&mut self, now: Duration, session_id: SessionId) {
         let peer = self.sessions[&session_id].peer;
-        if self.planner.reroute_cells(now, peer) {
-            let notice = Notice::Worker(WorkerCommand::Rerouting);
+        if let Some(command) = self.planner.reroute_cells(now, peer) {
+            let notice = Notice::Worker(command);
             self.outputs.push_back(Output::Notice(session_id, notice));
         }
     }

@@ -166,7 +166,7 @@ impl Leader {
                     self.answer_snapshot(now, session_id, snapshot);
                 } else if let WorkerReport::Unreachable(nodes) = report {
                     self.maintain_routes(now, session_id);
-                    let notice = Notice::Worker(WorkerCommand::RoutesChecked(nodes));
+                    let notice = Notice::Worker(WorkerCommand::RoutesChecked(nodes.current));
                     self.outputs.push_back(Output::Notice(session_id, notice));
                 }
             }

@@ -118,8 +118,9 @@ pub struct Worker {
     upload_load: UploadLoad,
     /// Whether a leader has acknowledged the request, in this run or an earlier one.
     is_acknowledged: bool,
-    /// The start of the current or last session. Each leader needs its own time for routes.
-    attached_at: Duration,
+    /// The start of the last session, or the end of the last wait for a busy node. Routes need their
+    /// own time after each.
+    route_search_at: Duration,
     /// Whether any leader has routed its cells through another node.
     was_rerouted: bool,
     checked_at: Duration,
@@ -164,7 +165,7 @@ impl Worker {
             reporter: Reporter::new(now),
             upload_load: UploadLoad::default(),
             is_acknowledged: false,
-            attached_at: now,
+            route_search_at: now,
             was_rerouted: false,
             checked_at: now,
             timer_delay: Duration::ZERO,
@@ -224,7 +225,7 @@ impl Worker {
     pub fn handle_attached(&mut self) {
         let is_first = !std::mem::replace(&mut self.is_acknowledged, true);
         self.availability.handle_attached(self.checked_at, is_first);
-        self.attached_at = self.checked_at;
+        self.route_search_at = self.checked_at;
         if self.was_rerouted {
             self.wait_for_route(self.checked_at, REROUTING_TIMEOUT);
         }
@@ -254,7 +255,10 @@ impl Worker {
             }
             WorkerCommand::Unrelayed => {}
             WorkerCommand::Rerouting => self.wait_for_route(now, REROUTING_TIMEOUT),
-            WorkerCommand::RelayBusy => self.availability.handle_rerouting(now),
+            WorkerCommand::RelayBusy => {
+                self.route_search_at = now;
+                self.availability.handle_rerouting(now);
+            }
             WorkerCommand::RoutesChecked(nodes) => self.availability.handle_checked_routes(nodes),
             WorkerCommand::Assign {
                 assignments,
@@ -338,7 +342,7 @@ impl Worker {
     /// Postpones the confirmation of a report, until `timeout` has passed without a byte.
     fn wait_for_route(&mut self, now: Duration, timeout: Duration) {
         self.was_rerouted = true;
-        if self.checked_at < self.progress_at.max(self.attached_at) + timeout {
+        if self.checked_at < self.progress_at.max(self.route_search_at) + timeout {
             self.availability.handle_rerouting(now);
         }
     }

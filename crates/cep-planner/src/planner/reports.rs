@@ -5,7 +5,7 @@ use std::time::Duration;
 use cep_layout::{PeerId, RangeSet};
 use cep_messages::dispatch::{
     AssignmentId, AssignmentResult, Progress, Shortfall, ShortfallCause, Snapshot, UploadLoad,
-    WorkerReport,
+    WorkerCommand, WorkerReport,
 };
 use cep_messages::liveness::MAX_WATCHED_NODE_COUNT;
 
@@ -51,22 +51,20 @@ impl Planner {
             WorkerReport::Unreachable(nodes) => {
                 let failed_nodes = &mut self.state.histories[key].failed_nodes;
                 if failed_nodes.len() < MAX_WATCHED_NODE_COUNT {
-                    failed_nodes.extend(nodes);
+                    failed_nodes.extend(nodes.current.iter().chain(&nodes.earlier));
                 }
                 self.state.histories[key]
                     .unreachable_nodes
-                    .clone_from(nodes);
+                    .clone_from(&nodes.current);
             }
         }
     }
 
     /// Routes the cells whose holders the worker `peer` cannot reach through other nodes, and replaces
-    /// routes that have failed. Returns whether it needs one and has one.
-    pub fn reroute_cells(&mut self, now: Duration, peer: PeerId) -> bool {
+    /// routes that have failed. Returns the command for the worker if it has a route or waits for one.
+    pub fn reroute_cells(&mut self, now: Duration, peer: PeerId) -> Option<WorkerCommand> {
         self.state.now = now.as_secs_f64();
-        let Some(key) = self.find_receiver(peer) else {
-            return false;
-        };
+        let key = self.find_receiver(peer)?;
         let state = &mut self.state;
         // A node gets a new key with each attachment.
         let history = &mut state.histories[key];
@@ -74,13 +72,13 @@ impl Planner {
         history.unreachable_holders = nodes
             .filter_map(|&node| state.peers.find_node(node))
             .collect();
-        let is_rerouted = (state.now < state.histories[key].rerouted_until
-            || !state.histories[key].unreachable_holders.is_empty())
-            && self.stages.stage_unreachable_cells(state, key);
-        if is_rerouted {
-            state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
+        if state.now >= history.rerouted_until && history.unreachable_holders.is_empty() {
+            history.route_search_at = state.now;
+            return None;
         }
-        is_rerouted
+        let command = self.stages.stage_unreachable_cells(state, key)?;
+        state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
+        Some(command)
     }
 
     /// Applies the upload counters of a holder.
@@ -135,6 +133,9 @@ impl Planner {
         let old_bytes = self.held_bytes.insert(key, progress.held_bytes);
         let new_bytes = progress.held_bytes.saturating_sub(old_bytes.unwrap_or(0));
         record_rates(state, key, progress, new_bytes);
+        if new_bytes > 0 {
+            state.histories[key].route_search_at = state.now;
+        }
         let completed_masks = collect_masks(state, key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {
             state.index.complete_cells(key, region, cells);
@@ -165,7 +166,7 @@ impl Planner {
         // With several unreachable replicas, there is always another one to assign.
         let is_stuck =
             !self.dispatcher.reassign(state, key, &ended, budget_rounds) || new_bytes == 0;
-        if is_stuck && has_failure && self.stages.stage_unreachable_cells(state, key) {
+        if is_stuck && has_failure && self.stages.stage_unreachable_cells(state, key).is_some() {
             state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
         }
         if has_failure || has_orphan {

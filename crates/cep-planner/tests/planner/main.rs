@@ -3,6 +3,7 @@
 mod caches;
 mod cluster;
 mod rates;
+mod routes;
 mod scarcity;
 
 use std::ops::Range;

@@ -196,7 +196,6 @@ fn run_holder_link_seeds(seeds: impl IntoIterator<Item = u64>) {
 }
 
 #[test]
-#[ignore = "expected to fail: a report is late"]
 fn replica_that_is_added_and_lost_without_a_leader_is_reported_in_time() {
     run_seed(7_411_847, None).unwrap_or_else(|violation| panic!("{violation}"));
 }

@@ -128,10 +128,13 @@ impl Holder {
         }
     }
 
-    /// Counts the failed probes of the other holders for this one, which is new, so that a report
-    /// stays until it has evidence. Only its own silence or errors confirm that report.
+    /// Counts the failed probes of the other holders for this one, which is new for their positions, so
+    /// that a report stays until it has evidence. Only its later silence or errors confirm that report.
     pub fn inherit_failures(&mut self, now: Duration) {
-        (self.probe_count, self.silent_from) = (FAILURE_COUNT, now);
+        if now >= self.evidence_at + UNAVAILABLE_THRESHOLD {
+            (self.probe_count, self.error_count, self.silent_from) = (FAILURE_COUNT, 0, now);
+            (self.probed_at, self.probe_deadline) = (None, now);
+        }
     }
 
     pub fn set_address(&mut self, address: SocketAddr) {

@@ -23,6 +23,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
+use cep_messages::dispatch::UnreachableNodes;
 use cep_messages::liveness::{HeartbeatAges, LivenessReply};
 use cep_messages::pull::{Absence, ProbeReply};
 
@@ -105,12 +106,12 @@ impl Availability {
     pub fn add_holdings(&mut self, now: Duration, node: NodeId, positions: &RangeSet) {
         let holder = self.holders.entry(node).or_insert_with(|| {
             self.watched_nodes.push(node);
-            let mut holder = Holder::new(self.started_at, self.seed ^ node.0, self.has_timed_out);
-            if !self.unsupported.is_empty() {
-                holder.inherit_failures(now);
-            }
-            holder
+            Holder::new(self.started_at, self.seed ^ node.0, self.has_timed_out)
         });
+        let added = positions.subtract(&holder.positions);
+        if !added.intersect(&self.unsupported).is_empty() {
+            holder.inherit_failures(now);
+        }
         holder.positions = holder.positions.union(positions);
     }
 
@@ -139,16 +140,15 @@ impl Availability {
     }
 
     /// Returns the holders whose paths have failed, unless the leader has had that list.
-    pub fn take_unreachable_nodes(&mut self, now: Duration) -> Option<Vec<NodeId>> {
-        let mut nodes = Vec::from_iter(self.iter_unreachable(now).map(|(&node, _)| node));
-        // A leader's first list also has those that are no longer probed, so it tries them last as routes.
-        if !nodes.is_empty() && self.checked_nodes.is_empty() {
-            nodes = self.holders.keys().copied().collect();
-            nodes.retain(|node| self.holders[node].needs_route(now));
-        }
-        (nodes != self.announced_nodes).then(|| {
-            self.announced_nodes.clone_from(&nodes);
-            nodes
+    pub fn take_unreachable_nodes(&mut self, now: Duration) -> Option<UnreachableNodes> {
+        let current = Vec::from_iter(self.iter_unreachable(now).map(|(&node, _)| node));
+        (current != self.announced_nodes).then(|| {
+            self.announced_nodes.clone_from(&current);
+            let mut earlier = Vec::from_iter(self.holders.keys().copied());
+            earlier.retain(|node| {
+                self.holders[node].needs_route(now) && current.binary_search(node).is_err()
+            });
+            UnreachableNodes { current, earlier }
         })
     }
 

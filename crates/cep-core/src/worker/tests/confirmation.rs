@@ -1,6 +1,6 @@
 //! Scenarios in which a report must not end its request.
 
-use cep_messages::dispatch::WorkerCommand;
+use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 
 use super::availability::*;
 use super::*;
@@ -191,4 +191,25 @@ fn connections_that_others_of_their_host_starve_cause_no_report() {
         }
         assert_eq!(count_reports(&scenario), 0);
     }
+}
+
+#[test]
+fn holder_that_is_no_longer_probed_is_not_announced_as_currently_unreachable() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(0, Fault::Partitioned);
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.wait_for_report(&serve_all);
+    scenario.assign(2, FIRST_CELLS, &[2]);
+    scenario.run(Duration::from_secs(20), &serve_all);
+
+    scenario.set_fault(0, None);
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.assign(3, SECOND_CELLS, &[1]);
+    scenario.wait_for_report(&serve_all);
+    let [first, second] = [0, 1].map(cep_layout::NodeId);
+    let is_expected = |action: &Action| {
+        matches!(action, Action::Report(WorkerReport::Unreachable(nodes))
+            if nodes.current == [second] && nodes.earlier == [first])
+    };
+    assert_eq!(scenario.count_actions(is_expected), 1);
 }

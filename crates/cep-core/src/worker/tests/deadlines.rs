@@ -221,3 +221,18 @@ fn worker_that_starts_with_a_relay_reports_a_partition_from_its_holder() {
         scenario.wait_for_report(&serve_all);
     }
 }
+
+#[test]
+fn report_stays_when_a_dead_holder_of_finished_bytes_gains_a_replica() {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.run(Duration::from_secs(1), &serve_all);
+    scenario.set_fault(0, Fault::Dead);
+    scenario.set_fault(1, Fault::Dead);
+    scenario.run(Duration::from_secs(35), &serve_all);
+
+    scenario.add_replicas(0..2);
+    scenario.run(Duration::from_secs(20), &serve_all);
+    assert_eq!(count_reports(&scenario), 1);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}

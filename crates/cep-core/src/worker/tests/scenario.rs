@@ -283,7 +283,7 @@ impl Scenario {
                 return self.worker.set_holders(&[], []);
             }
             Action::Report(WorkerReport::Unreachable(nodes)) if self.checks_routes => {
-                let command = WorkerCommand::RoutesChecked(nodes.clone());
+                let command = WorkerCommand::RoutesChecked(nodes.current.clone());
                 return self.worker.handle_command(self.now, command);
             }
             _ => return,

@@ -1,0 +1,109 @@
+//! A worker is told that it has no route only if every node has just failed it.
+
+use cep_messages::dispatch::UnreachableNodes;
+
+use super::*;
+
+const HOLDER: PeerId = PeerId(0);
+
+/// Adds workers with disjoint ranges that cannot reach [`HOLDER`].
+fn add_partitioned_workers(cluster: &mut Cluster, worker_count: u64) -> Vec<PeerId> {
+    let add_partitioned = |index: u64| {
+        let worker = add_worker(cluster, index * SEGMENT_BYTES..(index + 1) * SEGMENT_BYTES);
+        cluster.blocked_pairs.insert((worker, HOLDER));
+        report_unreachable(cluster, worker, &[0], &[]);
+        worker
+    };
+    (0..worker_count).map(add_partitioned).collect()
+}
+
+fn report_unreachable(cluster: &mut Cluster, worker: PeerId, current: &[u64], earlier: &[u64]) {
+    let [current, earlier] =
+        [current, earlier].map(|ids| ids.iter().copied().map(NodeId).collect());
+    let report = WorkerReport::Unreachable(UnreachableNodes { current, earlier });
+    cluster.planner.handle_report(cluster.now, worker, &report);
+}
+
+fn block_stages(cluster: &mut Cluster, worker: PeerId) {
+    cluster
+        .blocked_pairs
+        .extend((100..1000).map(|id| (worker, PeerId(id))));
+}
+
+/// Runs one tick, and returns the command for each of the `workers` that is incomplete.
+fn maintain_routes(cluster: &mut Cluster, workers: &[PeerId]) -> Vec<Option<WorkerCommand>> {
+    cluster.run_tick();
+    let incomplete = workers
+        .iter()
+        .filter(|worker| !cluster.receivers[worker].missing.is_empty());
+    incomplete
+        .map(|&worker| cluster.planner.reroute_cells(cluster.now, worker))
+        .collect()
+}
+
+/// Runs until the `workers` are complete, and returns whether any had to wait for a node.
+fn complete_through_routes(cluster: &mut Cluster, workers: &[PeerId]) -> bool {
+    let (deadline, mut has_waited) = (cluster.now + TIMEOUT, false);
+    loop {
+        let commands = maintain_routes(cluster, workers);
+        assert!(
+            !commands.contains(&None) && cluster.now < deadline,
+            "{commands:?}"
+        );
+        has_waited |= commands.contains(&Some(WorkerCommand::RelayBusy));
+        if commands.is_empty() {
+            return has_waited;
+        }
+    }
+}
+
+fn exhaust_routes(cluster: &mut Cluster, workers: &[PeerId]) {
+    let mut is_exhausted = vec![false; workers.len()];
+    while is_exhausted.contains(&false) {
+        assert!(cluster.now < TIMEOUT, "{is_exhausted:?}");
+        for (index, command) in maintain_routes(cluster, workers).iter().enumerate() {
+            is_exhausted[index] |= command.is_none();
+        }
+    }
+}
+
+#[test]
+fn workers_wait_for_a_node_that_is_full_of_routes() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0]; 24]);
+    let workers = add_partitioned_workers(&mut cluster, 24);
+    assert!(complete_through_routes(&mut cluster, &workers));
+}
+
+#[test]
+fn failed_routes_do_not_keep_a_node_full() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0]; 24]);
+    let workers = add_partitioned_workers(&mut cluster, 24);
+    workers
+        .iter()
+        .for_each(|&worker| block_stages(&mut cluster, worker));
+    exhaust_routes(&mut cluster, &workers);
+}
+
+#[test]
+fn node_that_was_unreachable_earlier_is_a_route() {
+    let mut cluster = Cluster::new(1, 2, &[vec![0]]);
+    let workers = add_partitioned_workers(&mut cluster, 1);
+    report_unreachable(&mut cluster, workers[0], &[0], &[1]);
+    complete_through_routes(&mut cluster, &workers);
+}
+
+#[test]
+fn route_that_failed_in_an_earlier_partition_is_tried_again() {
+    let mut cluster = Cluster::new(1, 2, &[vec![0], vec![0]]);
+    let workers = add_partitioned_workers(&mut cluster, 2);
+    report_unreachable(&mut cluster, workers[1], &[0, 1], &[]);
+    assert_eq!(
+        maintain_routes(&mut cluster, &workers),
+        [Some(WorkerCommand::Rerouting), None]
+    );
+
+    report_unreachable(&mut cluster, workers[1], &[], &[]);
+    assert_eq!(maintain_routes(&mut cluster, &workers)[1], None);
+    report_unreachable(&mut cluster, workers[1], &[0], &[]);
+    complete_through_routes(&mut cluster, &workers);
+}
