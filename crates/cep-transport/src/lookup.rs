@@ -2,20 +2,35 @@
 //!
 //! That pool may have a single thread for the disk, and neither must wait for the other.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 
+use parking_lot::Mutex;
+
 use crate::run_on_thread;
 
-/// Returns the addresses of `HOST:PORT`. Only a host name needs a thread.
+/// The result of a recent lookup of each `HOST:PORT`. Nothing waits for this lock, since a forked
+/// process may have inherited it in the locked state.
+static RECENT_RESULTS: Mutex<BTreeMap<String, Vec<SocketAddr>>> = Mutex::new(BTreeMap::new());
+
+/// Returns the addresses of `HOST:PORT`. Only a host name needs a thread. If none can start, the
+/// name keeps its earlier addresses.
 pub async fn resolve_address(address: String) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse() {
         return Ok(vec![address]);
     }
-    run_on_thread("lookup", move || {
-        address.to_socket_addrs().map(Vec::from_iter)
-    })
-    .await?
+    let name = address.clone();
+    let resolve_name = move || name.to_socket_addrs().map(Vec::from_iter);
+    let result = run_on_thread("lookup", resolve_name).await;
+    match (result, RECENT_RESULTS.try_lock()) {
+        (Ok(Ok(addresses)), Some(mut results)) => {
+            results.insert(address, addresses.clone());
+            Ok(addresses)
+        }
+        (Err(error), Some(results)) => results.get(&address).cloned().ok_or(error),
+        (result, _) => result?,
+    }
 }
 
 #[cfg(test)]

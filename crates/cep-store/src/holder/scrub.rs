@@ -186,6 +186,16 @@ impl HolderStore {
                 .iter()
                 .map(|copy| copy.bound.get_absent_groups().clone());
             let damaged = missing.subtract(&intersect_all(absent).unwrap_or_default());
+            let missing_or_edges = copies.iter().map(|copy| {
+                let edges = copy.bound.fragment.iter();
+                edges.fold(copy.list_unserved_groups(), |groups, fragment| {
+                    groups.union(&fragment.copied_groups)
+                })
+            });
+            let edges = intersect_all(missing_or_edges)
+                .unwrap_or_default()
+                .subtract(&missing);
+            copies[0].append_keys(&edges, &mut report.edge_keys);
             copies[0].append_keys(&missing, &mut report.missing_keys);
             copies[0].append_keys(&damaged, &mut report.damaged_keys);
         }

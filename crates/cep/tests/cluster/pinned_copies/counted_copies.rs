@@ -140,3 +140,34 @@ fn node_whose_directory_is_replaced_stores_no_copy_until_it_returns() {
     cluster.kill("node-0");
     cluster.assert_download(&content);
 }
+
+#[test]
+fn drain_pins_the_bytes_that_a_replica_has_only_as_edge_groups() {
+    let content = generate_bytes(7, 10_000);
+    let cluster = start_with_one_copy(2, &content);
+    cluster.publish_part("ocean@v1", "a", 1, &content, 0..100);
+
+    let drain = || run_json(&cluster, "drain node-0", 0)["copied_bytes"].clone();
+    assert_eq!([drain(), drain()], [content.len(), 0]);
+
+    cluster
+        .cep("rm ocean@v1")
+        .expect_failure(2, &["--delete-pinned-copies"]);
+}
+
+#[test]
+fn status_counts_only_the_published_groups_of_a_partial_replica_as_damaged() {
+    let content = generate_bytes(8, 8 * GROUP_BYTES as usize);
+    let cluster = start_with_one_copy(2, &content);
+    cluster.publish_part("ocean@v1", "a", 1, &content, 0..2 * GROUP_BYTES as usize);
+
+    flip_byte(&cluster.get_path("parts/1/ocean@v1/a.0"), 5);
+
+    let damaged_bytes = wait_for("damage", || {
+        let status = cluster.get_status();
+        let nodes = status["nodes"].as_array()?.iter();
+        let mut byte_counts = nodes.filter_map(|node| node["damaged_bytes"].as_u64());
+        byte_counts.find(|&byte_count| byte_count > 0)
+    });
+    assert_eq!(damaged_bytes, GROUP_BYTES);
+}
