@@ -168,6 +168,7 @@ pub fn create_holdings(node: u64) -> Holdings {
         version: VERSION,
         segments: (node - 1..2).into(),
         partial_cells: Vec::new(),
+        damaged_bytes: 0,
         damaged_cells: RangeSet::new(),
     }
 }

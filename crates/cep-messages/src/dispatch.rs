@@ -219,6 +219,8 @@ pub struct Holdings {
     /// The damaged cells of which the holder serves a part, each with the groups that it does not
     /// serve. The list ends before it exceeds [`MAX_PARTIAL_CELL_RUNS`].
     pub partial_cells: Vec<(CellId, RangeSet)>,
+    /// The size of the groups that the holder stores but does not serve.
+    pub damaged_bytes: u64,
 }
 
 /// The limit of the runs of groups in [`Holdings::partial_cells`].

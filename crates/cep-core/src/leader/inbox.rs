@@ -252,6 +252,7 @@ mod tests {
             version: VersionId(version),
             segments: (0..segment_count).into(),
             partial_cells: Vec::new(),
+            damaged_bytes: 0,
             damaged_cells: RangeSet::new(),
         })))
     }

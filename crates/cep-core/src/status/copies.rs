@@ -94,15 +94,6 @@ pub(super) fn list_lost_ranges<'a>(
     ranges
 }
 
-/// Returns the bytes of the damaged cells of `holdings`. Cells that do not exist are ignored.
-pub(super) fn count_damaged_bytes(manifest: &Manifest, holdings: &Holdings) -> u64 {
-    let runs = holdings
-        .damaged_cells
-        .iter_within(0..manifest.cell_count().into());
-    runs.map(|cells| count_cell_bytes(manifest, cells.start as CellId..cells.end as CellId))
-        .sum()
-}
-
 /// Returns runs that contain each cell once for each of its copies. Several holders of parts of a
 /// cell can form a copy together.
 fn list_cell_copies<'a>(

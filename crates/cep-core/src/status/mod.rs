@@ -9,7 +9,7 @@ mod requests;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cep_layout::{CellId, NodeId, RangeSet, RequestId};
@@ -134,10 +134,8 @@ impl OverviewDraft {
         overview.checksum_failure_count = Some(observation.checksum_failure_count);
         overview.total_progress = Some(observation.total_progress);
         let find_location = |subject| observation.locations.get(&subject).cloned();
-        let manifests = sealed_versions
-            .iter()
-            .map(|sealed| (sealed.info.id, &sealed.manifest));
-        let manifests: BTreeMap<_, _> = manifests.collect();
+        let sealed_ids = sealed_versions.iter().map(|sealed| sealed.info.id);
+        let sealed_ids: BTreeSet<_> = sealed_ids.collect();
         for node in &mut overview.nodes {
             node.location = find_location(Subject::Node(node.id));
             let holder = observation.holders.get(&node.id);
@@ -147,10 +145,8 @@ impl OverviewDraft {
             let all_holdings = holder
                 .into_iter()
                 .flat_map(|holder| holder.holdings.values());
-            for holdings in all_holdings.filter(|holdings| !holdings.damaged_cells.is_empty()) {
-                if let Some(manifest) = manifests.get(&holdings.version) {
-                    node.damaged_bytes += copies::count_damaged_bytes(manifest, holdings);
-                }
+            for holdings in all_holdings.filter(|holdings| sealed_ids.contains(&holdings.version)) {
+                node.damaged_bytes = node.damaged_bytes.saturating_add(holdings.damaged_bytes);
             }
         }
         for request in &mut overview.oldest_requests {
@@ -211,6 +207,7 @@ fn list_placed_holdings(
             segments: announced.segments.intersect(&placed),
             damaged_cells: announced.damaged_cells.clone(),
             partial_cells: announced.partial_cells.clone(),
+            damaged_bytes: announced.damaged_bytes,
         };
         Some((node, holdings))
     };

@@ -120,6 +120,7 @@ fn loss_of_the_oldest_of_many_versions_is_counted_and_listed() {
         .map(|sealed| sealed.info.id)
     {
         let holdings = Holdings {
+            damaged_bytes: 0,
             version,
             ..create_holdings(1)
         };
@@ -149,6 +150,7 @@ fn holders_of_parts_of_a_cell_are_a_copy_if_they_serve_all_its_groups() {
     for (second_unserved, is_available) in [(1..2, true), (0..1, false)] {
         let holdings = [(1, 0..1), (2, second_unserved)].map(|(node, unserved)| {
             let holdings = Holdings {
+                damaged_bytes: 0,
                 damaged_cells: (u64::from(cell)..u64::from(cell) + 1).into(),
                 partial_cells: vec![(cell, unserved.into())],
                 ..create_holdings(node)
@@ -165,6 +167,7 @@ fn holders_of_parts_of_a_cell_are_a_copy_if_they_serve_all_its_groups() {
 #[test]
 fn damaged_cells_and_unknown_segments_are_not_copies() {
     let holdings = Holdings {
+        damaged_bytes: 0,
         version: VERSION,
         segments: (0..u64::MAX).into(),
         partial_cells: Vec::new(),
@@ -288,6 +291,7 @@ fn slice_names_the_lost_file_and_not_its_neighbor() {
         builder.add_file(name, length, segments).unwrap();
     }
     let holdings = Holdings {
+        damaged_bytes: 0,
         version: VERSION,
         segments: [0..1, 2..3].into_iter().collect(),
         partial_cells: Vec::new(),

@@ -228,6 +228,7 @@ impl Cluster {
                 version,
                 segments: self.get_segments(holder).map(|id| id..id + 1).collect(),
                 partial_cells: Vec::new(),
+                damaged_bytes: 0,
                 damaged_cells: self.get_cells(&self.holders[&holder]),
             };
             self.planner.handle_holdings(self.now, holder, &holdings);

@@ -379,6 +379,7 @@ fn a_request_beyond_its_window_of_entries_is_assigned_every_cell_once() {
         holder,
         &Holdings {
             partial_cells: Vec::new(),
+            damaged_bytes: 0,
             version,
             segments,
             damaged_cells,
@@ -432,6 +433,7 @@ fn cells_of_a_holder_outside_the_placement_are_lost() {
         version: VERSIONS[0],
         segments: (0..1).into(),
         partial_cells: Vec::new(),
+        damaged_bytes: 0,
         damaged_cells: RangeSet::new(),
     };
     cluster

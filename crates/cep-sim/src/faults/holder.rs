@@ -73,6 +73,7 @@ impl World {
                 .map(|segment| u64::from(segment)..u64::from(segment) + 1)
                 .collect(),
             partial_cells: Vec::new(),
+            damaged_bytes: 0,
             damaged_cells: self.dataset.find_cells(if is_blocked {
                 &store.held
             } else {

@@ -98,6 +98,7 @@ impl Dataset {
             version: VERSION,
             segments: self.holdings[holder].clone(),
             partial_cells: Vec::new(),
+            damaged_bytes: 0,
             damaged_cells: RangeSet::new(),
         };
         Report::Holder(HolderReport::Holdings(holdings))

@@ -108,6 +108,7 @@ impl HolderStore {
                     version,
                     segments: RangeSet::new(),
                     partial_cells: Vec::new(),
+                    damaged_bytes: 0,
                     damaged_cells: RangeSet::new(),
                 }),
             }

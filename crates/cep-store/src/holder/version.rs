@@ -186,14 +186,19 @@ impl HeldVersion {
             }
         };
         let mut segments = RangeSet::new();
-        let mut damaged_cells = Vec::new();
+        let (mut damaged_cells, mut damaged_bytes) = (Vec::new(), 0);
         let (mut partial_cells, mut partial_run_count) = (Vec::new(), 0);
         let mut copies = self.segments.values().peekable();
         while let Some(held) = copies.next() {
             let id = held.bound.id;
             let mut unserved_groups = list_unserved_groups(held);
+            let mut absent_groups = held.bound.get_absent_groups().clone();
             while let Some(other) = copies.next_if(|other| other.bound.id == id) {
                 unserved_groups = unserved_groups.intersect(&list_unserved_groups(other));
+                absent_groups = absent_groups.intersect(other.bound.get_absent_groups());
+            }
+            for groups in unserved_groups.subtract(&absent_groups) {
+                damaged_bytes += held.bound.extent.count_bytes(get_group_bytes(groups));
             }
             segments.push(id.into()..u64::from(id) + 1);
             let (bound, cell_shift) = (&held.bound, self.info.cell_shift);
@@ -222,6 +227,7 @@ impl HeldVersion {
             segments,
             damaged_cells,
             partial_cells,
+            damaged_bytes,
         }
     }
 
