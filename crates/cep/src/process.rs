@@ -25,7 +25,8 @@ const PARENT_VARIABLE: &str = "CEP_EXIT_WITH_PARENT";
 const THREAD_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 /// With one thread per core, a few hundred nodes on one host would exhaust its thread IDs.
 const MAX_NODE_THREAD_COUNT: usize = 8;
-/// A blocked file system keeps up to 256 threads per version and device. The others need theirs.
+/// A blocked file system keeps up to 256 threads per version and device, and all together up to
+/// 2,048 more. The others need theirs.
 const MAX_NODE_BLOCKING_THREAD_COUNT: usize = 8192;
 /// A leader works for thousands of peers, and cannot do so with the CPU share of one of them.
 const SCHEDULER_NICE_VALUE: i32 = -15;

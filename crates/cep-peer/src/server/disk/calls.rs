@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use super::thread_limit::SHARED_THREAD_COUNT;
 use crate::transfer::resume_panic;
 
 /// The slots of one lane.
@@ -27,7 +29,8 @@ pub(super) const SLOT_COUNT: u32 = 16;
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// The further time after which a call that no thread has started is blocked: there may be none left.
 const THREAD_START_TIMEOUT: Duration = Duration::from_secs(60);
-/// The limit of the threads of one lane, those of stalled calls included.
+/// The limit of the own threads of one lane, those of stalled calls included. If its files are blocked,
+/// it starts one call for each further file, until the node has [`SHARED_THREAD_COUNT`] calls.
 const MAX_LANE_THREAD_COUNT: usize = 256;
 /// A lane in which this many files are blocked may have used up its threads.
 const MIN_BLOCKED_FILE_COUNT: usize = MAX_LANE_THREAD_COUNT / SLOT_COUNT as usize - 1;
@@ -42,6 +45,7 @@ pub(super) struct Blocked;
 pub(super) struct Lane {
     slots: Arc<Semaphore>,
     returned_at: Mutex<Instant>,
+    call_count: AtomicUsize,
 }
 
 impl Default for Lane {
@@ -49,11 +53,17 @@ impl Default for Lane {
         Self {
             slots: Arc::new(Semaphore::new(SLOT_COUNT as usize)),
             returned_at: Mutex::new(Instant::now()),
+            call_count: AtomicUsize::new(0),
         }
     }
 }
 
 impl Lane {
+    /// Returns whether the lane's own threads suffice for a further call in each slot.
+    fn has_own_threads(&self) -> bool {
+        self.call_count.load(Ordering::Relaxed) + SLOT_COUNT as usize <= MAX_LANE_THREAD_COUNT
+    }
+
     pub async fn acquire_slots(&self, slot_count: u32) -> OwnedSemaphorePermit {
         let slots = self.slots.clone().acquire_many_owned(slot_count).await;
         slots.expect("the semaphore is never closed")
@@ -139,6 +149,7 @@ impl Drop for CallGuard {
             return;
         };
         *call.lane.returned_at.lock() = now;
+        call.lane.call_count.fetch_sub(1, Ordering::Relaxed);
         // A call that returns this late among many shows a long queue that advances. Those that began
         // with or after it may only be waiting for their turn, so their time starts anew.
         if now >= call.registered_at + BLOCKED_READ_THRESHOLD && calls.len() >= SLOT_COUNT as usize
@@ -207,6 +218,7 @@ impl Calls {
         table.call_count += 1;
         let id = table.call_count;
         table.calls.insert(id, call);
+        lane.call_count.fetch_add(1, Ordering::Relaxed);
         let calls = self.clone();
         CallGuard {
             calls,
@@ -260,8 +272,11 @@ impl Calls {
         })
     }
 
+    /// Returns whether no further call may start on `path` for now.
     pub fn is_stalled(&self, path: &Path) -> bool {
-        self.has_call(path, |call, now| call.get_age(now) >= STALL_THRESHOLD)
+        self.has_call(path, |call, now| {
+            call.get_age(now) >= STALL_THRESHOLD || !call.lane.has_own_threads()
+        })
     }
 
     /// Returns whether a call on `path` satisfies `predicate` at the current time.
@@ -276,6 +291,7 @@ impl Calls {
     /// operation that has waited since `started_at` first gets its own attempt if a thread is free.
     fn inspect_lane(&self, lane: &Arc<Lane>, started_at: Instant) -> bool {
         let (mut table, now) = (self.0.lock(), Instant::now());
+        let has_shared_threads = table.calls.len() + SLOT_COUNT as usize <= *SHARED_THREAD_COUNT;
         let calls = table.calls.values_mut();
         let mut calls: Vec<_> = calls.filter(|call| Arc::ptr_eq(&call.lane, lane)).collect();
         let idle_duration = now.saturating_duration_since(*lane.returned_at.lock());
@@ -284,19 +300,22 @@ impl Calls {
             && calls
                 .iter()
                 .all(|call| call.get_age(now) >= STALL_THRESHOLD);
-        let has_free_threads = calls.len() + SLOT_COUNT as usize <= MAX_LANE_THREAD_COUNT;
         let mut blocked_paths = Vec::new();
+        let has_many_blocked_files = calls.iter_mut().any(|call| {
+            if call.is_blocked(now) && !blocked_paths.contains(&call.path) {
+                blocked_paths.push(call.path.clone());
+            }
+            blocked_paths.len() >= MIN_BLOCKED_FILE_COUNT
+        });
+        let has_free_threads =
+            lane.has_own_threads() || has_many_blocked_files && has_shared_threads;
         for call in &mut calls {
-            let is_blocked = call.is_blocked(now);
-            if has_free_threads && (is_stalled || is_blocked) {
+            if has_free_threads && (is_stalled || call.is_blocked(now)) {
                 call.slots = None;
             }
-            blocked_paths.extend(is_blocked.then_some(&call.path));
         }
-        blocked_paths.sort();
-        blocked_paths.dedup();
         idle_duration >= BLOCKED_READ_THRESHOLD
-            && blocked_paths.len() >= MIN_BLOCKED_FILE_COUNT
+            && has_many_blocked_files
             && (lane.slots.available_permits() == 0 && !has_free_threads
                 || now >= started_at + BLOCKED_READ_THRESHOLD)
     }
@@ -304,8 +323,6 @@ impl Calls {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
     use futures_util::future::join_all;
     use parking_lot::RwLock;
 

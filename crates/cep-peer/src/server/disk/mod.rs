@@ -10,6 +10,7 @@ mod device;
 mod elevator;
 mod inline;
 mod lanes;
+mod thread_limit;
 
 use std::ops::Range;
 use std::path::Path;
