@@ -46,6 +46,8 @@ status 0 never leads to that refusal. It fails if it cannot do both.
 
 **What cannot be fixed.** The commit and the exit are two system calls. A SIGKILL between them, or one together with the
 node during that sync, seals a complete publication whose status nobody saw. The opposite order would drop acknowledged ones.
+That breaks no promise. Such a publisher has reported no failure (P4), its files and hashes are durable and recorded (P1), and the
+state equals that of a publisher that is killed within its `exit(0)`. The model test `publication_model` includes that case.
 
 **Failed attempt.** A sync can fail although the confirmation is on the disk. Under a load with file system shutdowns, 3 of 77
 versions had a publication that had exited with 1. Such a publisher now also removes its run from the log, with a new

@@ -20,14 +20,16 @@ the directory would need a manual step for a moved disk.
 **Cost.** One thread, and two listings of the directory per second. One `open` and one `stat` for each group commit,
 not timed. A start waits 3 s if the last owner used another mount, unless both are ext4, XFS, Btrfs, F2FS, ZFS or tmpfs.
 
-**Limits.** If the disk is too full for an empty file, the later process wins, and two can run until there is space. A node
+**Limits.** A node
 that is paused within a disk operation finishes that operation, but never confirms it. Not run on real NFS or Lustre.
 
 **Test.** The tests of `directory_lock.rs`, `replica_that_has_lost_its_directory_neither_confirms_nor_replaces_anything`,
 and in `tests/faults/worker`: `two_hosts_use_one_data_directory.py`, `two_hosts_use_one_scheduler_directory.py` and
 `paused_host_keeps_data_directory.py`.
 
-**Open (X3).** The model tester `check-elections` found that on real sshfs the second process displaces a healthy first one, which
-exits with 1 (4 of 4 runs). sshfs caches listings for 20 s, so the owner misses the new file; `dir_cache=no` passes. No fix was
-attempted. The owner could also open a request file with a fixed name. `second_start_with_cached_listing_stops_node.py` imitates
-that cache, and is expected to fail.
+**Cached listings (X3).** The model tester `check-elections` found that on real sshfs the second process displaced a healthy first one (4 of 4
+runs), which missed the new file in its cached listing. A waiting process now also creates `lock.request`. The owner opens that name, and
+removes the file to refuse. `second_start_with_cached_listing_stops_node.py` imitates the cache; real sshfs was not run again.
+
+**A full disk.** Two processes without space for an owner file both ran. A process now renames an existing owner file instead, so the
+later one wins. If there is none, it starts only on a local file system, where the lock suffices (`two_hosts_use_one_full_directory.py`).

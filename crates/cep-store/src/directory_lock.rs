@@ -7,7 +7,7 @@
 //!
 //! Timing decides only who wins. An owner keeps removing other owner files, and a new process gives it
 //! [`TAKEOVER_DELAY`] to do so. Owner files outlast their processes, so a restart on the same mount
-//! neither waits nor needs disk space.
+//! neither waits nor needs disk space. On a full disk, a new process renames the file of another.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -24,7 +24,11 @@ use crate::files::ignore_not_found;
 use crate::io_error::{IoContext, IoError};
 
 const LOCK_FILE: &str = "lock";
+/// Exists while a process waits for the directory. An owner removes it to refuse that process, whose
+/// owner file a cached listing may lack.
+const REQUEST_FILE: &str = "lock.request";
 const OWNER_PREFIX: &str = "lock.owner-";
+const LOCAL_MOUNT_ID: &str = "local";
 /// A probe of the lock, or a killed process's exit, holds it briefly, so a new process retries.
 const LOCK_ATTEMPT_COUNT: u32 = 50;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -150,7 +154,8 @@ struct Claim {
     /// The device and the inode of the lock file.
     lock_file_id: (u64, u64),
     owner_path: PathBuf,
-    /// False while the disk is too full for an empty file. Any other process wins then.
+    is_local: bool,
+    /// False while a local disk is too full for an empty file. Any other process wins then.
     has_owner_file: AtomicBool,
 }
 
@@ -161,34 +166,53 @@ impl Claim {
             directory: directory.to_owned(),
             lock_file_id: (metadata.dev(), metadata.ino()),
             owner_path: directory.join(format!("{OWNER_PREFIX}{mount_id}")),
+            is_local: mount_id == LOCAL_MOUNT_ID,
             has_owner_file: AtomicBool::new(false),
         })
     }
 
     fn take_ownership(&self, takeover_delay: Duration) -> Result<(), LockError> {
-        let has_owner_file = self.create_owner_file()?;
+        let has_owner_file = self.create_owner_file()? || self.rename_owner_file()?;
+        // The file lock admits only one local process, so at most one process lacks an owner file.
+        if !has_owner_file && !self.is_local {
+            Err(io::Error::from(ErrorKind::StorageFull)).context("create", &self.owner_path)?;
+        }
         self.has_owner_file.store(has_owner_file, Ordering::SeqCst);
-        let deadline = Instant::now() + takeover_delay;
         let other_owners = self.list_other_owners()?;
-        while has_owner_file && !other_owners.is_empty() {
-            let is_last_check = Instant::now() >= deadline;
-            self.check_ownership()?;
-            if is_last_check {
-                break;
-            }
-            std::thread::sleep(RETRY_DELAY);
+        if has_owner_file && !other_owners.is_empty() {
+            self.wait_for_refusal(takeover_delay)?;
         }
         remove_files(&other_owners)?;
         self.keep_ownership()
     }
 
+    /// Fails if a running owner refuses this process within `timeout`.
+    fn wait_for_refusal(&self, timeout: Duration) -> Result<(), LockError> {
+        let request_path = self.directory.join(REQUEST_FILE);
+        let has_request = File::create(&request_path).is_ok();
+        let deadline = Instant::now() + timeout;
+        loop {
+            let is_last_check = Instant::now() >= deadline;
+            if has_request && matches!(exists_on_server(&request_path), Ok(false)) {
+                remove_files(std::slice::from_ref(&self.owner_path))?;
+            }
+            self.check_ownership()?;
+            if is_last_check {
+                return Ok(());
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
     /// Refuses the processes that are waiting for the directory.
     fn keep_ownership(&self) -> Result<(), LockError> {
         // The list comes first, so that a former owner does not remove the file of its successor.
-        let other_owners = self.list_other_owners()?;
+        let mut paths = self.list_other_owners()?;
+        let request_path = Some(self.directory.join(REQUEST_FILE));
+        paths.extend(request_path.filter(|path| matches!(exists_on_server(path), Ok(true))));
         self.check_ownership()?;
         if self.has_owner_file.load(Ordering::SeqCst) {
-            return Ok(remove_files(&other_owners)?);
+            return Ok(remove_files(&paths)?);
         }
         if self.create_owner_file()? && self.list_other_owners()?.is_empty() {
             self.has_owner_file.store(true, Ordering::SeqCst);
@@ -227,6 +251,15 @@ impl Claim {
         }
     }
 
+    /// Obtains the owner file without a new inode, and returns whether that has succeeded.
+    fn rename_owner_file(&self) -> Result<bool, IoError> {
+        let rename = |path| fs::rename(path, &self.owner_path).is_ok();
+        Ok(
+            exists_on_server(&self.owner_path).context("access", &self.owner_path)?
+                || self.list_other_owners()?.into_iter().any(rename),
+        )
+    }
+
     fn list_other_owners(&self) -> Result<Vec<PathBuf>, IoError> {
         let mut paths = Vec::new();
         for entry in fs::read_dir(&self.directory).context("list", &self.directory)? {
@@ -247,7 +280,7 @@ impl Claim {
 fn get_mount_id(file: &File) -> io::Result<String> {
     // Only one kernel at a time mounts these, so a reboot or a moved disk needs no delay.
     if is_local_filesystem(file) {
-        return Ok("local".to_owned());
+        return Ok(LOCAL_MOUNT_ID.to_owned());
     }
     let device = file.metadata()?.dev();
     Ok(match &*BOOT_ID {

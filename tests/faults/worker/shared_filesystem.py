@@ -1,7 +1,7 @@
 """A FUSE view of a directory, whose locks exclude only the users of one mount, as with sshfs.
 
 Reads of a file fail with EIO while `NAME.eio` exists at the root of the directory. While `cache-listings` exists
-there, a mount keeps each listing for 20 s, as sshfs does.
+there, a mount keeps each listing for 20 s, as sshfs does. While `no-inodes` exists there, no file can be created.
 """
 
 import atexit
@@ -28,6 +28,8 @@ class Passthrough(Operations):
         return {f"st_{name}": getattr(status, f"st_{name}") for name in names}
 
     def create(self, path, mode):
+        if os.path.exists(f"{self.root}/no-inodes"):
+            raise FuseOSError(errno.ENOSPC)
         return os.open(path, os.O_RDWR | os.O_CREAT, mode)
 
     def read(self, path, length, offset, handle):
