@@ -55,7 +55,8 @@ pub enum ToScheduler {
     NodeHeartbeat(NodeHeartbeat),
     /// Any replica answers it with a [`FromScheduler::Liveness`].
     QueryLiveness(SessionKey, LivenessQuery),
-    /// Ends a session, or a series of liveness queries.
+    /// Ends a session, a series of liveness queries, or the [cancellable](Call::is_cancellable) call
+    /// with this ID, which may then get no reply.
     Close(SessionKey),
 }
 
@@ -118,6 +119,11 @@ pub enum Call {
 }
 
 impl Call {
+    /// Returns whether the call must stop when its caller does. A seal is slow and irreversible.
+    pub fn is_cancellable(&self) -> bool {
+        matches!(self, Self::Catalog(CatalogCall::Seal { .. }))
+    }
+
     /// Returns the call's share of [`MAX_CALL_WEIGHT`]. Calls with large replies have more.
     pub fn get_weight(&self) -> u32 {
         match self {

@@ -159,7 +159,7 @@ async fn run_disk_operation<T: Send + 'static>(
     operation: impl FnOnce() -> Result<T, HolderError> + Send + 'static,
 ) -> Result<T, Error> {
     let clock = ProgressClock::start();
-    let shared_clock = clock.clone();
+    let (shared_clock, _cancellation) = (clock.clone(), clock.cancel_on_drop());
     let operation = move || shared_clock.observe_steps(operation);
     let mut task = std::pin::pin!(cep_transport::run_on_thread("publish", operation));
     let result = match wait_unless_stalled(&mut task, &clock, STALL_WARNING_DELAY).await {

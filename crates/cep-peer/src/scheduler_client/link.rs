@@ -53,6 +53,19 @@ impl Drop for Channel {
     }
 }
 
+/// Cancels a call that has no reply yet when this value is dropped.
+struct CancelOnDrop<'a>(&'a Link, CallId);
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        let Self(link, id) = *self;
+        let caller = (link.pending_calls.lock().as_mut()).and_then(|calls| calls.remove(&id));
+        if caller.is_some() {
+            link.send(ToScheduler::Close(id));
+        }
+    }
+}
+
 /// The sending side of a connection, and the routing of what arrives on it.
 pub(super) struct Link {
     local_ip: IpAddr,
@@ -101,6 +114,7 @@ impl Link {
             .lock()
             .as_mut()
             .map(|calls| calls.insert(id, sender));
+        let _cancellation = call.is_cancellable().then(|| CancelOnDrop(self, id));
         self.send(ToScheduler::Call { id, call });
         let describe_closure = |_| {
             Err(CallError::Retry(

@@ -1,5 +1,6 @@
 //! One client connection: its read loop, its write loop, and the announcements of leadership.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use cep_transport::{
 };
 use serde::Serialize;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::Sessions;
 use super::liveness::Watches;
@@ -132,6 +133,7 @@ async fn read_messages(
 ) -> Result<(), Error> {
     let call_slots = Arc::new(Semaphore::new(MAX_CALL_WEIGHT));
     let (mut calls, mut table) = (JoinSet::new(), SessionTable::new(sessions));
+    let mut cancellable_calls = BTreeMap::<_, AbortHandle>::new();
     let (liveness, mut watches, mut node) = (&sessions.0.liveness, Watches::default(), None);
     loop {
         match read_within_lease(sessions, client, reader, &table, node).await? {
@@ -144,12 +146,17 @@ async fn read_messages(
                 while calls.try_join_next().is_some() {}
                 let slot = call_slots.clone().acquire_many_owned(call.get_weight());
                 let (slot, sessions, client) = (slot.await.ok(), sessions.clone(), client.clone());
-                calls.spawn(async move {
+                let is_cancellable = call.is_cancellable();
+                let task = calls.spawn(async move {
                     let result = async { sessions.execute_call(&client, route?, call).await };
                     if let Some(result) = result.await.transpose() {
                         client.send_with_slot(FromScheduler::Reply { id, result }, slot);
                     }
                 });
+                if is_cancellable {
+                    cancellable_calls.retain(|_, other| !other.is_finished());
+                    cancellable_calls.insert(id, task);
+                }
             }
             ToScheduler::Report(key, report) => table.forward_report(key, report),
             ToScheduler::NodeHeartbeat(heartbeat) => {
@@ -167,6 +174,9 @@ async fn read_messages(
             ToScheduler::Close(key) => {
                 table.close_session(key);
                 watches.remove_watch(key);
+                if let Some(task) = cancellable_calls.remove(&key) {
+                    task.abort();
+                }
             }
         }
     }

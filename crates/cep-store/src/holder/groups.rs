@@ -9,7 +9,7 @@ use cep_proof::{GROUP_LEVEL, Row, Tree};
 use rayon::prelude::*;
 
 use super::open_file::ReadAt;
-use super::progress::record_progress;
+use super::progress::{check_not_cancelled, record_progress};
 use super::source_file::{SourceFile, SourceReader};
 
 /// The groups that are read and hashed at a time. They stay in the processor's cache.
@@ -68,6 +68,7 @@ pub(super) fn read_groups(
     groups: Range<u64>,
     data: &mut Vec<u8>,
 ) -> io::Result<(RangeSet, Row)> {
+    check_not_cancelled()?;
     let offsets = extent.expand(get_group_bytes(groups));
     data.clear();
     reader.read_bytes(&offsets, data)?;

@@ -4,7 +4,9 @@
 //! blocked disk from a slow one. The steps of other operations do not count.
 
 use std::cell::RefCell;
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,13 +17,26 @@ thread_local! {
     static CURRENT_CLOCK: RefCell<ProgressClock> = RefCell::new(ProgressClock::start());
 }
 
-/// The time of an operation's last step, which its threads share.
+/// The time of an operation's last step and whether it is cancelled, which its threads share.
 #[derive(Clone)]
-pub struct ProgressClock(Arc<Mutex<Instant>>);
+pub struct ProgressClock(Arc<Mutex<Instant>>, Arc<AtomicBool>);
+
+/// Makes an operation fail at its next file or read when this value is dropped.
+pub struct CancellationGuard(Arc<AtomicBool>);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
 
 impl ProgressClock {
     pub fn start() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now())))
+        Self(Arc::new(Mutex::new(Instant::now())), Arc::default())
+    }
+
+    pub fn cancel_on_drop(&self) -> CancellationGuard {
+        CancellationGuard(self.1.clone())
     }
 
     /// Returns the clock that [`record_progress`] restarts on this thread.
@@ -56,6 +71,14 @@ impl ProgressClock {
 /// Records that this thread has completed a step.
 pub fn record_progress() {
     CURRENT_CLOCK.with_borrow(ProgressClock::restart);
+}
+
+/// Fails if the operation of this thread is cancelled.
+pub(super) fn check_not_cancelled() -> io::Result<()> {
+    if CURRENT_CLOCK.with_borrow(|clock| clock.1.load(Ordering::Relaxed)) {
+        return Err(io::Error::other("the operation was cancelled"));
+    }
+    Ok(())
 }
 
 /// Like [`run_in_parallel`], and counts each item as a step of this thread.

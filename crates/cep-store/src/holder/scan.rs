@@ -13,7 +13,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use super::directory::NodeDirectory;
 use super::error::HolderError;
-use super::progress::record_progress;
+use super::progress::{check_not_cancelled, record_progress};
 use super::source_file::{Fingerprint, SourceFile};
 use crate::io_error::{IoContext, IoError};
 
@@ -345,6 +345,7 @@ fn describe_whole_file(
     metadata: &Metadata,
 ) -> Result<ScannedFile, HolderError> {
     record_progress();
+    check_not_cancelled().context("access", &path)?;
     validate_file_name(&name)?;
     convert_to_text(&path)?;
     if !metadata.is_file() {
