@@ -40,6 +40,7 @@ class _Dispatcher:
                 future.set_exception(result)
             else:
                 future.set_result(result)
+        _native.log_warnings()
 
 
 _dispatchers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = (

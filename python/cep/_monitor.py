@@ -18,6 +18,7 @@ from cep import _native
 from cep._arguments import convert_patterns, join_url, split_url
 from cep._asyncio import get_loop, run_operation
 from cep._formats import open_encoded_dataset
+from cep._ranges import LazyRanges
 from cep._storage import ClusterStorage, Read
 from cep._tiles import TileSelection
 from cep.client import Client
@@ -85,7 +86,8 @@ async def _log_losses(
             except Exception:
                 is_needed = True
             if is_needed:
-                logging.getLogger("cep").warning("%s", warning)
+                ranges = LazyRanges(patterns)
+                logging.getLogger("cep").warning("%s", warning, extra={"ranges": ranges})
     finally:
         # A traceback would keep this frame, and so the request.
         del reports

@@ -64,7 +64,7 @@ class Download(NamedTuple):
 
 
 class Statistics(NamedTuple):
-    """The totals of one client's reads into memory, in this process."""
+    """The totals of one client's reads, streams and downloads, in this process."""
 
     direct_pull_count: int
     direct_wire_bytes: int
@@ -288,7 +288,7 @@ class Client:
         return BlockIterator(blocks)
 
     def get_statistics(self) -> Statistics:
-        """Returns the traffic that reads into memory have caused so far."""
+        """Returns the traffic that reads, streams and downloads have caused so far."""
         return Statistics(*self.binding.get_statistics())
 
 

@@ -2,12 +2,21 @@
 //!
 //! They wait in a queue until a caller holds the GIL.
 
-use std::io::{self, Write};
+use std::error::Error;
+use std::fmt::{Debug, Write};
 use std::sync::{Mutex, MutexGuard, Once};
 use std::time::Duration;
 
+use cep_peer::ClientError;
 use pyo3::prelude::*;
+use pyo3::types::{IntoPyDict, PyDict};
+use tracing::field::{Field, Visit};
+use tracing::{Event, Subscriber};
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::errors::convert_error;
 
 /// Further warnings are dropped while nobody is waiting for an operation.
 const MAX_QUEUED_COUNT: usize = 256;
@@ -16,10 +25,10 @@ const MAX_QUEUED_COUNT: usize = 256;
 const LOCK_ATTEMPT_COUNT: usize = 500;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
 
-static WARNINGS: Mutex<Vec<String>> = Mutex::new(Vec::new());
+static WARNINGS: Mutex<Vec<Warning>> = Mutex::new(Vec::new());
 
 /// The wait is bounded, because a forked child may inherit the queue in the locked state.
-fn lock_warnings() -> Option<MutexGuard<'static, Vec<String>>> {
+fn lock_warnings() -> Option<MutexGuard<'static, Vec<Warning>>> {
     (0..LOCK_ATTEMPT_COUNT).find_map(|_| {
         let result = WARNINGS.try_lock();
         result
@@ -28,21 +37,39 @@ fn lock_warnings() -> Option<MutexGuard<'static, Vec<String>>> {
     })
 }
 
-/// Receives one whole message per write.
-struct WarningWriter;
+#[derive(Default)]
+struct Warning {
+    message: String,
+    /// Has the ranges if the warning reports unavailable bytes.
+    error: Option<ClientError>,
+}
 
-impl Write for WarningWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+impl Visit for Warning {
+    fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
+        let _ = match field.name() {
+            "message" => write!(self.message, "{value:?}"),
+            name => write!(self.message, " {name}={value:?}"),
+        };
+    }
+
+    fn record_error(&mut self, field: &Field, value: &(dyn Error + 'static)) {
+        self.error = value.downcast_ref().cloned();
+        self.record_debug(field, &format_args!("{value}"));
+    }
+}
+
+/// Appends each event to the queue.
+struct WarningLayer;
+
+impl<S: Subscriber> Layer<S> for WarningLayer {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        let mut warning = Warning::default();
+        event.record(&mut warning);
         if let Some(mut warnings) = lock_warnings()
             && warnings.len() < MAX_QUEUED_COUNT
         {
-            warnings.push(String::from_utf8_lossy(bytes).trim_end().to_owned());
+            warnings.push(warning);
         }
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
@@ -50,13 +77,9 @@ impl Write for WarningWriter {
 pub fn collect_warnings() {
     static START: Once = Once::new();
     START.call_once(|| {
-        let _ = tracing_subscriber::fmt()
-            .with_max_level(LevelFilter::WARN)
-            .without_time()
-            .with_level(false)
-            .with_target(false)
-            .with_ansi(false)
-            .with_writer(|| WarningWriter)
+        let _ = tracing_subscriber::registry()
+            .with(LevelFilter::WARN)
+            .with(WarningLayer)
             .try_init();
     });
 }
@@ -67,9 +90,14 @@ pub fn log_warnings(py: Python<'_>) -> PyResult<()> {
     let warnings = WARNINGS
         .try_lock()
         .map(|mut queue| std::mem::take(&mut *queue));
-    for message in warnings.unwrap_or_default() {
+    for Warning { message, error } in warnings.unwrap_or_default() {
+        let extra = PyDict::new(py);
+        if let Some(error @ ClientError::Unavailable { .. }) = &error {
+            extra.set_item("ranges", convert_error(error).value(py).getattr("ranges")?)?;
+        }
+        let options = [("extra", extra)].into_py_dict(py)?;
         let logger = py.import("logging")?.call_method1("getLogger", ("cep",))?;
-        logger.call_method1("warning", ("%s", message))?;
+        logger.call_method("warning", ("%s", message), Some(&options))?;
     }
     Ok(())
 }

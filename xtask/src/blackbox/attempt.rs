@@ -359,13 +359,8 @@ impl Attempt<'_> {
     }
 
     fn record_traffic(&mut self) -> anyhow::Result<()> {
-        if let Some(initial) = self.initial_traffic.take()
-            && let Some(current) = self.download.host.read_traffic()?
-        {
-            let traffic = Traffic {
-                received_bytes: current.received_bytes - initial.received_bytes,
-                sent_bytes: current.sent_bytes - initial.sent_bytes,
-            };
+        let initial = self.initial_traffic.take();
+        if let Some(traffic) = self.download.host.read_traffic_since(initial)? {
             self.download.recorder.record(Event::Traffic {
                 attempt: self.id.clone(),
                 traffic,

@@ -111,6 +111,17 @@ impl Host {
         }))
     }
 
+    /// Returns the traffic since [`Self::read_traffic`] has returned `initial`.
+    pub fn read_traffic_since(&self, initial: Option<Traffic>) -> anyhow::Result<Option<Traffic>> {
+        let Some(initial) = initial else {
+            return Ok(None);
+        };
+        Ok(self.read_traffic()?.map(|current| Traffic {
+            received_bytes: current.received_bytes - initial.received_bytes,
+            sent_bytes: current.sent_bytes - initial.sent_bytes,
+        }))
+    }
+
     /// Returns whether the process `process_id` has a TCP socket, in any state, to this host.
     pub fn has_connection_from(&self, process_id: u32) -> io::Result<bool> {
         let table = fs::read_to_string(format!("/proc/{process_id}/net/tcp"))?;

@@ -171,6 +171,9 @@ pub struct Line {
     pub resumed_bytes: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub relayed_bytes: Option<u64>,
+    /// The responses to the direct pulls of a Python call. They include proofs and corrupt blocks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub direct_wire_bytes: Option<u64>,
     /// The cause of a `stalled` event.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,

@@ -114,6 +114,7 @@ impl Reader {
     ) -> anyhow::Result<bool> {
         let (recorder, request) = (&cluster.recorder, &download.request);
         let attempt = recorder.create_id("python-attempt");
+        let initial_traffic = download.host.read_traffic()?;
         recorder.record(Event::AttemptStarted {
             attempt: attempt.clone(),
             request: request.name.clone(),
@@ -161,6 +162,10 @@ impl Reader {
                 Some(_) => break 1,
             }
         };
+        if let Some(traffic) = download.host.read_traffic_since(initial_traffic)? {
+            let attempt = attempt.clone();
+            recorder.record(Event::Traffic { attempt, traffic });
+        }
         if request.stream.is_some() {
             let consumer =
                 download.start_consumer(attempt.clone(), File::open(&download.output_path)?);

@@ -61,8 +61,14 @@ fn find_unreported_loss(
     request: &RequestHistory,
     attempt: &AttemptHistory,
 ) -> Option<String> {
-    let (start_s, _) = attempt.get_acknowledgement()?;
     let lines = attempt.lines.iter();
+    // A Python call does not show its acknowledgement, which precedes its first byte.
+    let find_first_byte = || {
+        lines
+            .clone()
+            .find(|(_, line)| line.received_bytes > Some(0))
+    };
+    let (start_s, _) = attempt.get_acknowledgement().or_else(find_first_byte)?;
     let reported: Ranges = lines
         .clone()
         .flat_map(|(_, line)| history.locate_entries(&request.request, &line.unavailable))
@@ -80,11 +86,11 @@ fn find_unreported_loss(
     })
 }
 
-/// Returns the bytes that the worker has according to `line`, if that has any count.
+/// Returns the most bytes that the worker has according to `line`, if that has any count.
 pub fn count_held_bytes(line: &Line) -> Option<u64> {
     let counted_bytes = line
         .received_bytes
-        .map(|bytes| bytes + line.resumed_bytes.unwrap_or(0));
+        .map(|bytes| bytes + line.resumed_bytes.unwrap_or(0) + line.direct_wire_bytes.unwrap_or(0));
     counted_bytes.max(line.durable_bytes)
 }
 

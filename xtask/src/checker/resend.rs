@@ -3,7 +3,7 @@
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::{Promise, Verdict};
 use crate::blackbox::ranges::count_bytes;
-use crate::blackbox::record::Effect;
+use crate::blackbox::record::{Client, Effect};
 
 /// The allowance for headers, TLS records, proofs and acknowledgements, per payload byte.
 const WIRE_OVERHEAD_FRACTION: f64 = 0.05;
@@ -24,7 +24,9 @@ pub fn check_resumption(history: &History, request: &RequestHistory, verdict: &m
         + WIRE_OVERHEAD_FRACTION
         + requested.len() as f64 * RUN_OVERHEAD_BYTES / requested_bytes as f64;
     let (mut durable_bytes, mut previous_start_s) = (0, 0.0);
-    for attempt in request.list_primary_attempts() {
+    // A read into memory does not use the state of a download.
+    let attempts = request.list_primary_attempts();
+    for attempt in attempts.filter(|attempt| attempt.client != Client::PythonRead) {
         let since_previous = previous_start_s..attempt.lifetime.start;
         if history.is_state_lost(&request.request, &since_previous) {
             durable_bytes = 0;

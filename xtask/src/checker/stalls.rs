@@ -3,7 +3,7 @@
 use super::availability::count_held_bytes;
 use super::faults::{Interval, list_gaps, measure_longest_gap};
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::losses::{Loss, REPORT_LIMIT_S, Severity, Sources};
+use super::losses::{REPORT_LIMIT_S, Sources};
 use super::{Promise, Verdict};
 use crate::blackbox::ranges::{Ranges, count_bytes, subtract_ranges};
 use crate::blackbox::record::{Client, Effect, Line};
@@ -57,27 +57,22 @@ impl StallCheck<'_> {
         let sources = std::cell::LazyCell::new(|| Sources::new(self.history, self.request));
         let mut excluded = faults.list_pauses(&request.host);
         excluded.extend(faults.list_intervals(&request.name, &Effect::ConsumerBlocked));
-        if self.attempt.client != Client::CommandLine {
-            // A call of the Python package does not show its progress.
-            let losses = sources.by_holder.values().flat_map(|source| &source.losses);
-            let is_excused = |loss: &&Loss| loss.severity <= Severity::Overload;
-            excluded.extend(losses.filter(is_excused).map(|loss| loss.interval.clone()));
-        }
         let (mut previous_bytes, mut open_report) = (0, Ranges::new());
+        let mut previous_wire_bytes = 0;
         for (time_s, line) in &self.attempt.lines {
-            match line.event.as_deref() {
-                Some("unavailable") => {
-                    open_report = self.history.locate_entries(request, &line.unavailable)
-                }
-                // Python's log does not list the ranges.
-                Some("logged_report") => open_report = self.request.requested.clone(),
-                _ => {}
+            if line.event.as_deref() == Some("unavailable") {
+                open_report = self.history.locate_entries(request, &line.unavailable);
             }
-            let progress_bytes = match request.stream {
-                Some(_) => line.received_bytes,
-                None => line.durable_bytes,
+            let progress_bytes = match (&request.stream, self.attempt.client) {
+                (None, Client::CommandLine) => line.durable_bytes,
+                _ => line.received_bytes,
             };
+            // These bytes may be corrupt, so they count only while a holder is slow.
+            let has_direct_progress = line.direct_wire_bytes > Some(previous_wire_bytes)
+                && sources.has_slowness(&(*time_s..*time_s));
+            previous_wire_bytes = line.direct_wire_bytes.unwrap_or(previous_wire_bytes);
             if progress_bytes > Some(previous_bytes)
+                || has_direct_progress
                 || !matches!(line.event.as_deref(), Some("progress" | "stalled"))
                 || !open_report.is_empty() && self.may_stay_open(&sources, &open_report, *time_s)
             {

@@ -266,13 +266,13 @@ impl Client {
         if transfer.take_reader().is_some() {
             return Err(Error::invalid("a stream needs a consumer; call `Client::stream`").into());
         }
-        stream::follow_transfer(&mut transfer).await;
+        stream::follow_transfer(&mut transfer, &self.0.statistics).await;
         let summary = transfer.shutdown().await;
         ClientError::check_summary(&summary)?;
         Ok(summary)
     }
 
-    /// Returns the totals of all reads into memory so far.
+    /// Returns the totals of all reads, streams and downloads so far.
     pub fn get_statistics(&self) -> ReadStatistics {
         *self.0.statistics.lock()
     }

@@ -351,7 +351,7 @@ impl Submitter {
             let event = transfer.next_event().await;
             let is_finished = matches!(event, TransferEvent::Finished(_));
             let summary = event.log_warning(&previous);
-            self.record_traffic(&previous, &summary);
+            self.statistics.lock().record_traffic(&previous, &summary);
             unavailable_at = (!summary.unavailable.is_empty())
                 .then(|| unavailable_at.unwrap_or_else(Instant::now));
             let is_due = |time: Instant| is_finished || time.elapsed() >= UNAVAILABLE_TIMEOUT;
@@ -375,12 +375,6 @@ impl Submitter {
             }
             previous = summary;
         }
-    }
-
-    fn record_traffic(&self, previous: &Summary, current: &Summary) {
-        let mut statistics = self.statistics.lock();
-        statistics.scheduled_bytes += current.received_bytes - previous.received_bytes;
-        statistics.relayed_bytes += current.relayed_bytes - previous.relayed_bytes;
     }
 
     /// Lets a complete transfer of `byte_count` bytes serve other readers for a while, if the

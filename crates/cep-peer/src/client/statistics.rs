@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-/// The totals of one client's reads into memory.
+use crate::Summary;
+
+/// The totals of one client's reads, streams and downloads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadStatistics {
     /// The pulls that were sent directly to holders. One pull can serve many reads.
@@ -19,6 +21,16 @@ pub struct ReadStatistics {
     pub scheduled_bytes: u64,
     /// Those of `scheduled_bytes` that came from stages and from other readers.
     pub relayed_bytes: u64,
+}
+
+impl ReadStatistics {
+    /// Adds what a scheduled request has received between two of its summaries.
+    pub(super) fn record_traffic(&mut self, previous: &Summary, current: &Summary) {
+        self.scheduled_bytes += current
+            .received_bytes
+            .saturating_sub(previous.received_bytes);
+        self.relayed_bytes += current.relayed_bytes.saturating_sub(previous.relayed_bytes);
+    }
 }
 
 pub(crate) type SharedStatistics = Arc<Mutex<ReadStatistics>>;

@@ -11,6 +11,7 @@ use futures_util::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
+use super::statistics::SharedStatistics;
 use super::{Client, ClientError};
 use crate::transfer::PriorWait;
 use crate::{
@@ -64,9 +65,10 @@ impl Client {
         let reader = transfer.take_reader().expect("a stream has a reader");
         let (summary_sender, summary) = oneshot::channel();
         let (guard, closure) = oneshot::channel();
+        let statistics = self.0.statistics.clone();
         tokio::spawn(async move {
             let follow = async {
-                let _ = summary_sender.send(follow_transfer(&mut transfer).await);
+                let _ = summary_sender.send(follow_transfer(&mut transfer, &statistics).await);
                 std::future::pending().await
             };
             // The transfer relays its window until the consumer is done with it.
@@ -215,13 +217,19 @@ impl Consumer {
     }
 }
 
-/// Logs the warnings of `transfer`, and returns its last summary.
-pub(super) async fn follow_transfer(transfer: &mut Transfer) -> Summary {
+/// Logs the warnings of `transfer`, counts it in `statistics`, and returns its last summary.
+pub(super) async fn follow_transfer(
+    transfer: &mut Transfer,
+    statistics: &SharedStatistics,
+) -> Summary {
+    statistics.lock().scheduled_request_count += 1;
     let mut summary = Summary::default();
     loop {
         let event = transfer.next_event().await;
         let is_finished = matches!(event, TransferEvent::Finished(_));
-        summary = event.log_warning(&summary);
+        let current = event.log_warning(&summary);
+        statistics.lock().record_traffic(&summary, &current);
+        summary = current;
         if is_finished {
             return summary;
         }

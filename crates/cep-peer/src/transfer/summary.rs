@@ -4,7 +4,7 @@ use cep_core::worker::ReportState;
 use cep_layout::RequestId;
 
 use super::{Stall, UnavailableRanges};
-use crate::Error;
+use crate::{ClientError, Error};
 
 /// The progress of a transfer. [`TransferEvent::Finished`] is the last event.
 #[derive(Clone, Debug)]
@@ -30,17 +30,24 @@ impl TransferEvent {
             Self::Unavailable(Summary { unavailable, .. }) => {
                 let (byte_count, holders) =
                     (unavailable.count_bytes(), unavailable.describe_holders());
-                (byte_count > previous.unavailable.count_bytes())
+                (!previous.unavailable.covers(unavailable))
                     .then(|| format!("{byte_count} bytes are unavailable ({holders})"))
             }
             _ => None,
         }
     }
 
-    /// Returns the summary of the event, after logging its warning.
+    /// Returns the summary of the event, after logging its warning. The message of a report is a
+    /// [`ClientError`], from which a subscriber can take the ranges.
     pub(crate) fn log_warning(self, previous: &Summary) -> Summary {
-        if let Some(warning) = self.describe_warning(previous) {
-            tracing::warn!("{warning}");
+        match (self.describe_warning(previous), &self) {
+            (Some(message), Self::Unavailable(summary)) => {
+                let ranges = summary.unavailable.clone();
+                let error = ClientError::Unavailable { message, ranges };
+                tracing::warn!(message = &error as &dyn std::error::Error);
+            }
+            (Some(message), _) => tracing::warn!("{message}"),
+            (None, _) => {}
         }
         self.into_summary()
     }

@@ -193,6 +193,25 @@ impl UnavailableRanges {
         writeln!(writer, "\n],\"complete\":{is_complete}}}")
     }
 
+    /// Returns whether all bytes of `other` are in this set. It may return a wrong `false` if their
+    /// strides are unrelated.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        let unite_parts = |parts: &[Part]| {
+            Extent::from_extents(parts.iter().map(|part| part.bytes.clone()).collect_vec())
+        };
+        let mut files = other.0.chunk_by(|left, right| left.file == right.file);
+        files.all(|parts| {
+            let start = self.0.partition_point(|part| part.file < parts[0].file);
+            let end = self.0.partition_point(|part| part.file <= parts[0].file);
+            let own_parts = &self.0[start..end];
+            own_parts == parts
+                || matches!(
+                    (unite_parts(parts), unite_parts(own_parts)),
+                    (Ok(bytes), Ok(own_bytes)) if bytes.subtract_approximately(&own_bytes).is_empty()
+                )
+        })
+    }
+
     /// Returns the subset within `extent` of `file`.
     pub(crate) fn intersect(&self, file: &str, extent: &Extent) -> Self {
         let first_index = self.0.partition_point(|part| &*part.file < file);
@@ -317,6 +336,19 @@ mod tests {
             parse_output(|bytes| ranges.write_json(bytes)),
             json!([{"file": "a", "offset": 0, "length": 8 * RUN_COUNT, "reason": "missing"}])
         );
+    }
+
+    #[test]
+    fn smaller_report_with_other_bytes_is_not_covered() {
+        let create_ranges = |file, offset, run_count| {
+            UnavailableRanges::from_parts(vec![create_strided_part(file, offset, run_count)])
+        };
+        let previous = create_ranges("a", 0, RUN_COUNT);
+
+        assert!(previous.covers(&create_ranges("a", 8, 2)));
+        assert!(previous.covers(&UnavailableRanges::default()));
+        assert!(!previous.covers(&create_ranges("a", 4, 2)));
+        assert!(!previous.covers(&create_ranges("b", 8, 2)));
     }
 
     #[test]

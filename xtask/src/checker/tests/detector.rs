@@ -284,17 +284,36 @@ fn command_line_does_not_give_up_for_overload() {
 }
 
 #[test]
-fn in_memory_read_is_silent_only_while_a_holder_is_slow() {
-    for (effect, expected) in [
-        ("overloaded", &[][..]),
-        ("large_packets_lost", &[BoundedSilence]),
+fn python_call_must_show_progress() {
+    for (effect, counter, expected) in [
+        ("overloaded", "resumed_bytes", &[BoundedSilence][..]),
+        ("overloaded", "direct_wire_bytes", &[]),
+        ("overloaded", "received_bytes", &[]),
+        ("large_packets_lost", "resumed_bytes", &[BoundedSilence]),
+        ("large_packets_lost", "direct_wire_bytes", &[BoundedSilence]),
     ] {
         Scenario::new()
             .add_fault(0.0, 39.0, "w", json!(effect))
             .start_python_read(1.0)
+            .add_line(20.0, json!({"event": "progress", counter: 1}))
             .complete(40.0)
             .assert_violations(expected);
     }
+}
+
+#[test]
+fn progress_of_a_python_call_replaces_no_report() {
+    let mut scenario = Scenario::new();
+    scenario
+        .add_fault(0.0, 49.0, "h1", json!("down"))
+        .start_python_read(1.0);
+    for time_s in [2, 20, 40] {
+        scenario.add_line(
+            time_s.into(),
+            json!({"event": "progress", "received_bytes": time_s}),
+        );
+    }
+    scenario.complete(50.0).assert_violations(&[BoundedSilence]);
 }
 
 #[test]
@@ -352,7 +371,7 @@ fn waiting_python_read_must_log_its_report() {
         .complete(60.0)
         .assert_violations(&[BoundedSilence]);
     scenario
-        .add_line(21.0, json!({"event": "logged_report"}))
+        .add_report(21.0, "unreachable")
         .assert_violations(&[]);
 }
 
