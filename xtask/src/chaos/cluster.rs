@@ -66,6 +66,8 @@ pub struct Cluster<'a> {
     pub scratch_worker: Host,
     /// Runs the reads through the Python package.
     pub python_worker: Host,
+    /// Runs the Python reads of the versions of single episodes.
+    pub scratch_python_worker: Host,
     /// Runs all requests of the scripted episodes.
     pub shared_worker: Host,
     /// The relay of a detector episode, or the other end of its competing flows.
@@ -166,6 +168,7 @@ impl<'a> Cluster<'a> {
             small_worker: create_host("small-worker")?,
             scratch_worker: create_host("scratch-worker")?,
             python_worker: create_host("python-worker")?,
+            scratch_python_worker: create_host("scratch-python-worker")?,
             shared_worker: create_host("shared-worker")?.into_shared(),
             relay_worker: create_host("relay-worker")?.into_shared(),
             operator: create_host("operator")?,

@@ -38,7 +38,7 @@ pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> any
         let range_count = rng.random_range(1..12);
         let selection = select_ranges(rng, range_count, 100_000);
         let version = cluster.versions[rng.random_range(0..2)].clone();
-        reader.run_read(cluster, version, selection, rng)?;
+        reader.run_read(cluster, &cluster.python_worker, version, selection, rng)?;
     }
     Ok(())
 }
@@ -75,11 +75,11 @@ impl Reader {
     pub fn run_read(
         &mut self,
         cluster: &Cluster,
+        host: &Host,
         version: Arc<Version>,
         selection: Selection,
         rng: &mut StdRng,
     ) -> anyhow::Result<()> {
-        let host = &cluster.python_worker;
         let mut request = create_request(cluster, host, &version, selection);
         let mut methods = METHODS;
         if rng.random_bool(0.2) {

@@ -75,8 +75,14 @@ fn start_reader(
     let Some(interpreter) = &cluster.environment.python_interpreter else {
         return Ok(None);
     };
-    let mut reader = Reader::start(cluster, &cluster.python_worker, interpreter)?;
-    reader.run_read(cluster, version.clone(), select_small_range(rng), rng)?;
+    let mut reader = Reader::start(cluster, &cluster.scratch_python_worker, interpreter)?;
+    reader.run_read(
+        cluster,
+        &cluster.scratch_python_worker,
+        version.clone(),
+        select_small_range(rng),
+        rng,
+    )?;
     Ok(Some(reader))
 }
 
@@ -101,7 +107,13 @@ fn run_with_small_requests(
         };
         cluster.sleep_randomly(&mut reader_rng, 0.0..2.0);
         let selection = select_small_range(&mut reader_rng);
-        reader.run_read(cluster, version.clone(), selection, &mut reader_rng)
+        reader.run_read(
+            cluster,
+            &cluster.scratch_python_worker,
+            version.clone(),
+            selection,
+            &mut reader_rng,
+        )
     };
     thread::scope(|scope| {
         let threads = [scope.spawn(run_get), scope.spawn(run_read)];

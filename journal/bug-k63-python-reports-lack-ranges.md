@@ -1,0 +1,19 @@
+# K63: a Python report had no ranges until its exception
+
+**Found by.** The chaos checker, as [late exceptions](bug-k22-silent-python-calls.md), and a review of its exemptions.
+
+**Cause.** Without a quorum, `cep get` prints the ranges and waits for a leader to confirm them. A Python download or stream waits
+too, as its docs have said since e2b03d5, but it logged only a byte count. It logged nothing if a smaller loss replaced a larger
+one. Its bytes were in no statistics, so the checker excused all silence while a holder was slow, and checked no resend.
+
+**Fix.** A warning is logged for any newly reported byte, and its record has `ranges`. `get_statistics` includes downloads and streams.
+The checker takes such a record for an `unavailable` event of `cep get`, with the same checks of its delay, its justification and its
+holders. The exemption is gone: a call must receive bytes, and progress replaces no report. Downloads and streams get the checks of resends.
+
+**Rejected.** Raising `RetryError`, as a read into memory does, would end downloads that outlast a restart of all schedulers today.
+
+**Cost.** Statistics are larger for a client that also downloads. Reads into memory have no check of their wire bytes, since they promise none.
+
+**Test.** `test_download_logs_its_ranges_and_counts_its_bytes`, `smaller_report_with_other_bytes_is_not_covered`, and in the checker
+`python_call_must_show_progress`, which replaces `in_memory_read_is_silent_only_while_a_holder_is_slow`, and
+`progress_of_a_python_call_replaces_no_report`.
