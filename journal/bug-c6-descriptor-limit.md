@@ -6,8 +6,9 @@
 
 **Cause.** Each scheduled request has up to 64 connections of its own.
 
-**Fix.** The binding raises the soft limit to the hard one, as servers do. With a hard limit of 1,024 the cause remains;
-that needs connections that requests share.
+**Fix.** The binding raises the soft limit to the hard one, as servers do. A client also has one slot for every
+256 descriptors. While none is free, reads into memory join one request of up to 1 GiB, which starts after at most 1 s even without a slot.
+Each request keeps all of its 64 sources, so no report is hidden.
 
 **Failed attempts and alternatives.** A limit on concurrent requests was rejected on paper: reads would queue behind
 those that wait for a dead holder, and miss their 30 s.
@@ -17,7 +18,9 @@ All 64 reads then passed, but the model tester `check-python` showed that slow h
 files were not reported after 60 s instead of 18 s (W9, `python/busy_sources_hide_deleted_file.py`). Pings of 30 paused holders also still
 used up the descriptors. A missing report is worse than an error that names its cause.
 
-**Cost.** Child processes inherit the higher limit.
+**Cost.** Child processes inherit the higher limit. Without a free slot, a read and its report take up to 1 s longer.
 
-**Test.** `core/concurrent_reads_exhaust_descriptors.py`.
-`core/concurrent_reads_exceed_hard_descriptor_limit.py` is expected to fail: 53 of its 64 reads did.
+**What remains.** Streams and downloads have requests of their own, as do slow reads that start over 1 s apart. Only connections that requests share
+would bound those, and the detector takes the errors and the activity of a connection as the evidence of one request.
+
+**Test.** `core/concurrent_reads_exhaust_descriptors.py` and `core/concurrent_reads_exceed_hard_descriptor_limit.py`, of whose 64 reads 53 had failed.

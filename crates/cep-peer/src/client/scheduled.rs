@@ -10,8 +10,9 @@ use cep_layout::{NamedPattern, Pattern, RequestLayout, VersionName};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::ClientError;
 use super::direct::MAX_DIRECT_BYTES;
@@ -38,6 +39,15 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SHARED_PATTERN_COUNT: usize = 1 << 14;
 /// The limit of the runs of a shared request. The union of unrelated strides may list each of them.
 const MAX_SHARED_RUN_COUNT: u64 = 1 << 16;
+
+/// A request has one slot for this many descriptors of the process: those of its sources, its pings
+/// and the workers that it relays to.
+const DESCRIPTORS_PER_SLOT: u64 = 256;
+/// How long a request collects reads while it waits for a slot. It then starts without one, because
+/// the other requests may be waiting for a lost holder.
+const SLOT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The limit of the bytes of a shared request while no slot is free.
+const MAX_QUEUED_BYTES: u64 = 1 << 30;
 
 /// How long a complete request keeps relaying.
 const RELAY_DURATION: Duration = Duration::from_secs(2);
@@ -82,6 +92,7 @@ struct Submitter {
     peer: PeerOptions,
     statistics: SharedStatistics,
     relay_budget: Arc<Semaphore>,
+    slots: Semaphore,
 }
 
 pub(super) struct ScheduledReader {
@@ -95,7 +106,11 @@ impl ScheduledReader {
         peer: PeerOptions,
         statistics: SharedStatistics,
     ) -> Self {
+        let descriptor_limit = getrlimit(Resource::Nofile)
+            .current
+            .unwrap_or(u32::MAX.into());
         let submitter = Submitter {
+            slots: Semaphore::new(descriptor_limit.div_ceil(DESCRIPTORS_PER_SLOT) as usize),
             scheduler,
             peer,
             statistics,
@@ -220,9 +235,13 @@ impl ScheduledReader {
         let pattern_count: usize = reads.iter().map(|read| read.patterns.len()).sum();
         let patterns = reads.iter().flat_map(|read| &read.patterns);
         let run_count = patterns.map(count_runs).fold(0, u64::saturating_add);
+        let max_bytes = match self.submitter.slots.available_permits() {
+            0 => MAX_QUEUED_BYTES,
+            _ => MAX_DIRECT_BYTES,
+        };
         let mut open_requests = self.open_requests.lock();
         if let Some(open) = open_requests.get_mut(version)
-            && open.byte_count + byte_count <= MAX_DIRECT_BYTES
+            && open.byte_count + byte_count <= max_bytes
             && open.pattern_count + pattern_count <= MAX_SHARED_PATTERN_COUNT
             && open.run_count.saturating_add(run_count) <= MAX_SHARED_RUN_COUNT
             && let Some(request) = open.request.upgrade()
@@ -248,10 +267,15 @@ impl ScheduledReader {
             if byte_count < MAX_DIRECT_BYTES {
                 sleep(MERGE_DELAY).await;
             }
-            let batch = shared_batch
+            let queued_at = Instant::now();
+            let _slot = timeout(SLOT_TIMEOUT, submitter.slots.acquire()).await;
+            let mut batch = shared_batch
                 .lock()
                 .take()
                 .expect("only this future takes the batch");
+            // The deadlines count only the time in which the leader or a holder has failed to answer.
+            let started_at = batch.prior_wait.started_at + queued_at.elapsed();
+            batch.prior_wait.started_at = started_at.min(std::time::Instant::now());
             submitter.submit(name, batch, &sender).await.map(Arc::new)
         };
         let request = request.boxed().shared();
