@@ -22,6 +22,9 @@ use crate::{
 /// The pause before [`Client::monitor_availability`] replaces a request that has failed.
 const MONITOR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The interval at which a stream checks that its consumer still polls it.
+const POLL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The packed bytes of a query, in order and in blocks of any size.
 ///
 /// It ends either after the last byte, or with one error after every byte before the first missing
@@ -66,6 +69,17 @@ impl Client {
         let (summary_sender, summary) = oneshot::channel();
         let (guard, closure) = oneshot::channel();
         let statistics = self.0.statistics.clone();
+        let (mark_busy, (check_sender, poll_checks)) =
+            (reader.create_busy_marker(), mpsc::channel(1));
+        // A stream does not see that the future of `next` is dropped, only that a wakeup is ignored.
+        let check_polls = async move {
+            loop {
+                tokio::time::sleep(POLL_CHECK_INTERVAL).await;
+                if check_sender.try_send(()).is_err() {
+                    mark_busy();
+                }
+            }
+        };
         tokio::spawn(async move {
             let follow = async {
                 let _ = summary_sender.send(follow_transfer(&mut transfer, &statistics).await);
@@ -74,6 +88,7 @@ impl Client {
             // The transfer relays its window until the consumer is done with it.
             tokio::select! {
                 () = follow => {}
+                () = check_polls => {}
                 _ = closure => {}
             }
             transfer.cancel().await;
@@ -81,6 +96,7 @@ impl Client {
         let consumer = Consumer {
             reader,
             summary,
+            poll_checks,
             _guard: guard,
         };
         ByteStream(
@@ -202,13 +218,21 @@ impl Drop for TransferGuard {
 struct Consumer {
     reader: StreamReader,
     summary: oneshot::Receiver<Summary>,
+    poll_checks: mpsc::Receiver<()>,
     /// Stops the transfer when dropped.
     _guard: oneshot::Sender<()>,
 }
 
 impl Consumer {
     async fn read_block(mut self) -> Result<Option<(Bytes, Self)>, ClientError> {
-        if let Some(block) = self.reader.read_block().await? {
+        let block = loop {
+            tokio::select! {
+                biased;
+                Some(()) = self.poll_checks.recv() => {}
+                block = self.reader.read_block() => break block?,
+            }
+        };
+        if let Some(block) = block {
             return Ok(Some((block, self)));
         }
         let summary = self.summary.await;

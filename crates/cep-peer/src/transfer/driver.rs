@@ -192,6 +192,10 @@ impl Driver {
         self.stream_sender = None;
         self.emit(TransferEvent::Finished);
         let is_resumable = matches!(self.destination, Destination::Path { .. });
+        if !is_resumable && matches!(stop_reason, Some(StopReason::Cancellation)) {
+            // The leader may have committed the request already, which would then stay active.
+            let _ = timeout(OUTCOME_TIMEOUT, self.wait_for_registration()).await;
+        }
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
             None if self.is_stream() => match self.wait_for_consumer(&mut stop).await {
                 // The leader has ended the request.
@@ -217,6 +221,16 @@ impl Driver {
         };
         let _ = timeout(limit, commit).await;
         self.summary
+    }
+
+    async fn wait_for_registration(&mut self) {
+        while !self.is_registered {
+            match self.attachment.next_event().await {
+                AttachmentEvent::Attached(_) => self.is_registered = true,
+                AttachmentEvent::Failed(_) => return,
+                _ => {}
+            }
+        }
     }
 
     /// Returns when the output is complete or cannot be completed, or the reason of `stop`.

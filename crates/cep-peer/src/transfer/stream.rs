@@ -89,6 +89,17 @@ impl StreamReader {
         self.wait_for_block(true).await
     }
 
+    /// Returns a function which records that the consumer has stopped waiting for a block.
+    pub(crate) fn create_busy_marker(&self) -> impl Fn() + Send + Sync + use<> {
+        let receiver = self.0.clone();
+        move || {
+            let receiver = receiver.borrow().clone();
+            if let Some(receiver) = receiver {
+                receiver.update(|worker, _| worker.set_consumer_busy(true));
+            }
+        }
+    }
+
     async fn wait_for_block(&mut self, is_consumer_busy: bool) -> Result<Option<Bytes>, Error> {
         loop {
             let has_ended = self.0.has_changed().is_err();

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use cep_peer::{
     ByteSelection, Client, ClientError, Config, Destination, Pattern, PeerOptions, Query, Read,
+    StreamOptions,
 };
+use futures_util::TryStreamExt;
+use rustix::process::Signal;
 
 use crate::harness::{Cluster, generate_bytes, wait_until};
 
@@ -157,4 +160,39 @@ fn client_whose_runtime_has_shut_down_fails_at_once() {
 
     let message = result.unwrap().unwrap_err().to_string();
     assert!(message.contains("has shut down"), "{message}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_outlasts_an_outage_after_its_consumer_has_dropped_a_call() {
+    let content = generate_bytes(1, 4_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let options = PeerOptions {
+        download_limit: Some(1_000_000),
+        ..PeerOptions::default()
+    };
+    let client = Client::with_peer_options(config, options).unwrap();
+    let query = Query {
+        version: "ocean@v1".parse().unwrap(),
+        paths: vec!["a".into()],
+        patterns: Vec::new(),
+    };
+    let mut stream = client.stream(query, StreamOptions::default());
+    let mut blocks = vec![stream.try_next().await.unwrap().unwrap()];
+    cluster.send_signal("node-0", Signal::STOP);
+    while let Ok(Ok(Some(block))) =
+        tokio::time::timeout(Duration::from_secs(2), stream.try_next()).await
+    {
+        blocks.push(block);
+    }
+
+    // The outage lasts longer than the deadline of a report.
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    cluster.send_signal("node-0", Signal::CONT);
+
+    wait_until("all bytes", || {
+        client.get_statistics().scheduled_bytes == content.len() as u64
+    });
+    blocks.extend(stream.try_collect::<Vec<_>>().await.unwrap());
+    assert!(blocks.concat() == content);
 }
