@@ -13,5 +13,7 @@ would delay that block by 20 s.
 **Cost.** A warning comes up to 2 s later. It is still logged if the check takes longer, or if the metadata that it needs is
 itself lost. Its count includes unselected bytes.
 
-**Test.** `test_blocks_warn_only_of_selected_bytes`. `test_blocks_do_not_warn_of_a_header_that_they_have_read` is expected
-to fail: the check opens the file again, because the reader's HDF5 handles belong to its thread.
+**Headers.** The check first opened the file again, so the loss of a header that the reader had read caused a warning. It now plans with
+a copy of the reader's array. For NetCDF-4 that has an HDF5 handle of its own, which reads the reader's cached blocks.
+
+**Test.** `test_blocks_warn_only_of_selected_bytes` and `test_blocks_do_not_warn_of_a_header_that_they_have_read`.

@@ -1,12 +1,13 @@
-# Bug W4: a missing time of a model calendar reads as the epoch (open)
+# Bug W4: a missing time of a model calendar read as the epoch
 
 **Found by.** The model tester `check-python`, with `masked_times_read_as_epoch.py`.
 
 **Cause.** cftime has no missing value, and xarray's decoder returns the reference date for NaN, also for a local file.
 
-**Fix.** None was attempted. `read_dataset` promises the result of xarray, which a missing value or an error would break.
-`decode_times=False` keeps the NaN.
+**Fix.** `_times.py` finds the missing values among the stored ones, and puts NaN in their place. An index of cftime values
+cannot have NaN, so that raises `ValueError`. No attempt failed.
 
-**Cost.** None.
+**Cost.** The result differs from xarray's at those elements. A file with a missing time in its index needs `decode_times=False`.
+An existing download of one still opens as it did.
 
-**Test.** That script is expected to fail.
+**Test.** That script, and `python/tests/test_times.py`.

@@ -39,11 +39,13 @@ class _BlockPrefetch(Prefetch):
         indexes: DimensionIndexes,
     ) -> None:
         self._subset, self._requests = combined.select_subset(names, indexes)
-        label_requests = combined.list_label_requests(self._requests)
-        super().__init__(storage, [*self._requests.values(), *label_requests])
+        self._check = combined.plan_label_check(self._requests)
+        super().__init__(storage, [*self._requests.values(), *self._check.requests])
 
     def wait_for_block(self) -> xr.Dataset:
-        for name, values in zip(self._requests, self.wait_for_arrays(), strict=False):
+        arrays = self.wait_for_arrays()
+        self._check.check_values(arrays[len(self._requests) :])
+        for name, values in zip(self._requests, arrays, strict=False):
             self._subset.variables[name].data = values
         return self._subset
 

@@ -1,7 +1,7 @@
 """Opens one or several files, and arranges their variables as one dataset that loads on demand."""
 
 import itertools
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
@@ -15,9 +15,11 @@ from cep._concatenation import File, Placement, plan_concatenation
 from cep._coordinates import DimensionIndexes, find_indexes
 from cep._formats import open_encoded_dataset
 from cep._indexes import Indexes, convert_to_indexer
-from cep._order_check import LabelGroup, find_unconfirmed_files, list_label_groups
+from cep._labels import LabelCheck, Labels, find_label_subdomains
+from cep._order_check import find_unconfirmed_files
 from cep._storage import Storage
 from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype, list_selected_tiles
+from cep._times import decode_dataset
 from cep.errors import InvalidRequestError
 
 # The attributes that give a stored value its meaning.
@@ -28,6 +30,7 @@ _VALUE_ATTRIBUTES = (
     "add_offset",
     "_FillValue",
     "missing_value",
+    "_Unsigned",
 )
 # NEMO and XIOS describe the subdomain of a rank in global attributes, with the x axis first.
 _SUBDOMAIN_PREFIX = "DOMAIN_"
@@ -42,7 +45,7 @@ class CombinedDataset(NamedTuple):
     compares_copies: bool
     placement_errors: Mapping[tuple[str, Hashable], str]
     """Why the position of a file along a dimension is unknown, by its URL and that dimension."""
-    label_groups: Sequence[LabelGroup]
+    labels: Labels | None
 
     def select_variables(self, names: list[str] | None) -> xr.Dataset:
         """Returns the variables `names` with their coordinates. None stands for all."""
@@ -106,27 +109,16 @@ class CombinedDataset(NamedTuple):
             if message := self.placement_errors.get((tile.url, dimension)):
                 raise InvalidRequestError(message)
 
-    def list_label_requests(self, requests: Mapping[Hashable, ArrayRequest]) -> list[ArrayRequest]:
-        """Returns requests that fail if `requests` would put two steps at one index."""
-        label_requests: list[ArrayRequest] = []
-        if not self.label_groups:
-            return label_requests
-        dimension, urls, indexes = self.label_groups[0].dimension, set[str](), set[int]()
+    def plan_label_check(self, requests: Mapping[Hashable, ArrayRequest]) -> LabelCheck:
+        """Returns a check that fails if `requests` would put two steps at one index."""
+        if self.labels is None:
+            return LabelCheck()
+        urls, indexes = set[str](), np.empty(0, np.intp)
         for name, (array, key) in requests.items():
-            if dimension in (dimensions := self.dataset.variables[name].dims):
+            if self.labels.dimension in (dimensions := self.dataset.variables[name].dims):
                 urls.update(tile.url for tile in list_selected_tiles([(array, key)]))
-                indexes = set(np.ravel(key[dimensions.index(dimension)]).tolist())
-        tiles_by_name: dict[Hashable, dict[str, Tile]] = {}
-        for _, name, group_urls in self.label_groups:
-            if name in requests or len(selected_urls := group_urls & urls) < 2:
-                continue
-            if name not in tiles_by_name:
-                tiles_by_name[name] = {tile.url: tile for tile in self.arrays[name].tiles}
-            tiles = [tiles_by_name[name][url] for url in sorted(selected_urls)]
-            counts = Counter(index for tile in tiles for index in tile.extent[0])
-            if shared := sorted(index for index in indexes if counts[index] > 1):
-                label_requests.append((replace(self.arrays[name], tiles=tiles), [np.array(shared)]))
-        return label_requests
+                indexes = np.asarray(key[dimensions.index(self.labels.dimension)], np.intp)
+        return self.labels.plan_check(urls, indexes)
 
     def _rank_files(
         self, names: list[str] | None, indexes: DimensionIndexes, coordinates: Iterable[Hashable]
@@ -230,7 +222,12 @@ def open_combined_dataset(
         files, group = [], (group or "").strip("/")
         for url in urls:
             encoded = stack.enter_context(open_encoded_dataset(storage, url, group))
-            files.append(File(url, xr.decode_cf(encoded, **decode_options), encoded.arrays, {}))
+            dataset = (
+                decode_dataset(url, encoded, decode_options)
+                if stored_format is None
+                else xr.decode_cf(encoded, **decode_options)
+            )
+            files.append(File(url, dataset, encoded.arrays, {}))
             if len(urls) > 1:
                 encoded.release_handle()
         yield _combine_files(storage, files, concat_dim, stored_format)
@@ -245,7 +242,7 @@ def _combine_files(
     if len(files) > 1 and (sizes := _place_subdomains(files)):
         attributes = {k: v for k, v in attributes.items() if not k.startswith(_SUBDOMAIN_PREFIX)}
     placement_errors = _find_unplaced_subdomains(files, sizes) if is_checked else {}
-    label_groups = []
+    label_subdomains = {}
     variables: dict[Hashable, xr.Variable] = {}
     for dimension in dict.fromkeys(name for file in files for name in file.dataset.sizes):
         if dimension != concat_dim and dimension not in sizes:
@@ -262,7 +259,7 @@ def _combine_files(
         if is_checked and not concatenation.is_labeled:
             for url, message in find_unconfirmed_files(concatenation).items():
                 placement_errors[url, concat_dim] = message
-            label_groups = list_label_groups(concatenation)
+            label_subdomains = find_label_subdomains(concatenation)
         concatenation.place_files()
         sizes[concat_dim] = concatenation.length
         gap_cause = next(iter(concatenation.ambiguities.values()), "")
@@ -294,9 +291,10 @@ def _combine_files(
     if concat_dim is not None and is_new_dimension:
         # NetCDF-3 allows only the first dimension of a variable to be unlimited.
         dataset.encoding.pop("unlimited_dims", None)
-    # A coordinate of some other file does not get a new dimension.
-    label_groups = [group for group in label_groups if arrays[group.name].shape]
-    return CombinedDataset(dataset, arrays, compares_copies, placement_errors, label_groups)
+    labels = (
+        Labels(concat_dim, label_subdomains, arrays) if concat_dim and label_subdomains else None
+    )
+    return CombinedDataset(dataset, arrays, compares_copies, placement_errors, labels)
 
 
 def _index_variable(variable: xr.Variable, key: Sequence[Indexes | int]) -> xr.Variable:

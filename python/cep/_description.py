@@ -5,7 +5,7 @@ import json
 import os
 import uuid
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -37,8 +37,12 @@ class DatasetSelection:
         return format_json(vars(self))
 
     def equals(self, other: "DatasetSelection") -> bool:
-        """Unlike `==`, it can compare arrays of indexes."""
-        return self.format_json() == other.format_json()
+        """Unlike `==`, it can compare arrays of indexes, and ignores the order of `variables`."""
+        left, right = (
+            replace(item, variables=item.variables and sorted(item.variables)).format_json()
+            for item in (self, other)
+        )
+        return left == right
 
 
 @dataclass

@@ -33,6 +33,20 @@ def prevent_zarr_2_fill_values() -> Iterator[None]:
         raise
 
 
+def filter_cat_results(results: object, on_error: str) -> object:
+    """Applies `on_error` to the results of `cat(on_error="return")`. Only absent files are omitted.
+
+    fsspec's mapper omits each returned error for zarr-python 2, so that gets no other.
+    """
+    for result in results.values() if isinstance(results, dict) else [results]:
+        is_absent = isinstance(result, FileNotFoundError | IsADirectoryError)
+        if isinstance(result, Exception if on_error == "omit" else RuntimeError) and not is_absent:
+            raise result
+    if on_error == "omit" and isinstance(results, dict):
+        return {path: item for path, item in results.items() if not isinstance(item, Exception)}
+    return results
+
+
 def _fetch_required(
     fetcher: Callable[[int, int], bytes], required: range, _block: range
 ) -> list[bytes]:
@@ -84,6 +98,14 @@ class SmallReadCache(BaseCache):
         if (block := self._get_block(index)) is None:
             return self._fetch_near_failure(index, start, stop)
         return block[offset : offset + length]
+
+    def get_cached_range(self, start: int, stop: int) -> bytes | None:
+        """Returns a nonempty range if its blocks are cached. Any thread may call it."""
+        first_index, offset = divmod(start, self.blocksize)
+        blocks = [self._blocks.get(i) for i in range(first_index, (stop - 1) // self.blocksize + 1)]
+        if None in blocks:
+            return None
+        return b"".join(filter(None, blocks))[offset : offset + stop - start]
 
     def _fetch_near_failure(self, index: int, start: int, stop: int) -> bytes:
         """Returns a range of the block `index`, whose other bytes may be unavailable."""

@@ -17,7 +17,6 @@ from typing import TypeAlias
 from cep import _native
 from cep._arguments import convert_patterns, join_url, split_url
 from cep._asyncio import get_loop, run_operation
-from cep._formats import open_encoded_dataset
 from cep._ranges import LazyRanges
 from cep._storage import ClusterStorage, Read
 from cep._tiles import TileSelection
@@ -53,15 +52,13 @@ class _DeadlineStorage(ClusterStorage):
 
 
 @contextmanager
-def monitor_availability(
-    client: Client, selections: Sequence[TileSelection], group: str
-) -> Iterator[None]:
-    """Logs a warning whenever `selections` of `group` may lack more bytes."""
+def monitor_availability(client: Client, selections: Sequence[TileSelection]) -> Iterator[None]:
+    """Logs a warning whenever `selections` may lack more bytes."""
     versions = defaultdict(list)
     for selection in selections:
-        versions[split_url(selection.array_url)[0]].append(selection)
+        versions[split_url(selection.array.url)[0]].append(selection)
     futures = [
-        asyncio.run_coroutine_threadsafe(_log_losses(client, *item, group), get_loop())
+        asyncio.run_coroutine_threadsafe(_log_losses(client, *item), get_loop())
         for item in versions.items()
     ]
     try:
@@ -71,16 +68,14 @@ def monitor_availability(
             future.cancel()
 
 
-async def _log_losses(
-    client: Client, version: str, selections: list[TileSelection], group: str
-) -> None:
-    paths = sorted({split_url(selection.array_url)[1] for selection in selections})
+async def _log_losses(client: Client, version: str, selections: list[TileSelection]) -> None:
+    paths = sorted({split_url(selection.array.url)[1] for selection in selections})
     reports = client.binding.monitor_availability(version, paths)
     try:
         while report := await run_operation(reports.read_block()):
             warning, patterns = report
             storage = _DeadlineStorage(client, time.monotonic() + _CHECK_TIMEOUT_S)
-            check = asyncio.to_thread(_is_needed, storage, version, patterns, selections, group)
+            check = asyncio.to_thread(_is_needed, storage, version, patterns, selections)
             try:
                 is_needed = await asyncio.wait_for(check, _CHECK_TIMEOUT_S)
             except Exception:
@@ -94,7 +89,7 @@ async def _log_losses(
 
 
 def _is_needed(
-    storage: ClusterStorage, version: str, report: str, selections: list[TileSelection], group: str
+    storage: ClusterStorage, version: str, report: str, selections: list[TileSelection]
 ) -> bool:
     """Returns whether `selections` may need a byte of `report`, an object of strided patterns."""
     content = json.loads(report)
@@ -102,7 +97,7 @@ def _is_needed(
     for entry in content["groups"]:
         for path in entry["files"]:
             lost[join_url(version, path)] += entry["patterns"]
-    array_urls, affected_urls = {selection.array_url for selection in selections}, set()
+    array_urls, affected_urls = {selection.array.url for selection in selections}, set()
     for url in lost:
         prefixes = set(accumulate(url.split("/"), join_url))
         # The report may spell a path differently from its URL.
@@ -110,13 +105,12 @@ def _is_needed(
             return True
         affected_urls |= matches
     for selection in selections:
-        if selection.array_url not in affected_urls:
+        if selection.array.url not in affected_urls:
             continue
         if selection.count_chunks() > _MAX_CHUNK_COUNT:
             return True
-        # The reader's own HDF5 handles belong to its thread.
-        with open_encoded_dataset(storage, selection.dataset_url, group) as dataset:
-            [plan] = dataset.arrays[selection.name].plan_reads([selection.indexes])
+        with selection.array.open_copy(storage) as array:
+            [plan] = array.plan_reads([selection.indexes])
         # A plan without reads may leave them to h5py.
         if not plan.reads or any(_overlaps_loss(read, lost) for read in plan.reads):
             return True

@@ -6,10 +6,8 @@ variable whose files, concatenated in their order, have the whole length and put
 """
 
 import itertools
-import re
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
-from typing import NamedTuple
 
 import numpy as np
 
@@ -23,32 +21,7 @@ from cep._concatenation import (
 )
 from cep.errors import InvalidRequestError
 
-# Matches the name of a text with the model time, such as `xtime`, but not `time_written`.
-_TIME_NAME_PATTERN = re.compile(r"(?!.*(clock|creat|updat|wall|writ)).*(date|time)")
 _REMEDY = "read each set of variables or each subdomain separately, or add the missing files"
-
-
-class LabelGroup(NamedTuple):
-    """The files `urls` must agree on the variable `name` at each shared index of `dimension`."""
-
-    dimension: str
-    name: Hashable
-    urls: set[str]
-
-
-def list_label_groups(concatenation: Concatenation) -> list[LabelGroup]:
-    """Returns the data variables that may identify a step, such as WRF's `Times`."""
-    dimension, groups = concatenation.dimension, defaultdict(set)
-    for file in concatenation.files:
-        subdomain = frozenset(file.placements.items())
-        for name in sorted(list_stacked_names(file, dimension), key=str):
-            if (variable := file.dataset.variables[name]).dims in ((), (dimension,)):
-                # Any other value, such as a sum, may differ between subdomains.
-                is_time = " since " in str((variable.encoding | variable.attrs).get("units"))
-                has_time_name = _TIME_NAME_PATTERN.match(str(name).lower())
-                is_text = variable.dtype.kind in "OSUT" and has_time_name
-                groups[name, None if is_time or is_text else subdomain].add(file.url)
-    return [LabelGroup(dimension, name, urls) for (name, _), urls in groups.items()]
 
 
 def find_unconfirmed_files(concatenation: Concatenation) -> dict[str, str]:

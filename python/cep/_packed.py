@@ -2,6 +2,7 @@
 
 import json
 import mmap
+import os
 from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any, NoReturn
@@ -22,7 +23,17 @@ class PackedOutput:
 
     def __init__(self, path: str) -> None:
         self._path = path
-        index = read_index(path)
+        with open(path, "rb") as file:
+            index = read_index(path)
+            # The index changes only after the output has been removed.
+            if not os.path.samestat(os.fstat(file.fileno()), os.stat(path)):
+                raise InvalidRequestError(f"{path} has been replaced since it was opened")
+            expected_bytes = sum(entry["length"] * entry["count"] for entry in index["ranges"])
+            if (byte_count := file.seek(0, 2)) != expected_bytes:
+                raise InvalidRequestError(
+                    f"{path} has {byte_count} bytes, but its index describes {expected_bytes}"
+                )
+            self._content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
         self.digest: str = index["digest"]
         rows = defaultdict(list)
         for entry in index["ranges"]:
@@ -30,13 +41,6 @@ class PackedOutput:
         self._entries = {
             name: np.array(entries, np.int64).T.copy() for name, entries in rows.items()
         }
-        expected_bytes = sum(entry["length"] * entry["count"] for entry in index["ranges"])
-        with open(path, "rb") as file:
-            if (byte_count := file.seek(0, 2)) != expected_bytes:
-                raise InvalidRequestError(
-                    f"{path} has {byte_count} bytes, but its index describes {expected_bytes}"
-                )
-            self._content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 
     def read_patterns(self, name: str, patterns: Sequence[Sequence[int]]) -> bytes:
         """Returns the disjoint `patterns` of the file `name` in ascending order of offset."""

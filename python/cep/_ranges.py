@@ -5,8 +5,9 @@ import itertools
 import json
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from functools import cached_property
 from typing import NamedTuple, overload
+
+from cep._fork import CachedProperty
 
 
 class UnavailableRange(NamedTuple):
@@ -50,7 +51,7 @@ class LazyRanges(Sequence[UnavailableRange]):
                 end = run_end
             yield UnavailableRange(file, start, end - start, reason)
 
-    @cached_property
+    @CachedProperty
     def _range_count(self) -> int:
         return sum(1 for _ in self)
 

@@ -35,11 +35,24 @@ class Read(NamedTuple):
 class StorageFile(io.RawIOBase):
     """A seekable, read-only file of `size` bytes, whose ranges come from `fetch_range`."""
 
-    def __init__(self, fetch_range: Callable[[int, int], bytes], size: int) -> None:
-        self._fetch_range, self.size = fetch_range, size
+    def __init__(
+        self,
+        fetch_range: Callable[[int, int], bytes],
+        size: int,
+        get_cached_range: Callable[[int, int], bytes | None] = lambda _start, _end: None,
+    ) -> None:
+        self._fetch_range, self.size, self._get_cached_range = fetch_range, size, get_cached_range
         self._position = 0
         self._provided_range: tuple[int, bytes] | None = None
         self._interrupts: list[BaseException] = []
+
+    def overlay_cache(self, other: "StorageFile") -> "StorageFile":
+        """Returns a file for another thread, which reads from `other` what this has not cached."""
+
+        def fetch_range(start: int, end: int) -> bytes:
+            return self._get_cached_range(start, end) or other._fetch_range(start, end)
+
+        return StorageFile(fetch_range, self.size)
 
     @contextmanager
     def raise_interrupts(self) -> Iterator[None]:
@@ -162,7 +175,7 @@ class ClusterStorage:
         cache = SmallReadCache(_METADATA_BLOCK_BYTES, partial(self.read_range, url), size)
         cache.try_fetch = partial(self.try_read_range, url)
         cache.fetch_with_block = partial(self.read_with_block, url)
-        return StorageFile(cache._fetch, size)
+        return StorageFile(cache._fetch, size, cache.get_cached_range)
 
     async def read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
         results: list[bytes | None] = [None] * len(reads)

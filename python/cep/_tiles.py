@@ -31,6 +31,7 @@ from cep._indexes import (
     split_key,
 )
 from cep._storage import IndexedResults, Read, Storage, execute_reads, start_reads
+from cep._times import mask_missing_times
 from cep.errors import CepError, InvalidRequestError
 
 # A read of up to this size arrives at once, as one block for each file of each variable.
@@ -215,11 +216,12 @@ class Block(NamedTuple):
         decoded, encoded = self.tile.decoded, self.tile.encoded
         # An array of characters has one more axis than its decoded strings.
         key = tuple(map(convert_to_indexer, self.selection[: decoded.ndim]))
-        with ExitStack() as stack:
-            if encoded is not None and self.plan is not None:
-                values = self.plan.extract_values(contents)
-                stack.enter_context(encoded.provide_values(self.selection, values))
+        if encoded is None or self.plan is None:
             values = np.asarray(decoded[key].data)
+        else:
+            values = self.plan.extract_values(contents)
+            with encoded.provide_values(self.selection, values):
+                values = mask_missing_times(decoded, values, np.asarray(decoded[key].data))
         self.result.write_block(self.tile.url, self.spans, values)
 
 
@@ -293,18 +295,15 @@ def list_selected_tiles(requests: Iterable[ArrayRequest]) -> list[Tile]:
 
 
 class TileSelection(NamedTuple):
-    """The `indexes` of the variable `name` in one dataset, whose values are in `array_url`."""
+    """The `indexes` of a variable in one file."""
 
-    dataset_url: str
-    array_url: str
-    name: str
+    array: EncodedArray
     indexes: Selection
-    chunk_shape: Sequence[int]
 
     def count_chunks(self) -> int:
         """Returns 1 if single elements can be read."""
-        starts = map(find_chunk_starts, self.indexes, self.chunk_shape)
-        return math.prod(map(len, starts)) if math.prod(self.chunk_shape) > 1 else 1
+        starts = map(find_chunk_starts, self.indexes, self.array.chunk_shape)
+        return math.prod(map(len, starts)) if math.prod(self.array.chunk_shape) > 1 else 1
 
 
 def list_tile_selections(requests: Iterable[ArrayRequest]) -> list[TileSelection]:
@@ -315,10 +314,7 @@ def list_tile_selections(requests: Iterable[ArrayRequest]) -> list[TileSelection
         for tile in array.tiles:
             spans = list(map(_Axis.find_span, axes, tile.extent))
             if (encoded := tile.encoded) is not None and all(spans):
-                indexes = _select_in_tile(axes, tile, spans)
-                selections.append(
-                    TileSelection(tile.url, encoded.url, array.name, indexes, encoded.chunk_shape)
-                )
+                selections.append(TileSelection(encoded, _select_in_tile(axes, tile, spans)))
     return selections
 
 

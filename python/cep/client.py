@@ -3,7 +3,6 @@
 import hashlib
 import os
 from collections.abc import Generator, Iterable
-from functools import cached_property
 from os.path import expanduser
 from typing import NamedTuple, TypeVar
 
@@ -23,6 +22,7 @@ from cep._arguments import (
     split_url,
 )
 from cep._asyncio import log_warnings_during
+from cep._fork import CachedProperty
 from cep._iterator import BlockIterator
 from cep.errors import InvalidRequestError
 
@@ -130,7 +130,7 @@ class Client:
     def __getstate__(self) -> dict[str, object]:
         return {name: value for name, value in vars(self).items() if name != "binding"}
 
-    @cached_property
+    @CachedProperty
     def binding(self) -> _native.Client:
         """The binding of an unpickled client, which is created on first use.
 

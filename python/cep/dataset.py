@@ -90,7 +90,7 @@ class DatasetReader(ExitStack):
         super().__init__()
         filesystem = CepFileSystem(**{"config": config, **(storage_options or {})})
         self._storage = ClusterStorage(filesystem.client)
-        urls, self._group = expand_urls(filesystem, url), (group or "").strip("/")
+        urls = expand_urls(filesystem, url)
         self._combined = self.enter_context(
             open_combined_dataset(self._storage, urls, group, concat_dim, decode_options)
         )
@@ -108,8 +108,9 @@ class DatasetReader(ExitStack):
         names = list_names(variables)
         indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
         subset, requests = self._combined.select_subset(names, indexes)
-        label_requests = self._combined.list_label_requests(requests)
-        arrays = load_arrays(self._storage, [*requests.values(), *label_requests])
+        check = self._combined.plan_label_check(requests)
+        arrays = load_arrays(self._storage, [*requests.values(), *check.requests])
+        check.check_values(arrays[len(requests) :])
         for name, values in zip(requests, arrays, strict=False):
             subset.variables[name].data = values
         return subset
@@ -135,10 +136,12 @@ class DatasetReader(ExitStack):
         indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
         dataset = self._combined.select_variables(names)
         blocks = split_indexes(dataset, indexes, dimension, operator.index(size))
-        selections = list_tile_selections(self._combined.select_subset(names, indexes)[1].values())
+        _, requests = self._combined.select_subset(names, indexes)
+        label_requests = self._combined.plan_label_check(requests).requests
+        selections = list_tile_selections([*requests.values(), *label_requests])
 
         def generate_blocks() -> Generator[xr.Dataset, None, None]:
-            with monitor_availability(self._storage.client, selections, self._group):
+            with monitor_availability(self._storage.client, selections):
                 yield from load_blocks(self._storage, self._combined, names, blocks)
 
         return BlockIterator(generate_blocks())
@@ -148,13 +151,22 @@ def list_names(variables: str | Iterable[str] | None) -> list[str] | None:
     """Returns the argument `variables` as a list. None stands for all variables."""
     if variables is None:
         return None
+    if isinstance(variables, set | frozenset):
+        return sorted(variables)
     return [variables] if isinstance(variables, str) else list(variables)
+
+
+def list_urls(url: str | Iterable[str]) -> list[str]:
+    """Returns the argument `url` as a list. A set has no order, so it is sorted like a glob."""
+    if isinstance(url, set | frozenset):
+        return sorted(map(os.fspath, url), key=lambda item: (_build_natural_key(item), item))
+    return [url] if isinstance(url, str | os.PathLike) else list(url)
 
 
 def expand_urls(filesystem: CepFileSystem, url: str | Iterable[str]) -> list[str]:
     """Returns the paths that `url` names. The matches of a glob are sorted with 2 before 10."""
     urls = []
-    for item in [url] if isinstance(url, str | os.PathLike) else url:
+    for item in list_urls(url):
         path = join_url(*split_url(item))
         if not glob.has_magic(path) or filesystem.exists(path):
             urls.append(path)

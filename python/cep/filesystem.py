@@ -31,7 +31,8 @@ from cep._arguments import (
 )
 from cep._asyncio import get_loop, run_operation
 from cep._caching import delegate_existence_checks
-from cep._file import CepFile, SmallReadCache, prevent_zarr_2_fill_values
+from cep._file import CepFile, SmallReadCache, filter_cat_results, prevent_zarr_2_fill_values
+from cep._references import propagate_reference_errors
 from cep.client import Client
 from cep.errors import (
     CepError,
@@ -141,9 +142,9 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         return _describe_entry(version, *operation.wait())
 
     def ukey(self, path: str) -> str:
-        """Returns the key under which fsspec's file cache stores `path` when it is read."""
+        """Returns the key by which fsspec's caches tell whether `path` has changed."""
         with prevent_zarr_2_fill_values():
-            return hashlib.sha256(str(self._stat_path(path)).encode()).hexdigest()
+            return self.client.binding.get_content_key(*split_url(path)).wait()
 
     async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         version, name = split_url(path)
@@ -209,6 +210,18 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         """Returns `content[start:end]` of `path`, without using the event loop."""
         with prevent_zarr_2_fill_values():
             return self.client.read(path, start, end)
+
+    async def _cat(
+        self,
+        path: str | list[str],
+        recursive: bool = False,
+        on_error: str = "raise",
+        batch_size: int | None = None,
+        **options: Any,
+    ) -> Any:
+        policy = "return" if on_error == "omit" else on_error
+        results = await super()._cat(path, recursive, policy, batch_size, **options)
+        return filter_cat_results(results, on_error)
 
     async def _cat_ranges(
         self,
@@ -322,6 +335,7 @@ def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]
 
 
 delegate_existence_checks(CepFileSystem)
+propagate_reference_errors()
 
 
 @contextmanager

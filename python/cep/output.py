@@ -6,7 +6,6 @@
 import copy
 import hashlib
 import os
-import threading
 from collections.abc import Hashable, Iterable, Mapping
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -23,12 +22,13 @@ from cep._arguments import PathArgument, convert_patterns, expand_path, split_ur
 from cep._combination import expand_iterators, open_combined_dataset
 from cep._description import FORMAT_VERSION, SUFFIX, DatasetSelection, Description
 from cep._download_plan import DownloadPlan, PlanFile
+from cep._fork import ProcessLock
 from cep._indexes import Indexes, convert_to_array, convert_to_indexer
 from cep._packed import PackedOutput, read_index
 from cep._recording import OutputStorage, RecordingStorage
 from cep._tiles import OuterIndexedArray, load_arrays, plan_blocks
 from cep.client import Client, Download
-from cep.dataset import expand_urls, list_names
+from cep.dataset import expand_urls, list_names, list_urls
 from cep.errors import InvalidRequestError, VersionRemovedError
 from cep.filesystem import CepFileSystem
 
@@ -63,7 +63,7 @@ def download_dataset(
         CepFileSystem(**{"config": config, **(storage_options or {})}),
         expand_path(output),
     )
-    items = [url] if isinstance(url, str | os.PathLike) else list(url)
+    items = list_urls(url)
     names, indexers = list_names(variables), (sel, isel, method, tolerance)
     selection = DatasetSelection(
         items, group, concat_dim, expand_iterators(decode_options), names, {}
@@ -153,7 +153,8 @@ def _plan_download(
                     block.plan.extract_values([])
         patterns, listing = storage.build_selection(), copy.deepcopy(storage.listing)
         # The output does not need these bytes.
-        load_arrays(storage, combined.list_label_requests(requests))
+        check = combined.plan_label_check(requests)
+        check.check_values(load_arrays(storage, check.requests))
     digests = {entry.name: entry.digest for entry in filesystem.client.list_versions()}
     if (digest := digests.get(version)) is None:
         raise VersionRemovedError(f"version {version} was removed")
@@ -184,7 +185,9 @@ def open_output(path: PathArgument) -> xr.Dataset:
     turns them into dask arrays.
     """
     path = expand_path(path)
-    manager = CachingFileManager(_Output, path, _hash_description(path), mode="r")
+    manager = CachingFileManager(
+        _Output, path, _hash_description(path), mode="r", lock=ProcessLock()
+    )
     with manager.acquire_context() as output:
         dataset: xr.Dataset = output.subset.copy(deep=False)
         for name in output.requests:
@@ -225,7 +228,7 @@ class _Output(ExitStack):
             )
         )
         self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
 
     def load_values(self, name: Hashable, key: list[Indexes | int]) -> NDArray[Any]:
         """Returns the outer selection `key` of the variable `name` of `subset`."""
@@ -278,11 +281,13 @@ def _hash_description(path: str) -> bytes:
 
 def _check_description(path: str, selection: DatasetSelection, overwrite: bool) -> None:
     """Protects an earlier download, which may have the same bytes but another selection."""
-    text, description_path = selection.format_json(), Path(path + SUFFIX)
+    # This fails for a decoding option that cannot be stored.
+    selection.format_json()
+    description_path = Path(path + SUFFIX)
     if overwrite or not description_path.exists():
         return
     earlier = Description.parse_file(description_path).selection
-    if os.path.lexists(path) and earlier.format_json() != text:
+    if os.path.lexists(path) and not earlier.equals(selection):
         raise InvalidRequestError(
             f"{path} has another selection; pass overwrite=True to replace it"
         )

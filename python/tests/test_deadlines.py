@@ -94,11 +94,11 @@ def test_blocks_warn_of_the_first_bytes_of_their_files(
         wait_for_text("bytes are unavailable", lambda: caplog.text)
 
 
-@pytest.mark.xfail(strict=True, reason="the check of a report opens the file again")
+@pytest.mark.parametrize("engine", ["scipy", "h5netcdf"])
 def test_blocks_do_not_warn_of_a_header_that_they_have_read(
-    own_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+    own_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, engine: str
 ) -> None:
-    content = xr.Dataset({"a": ("x", np.ones(300_000))}).to_netcdf(engine="scipy")
+    content = xr.Dataset({"a": ("x", np.ones(300_000))}).to_netcdf(engine=engine)
     url = f"{own_cluster.publish_thirds('a.nc', bytes(content))}/a.nc"
     is_needed, verdicts = _monitor._is_needed, []
 
@@ -118,6 +118,20 @@ def test_blocks_do_not_warn_of_a_header_that_they_have_read(
         own_cluster.send_signal("node-0", signal.SIGKILL)
         wait_for_text("True", lambda: str(bool(verdicts)))
     assert not any(verdicts)
+
+
+def test_download_logs_its_ranges_and_counts_its_bytes(
+    own_cluster: LocalCluster, caplog: pytest.LogCaptureFixture, tmp_path: Path
+) -> None:
+    url = f"{own_cluster.publish_thirds('a', bytes(300_000))}/a"
+    own_cluster.send_signal("node-1", signal.SIGKILL)
+    with pytest.raises(cep.UnavailableError) as error:
+        own_cluster.client.download(url, tmp_path / "output")
+    # Another thread may be logging the warning.
+    wait_for_text(
+        str(error.value.ranges), lambda: str([vars(item).get("ranges") for item in caplog.records])
+    )
+    assert own_cluster.client.get_statistics().scheduled_bytes == 200_000
 
 
 def test_concurrent_warnings_are_all_logged(

@@ -143,3 +143,16 @@ def test_rerun_uses_the_stored_plan_of_an_earlier_release(
     (tmp_path / "output.dataset.json").unlink()
     assert download() == (byte_count, 0, byte_count)
     assert cep.open_output(tmp_path / "output").v == 8999
+
+
+def test_set_of_urls_is_sorted(cluster: LocalCluster) -> None:
+    url = publish_datasets(cluster, [build_step({"v": step}) for step in range(12)])
+    urls = {url.replace("*", str(step)) for step in range(12)}
+    assert cep.read_dataset(urls, concat_dim="time").v[:, 0].values.tolist() == list(range(12))
+
+
+def test_files_of_different_signedness_share_no_encoding(cluster: LocalCluster) -> None:
+    variables = [("time", np.int8([-1]), attributes) for attributes in ({}, {"_Unsigned": "true"})]
+    url = publish_datasets(cluster, [xr.Dataset({"v": variable}) for variable in variables])
+    result = cep.read_dataset(url, concat_dim="time").v
+    assert (result.values.tolist(), result.encoding) == ([-1, 255], {})

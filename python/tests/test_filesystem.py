@@ -13,6 +13,7 @@ from unittest.mock import Mock
 
 import fsspec
 import pytest
+from fsspec.implementations.reference import LazyReferenceMapper
 from local_cluster import LocalCluster, run_command
 
 import cep
@@ -202,13 +203,48 @@ def test_a_replaced_configuration_is_read_again(
         assert cep.CepFileSystem(config) is cep.CepFileSystem(config)
 
 
+def test_cat_omits_only_absent_files(cluster: LocalCluster, filesystem: cep.CepFileSystem) -> None:
+    url = f"{cluster.publish_files({'a': b'1'})}/a"
+    assert filesystem.cat([url, f"{url}bsent"], on_error="omit") == {url: b"1"}
+    with pytest.raises(cep.VersionNotFoundError):
+        filesystem.cat([url, "absent@v1/a"], on_error="omit")
+
+
+def test_parquet_references_of_a_removed_version_are_not_absent(cluster: LocalCluster) -> None:
+    metadata = b'{"record_size": 9, "metadata": {"v/.zarray": {"shape": [4], "chunks": [2]}}}'
+    version = cluster.publish_files({".zmetadata": metadata, "v/refs.0.parq": b"unread"})
+    references = LazyReferenceMapper(version, cluster.create_filesystem())
+    assert "v/.zarray" in references
+    run_command("rm", version)
+    with pytest.raises(cep.VersionRemovedError):
+        references["v/0"]
+
+
+def test_ukey_depends_on_the_content(cluster: LocalCluster, own_cluster: LocalCluster) -> None:
+    keys = set()
+    for item, content in ((cluster, b"test"), (own_cluster, b"real")):
+        item.client.publish("key@v1", item.write_files({"a": content}), item.get_node_directory(0))
+        item.client.seal("key@v1")
+        keys |= {item.create_filesystem().ukey("key@v1/a") for _ in range(2)}
+    assert len(keys) == 2
+
+
 def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
     cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("zarr.__version__", "2.18.7")
     version, filesystem = cluster.publish_files({"chunk": b"1"}), cluster.create_filesystem()
-    results = filesystem.get_mapper().getitems([f"{version}/absent", "absent@v1/chunk"], "return")
-    assert [type(result) for result in results.values()] == [KeyError, RuntimeError]
+    for wrapper in (
+        filesystem,
+        *(
+            fsspec.filesystem(name, fs=filesystem)
+            for name in ("simplecache", "filecache", "blockcache")
+        ),
+    ):
+        assert wrapper.get_mapper(version).getitems(["absent", "chunk"], "omit") == {"chunk": b"1"}
+        for on_error in ("return", "omit"):
+            with pytest.raises(RuntimeError, match="VersionNotFoundError"):
+                wrapper.get_mapper("absent@v1").getitems(["chunk"], on_error)
 
     file = cluster.create_filesystem().open(f"{version}/chunk")
     monkeypatch.setattr(file.cache, "try_fetch", Mock(side_effect=cep.RetryError("no leader")))

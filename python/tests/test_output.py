@@ -15,6 +15,7 @@ from local_cluster import LocalCluster, run_command
 from sample_data import WRITERS, build_snapshot
 
 import cep
+from cep import _packed
 
 BASIN = {"lat": slice(-30, 30), "lon": slice(340, 20)}
 
@@ -153,3 +154,21 @@ def test_path_may_start_with_a_dot(cluster: LocalCluster, tmp_path: Path) -> Non
     url = publish_snapshot(cluster, tmp_path).replace("/zlib.nc", "/./zlib.nc")
     cep.download_dataset(url, "so", isel={"lat": 0}, output=tmp_path / "output")
     assert cep.open_output(tmp_path / "output").load().lat == -89.5
+
+
+def test_output_that_is_replaced_while_it_opens_is_refused(
+    cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    url, path = publish_snapshot(cluster, tmp_path), tmp_path / "output"
+    cep.download_dataset(url, output=path)
+    read_index = _packed.read_index
+
+    def read_index_and_replace(name: str) -> object:
+        index = read_index(name)
+        (tmp_path / "other").write_bytes(path.read_bytes())
+        (tmp_path / "other").replace(path)
+        return index
+
+    monkeypatch.setattr(_packed, "read_index", read_index_and_replace)
+    with pytest.raises(cep.InvalidRequestError, match="has been replaced"):
+        cep.open_output(path)

@@ -189,6 +189,13 @@ impl Client {
         }))
     }
 
+    fn get_content_key(&self, py: Python<'_>, version: &str, path: String) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(Operation::new(async move {
+            client.get_content_key(&version, &path).await
+        }))
+    }
+
     /// The result is `None` if the holders fail.
     fn try_read(&self, py: Python<'_>, version: &str, read: ReadFields) -> PyResult<Operation> {
         let (client, version) = (self.get_client(py)?, parse_version(version)?);

@@ -1,5 +1,6 @@
 """Where the variables of each dataset format lie. Each format imports its own libraries."""
 
+import copy
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field
@@ -39,10 +40,27 @@ class EncodedArray(BackendArray):
         self.dtype = dtype if dtype.isnative else dtype.newbyteorder("=")
         self.chunk_shape = (1,) * len(shape)
         self._provided: tuple[Selection, NDArray[Any]] | None = None
+        self._recorded: list[NDArray[Any]] | None = None
 
     def plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         """Returns a plan for each of `selections`. It may read the index of the chunks."""
         raise NotImplementedError
+
+    @contextmanager
+    def open_copy(self, storage: Storage) -> Iterator["EncodedArray"]:
+        """Lets another thread plan reads. It reads only the unknown metadata, from `storage`."""
+        array = copy.copy(self)
+        array.storage = storage
+        yield array
+
+    @contextmanager
+    def record_values(self) -> Iterator[list[NDArray[Any]]]:
+        """Yields a list that receives the result of each read."""
+        self._recorded = []
+        try:
+            yield self._recorded
+        finally:
+            self._recorded = None
 
     @contextmanager
     def provide_values(self, selection: Selection, values: NDArray[Any]) -> Iterator[None]:
@@ -67,6 +85,8 @@ class EncodedArray(BackendArray):
         else:
             [plan] = self.plan_reads([selection])
             values = plan.extract_values(execute_reads(self.storage, plan.reads))
+        if self._recorded is not None:
+            self._recorded.append(values)
         return values.reshape(shape)
 
 

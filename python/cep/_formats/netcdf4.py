@@ -5,13 +5,14 @@ are transferred.
 """
 
 import bisect
+import copy
 import itertools
 import math
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, NamedTuple, TypeAlias
 
 import h5netcdf
@@ -20,6 +21,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from cep._fork import CachedProperty
 from cep._formats import EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._indexes import (
     ChunkSelection,
@@ -139,6 +141,16 @@ class _NetCdf4Array(EncodedArray):
             plans = self._plan_stored_reads(selections)
         return list(map(self._pad_values, plans, selections))
 
+    @contextmanager
+    def open_copy(self, storage: Storage) -> Iterator[EncodedArray]:
+        array = copy.copy(self)
+        array.storage, array._locations = storage, self._locations.copy()
+        array._handle = _Handle(self._handle.file.overlay_cache(storage.open_file(self.url)))
+        try:
+            yield array
+        finally:
+            array._handle.release()
+
     def _plan_stored_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         self._check_storage()
         stored_selections = [
@@ -175,7 +187,7 @@ class _NetCdf4Array(EncodedArray):
                     "HDF5_PLUGIN_PATH to a directory with that filter"
                 )
 
-    @cached_property
+    @CachedProperty
     def _is_locatable(self) -> bool:
         """Whether the stored bytes are plain values, at offsets that h5py reports correctly."""
         dataset = self._dataset
@@ -195,7 +207,7 @@ class _NetCdf4Array(EncodedArray):
             and self._properties.get_layout() != h5py.h5d.COMPACT
         )
 
-    @cached_property
+    @CachedProperty
     def _fill_value(self) -> object:
         """What netCDF-C returns for a record that was never written."""
         if self._properties.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED:
@@ -205,7 +217,7 @@ class _NetCdf4Array(EncodedArray):
         default_value = _DEFAULT_FILL_VALUES.get(self.dtype.str[1:], default)
         return self._variable.attrs.get("_FillValue", default_value)
 
-    @cached_property
+    @CachedProperty
     def _is_text(self) -> bool:
         return h5py.check_vlen_dtype(self._dataset.dtype) in (str, bytes)
 

@@ -8,7 +8,6 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from functools import cached_property
 from typing import Any, NoReturn, TypeAlias
 
 import numpy as np
@@ -26,6 +25,7 @@ from zarr.codecs import BytesCodec, Crc32cCodec, ShardingCodec, TransposeCodec
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import MemoryStore, StorePath
 
+from cep._fork import CachedProperty
 from cep._formats import EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._indexes import compress_indexes, convert_to_indexer, split_by_chunk
 from cep._storage import Read, Storage, execute_reads
@@ -98,7 +98,7 @@ class _ZarrArray(EncodedArray):
         self._file_shape = array.shards or array.chunks
         self.chunk_shape = array.chunks if self._sharding else self._file_shape
 
-    @cached_property
+    @CachedProperty
     def _chunk_metadata(self) -> Any:  # noqa: ANN401
         """The metadata of an array whose chunks are the units of transfer."""
         if self._sharding is None:

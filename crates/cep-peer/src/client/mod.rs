@@ -178,6 +178,21 @@ impl Client {
         Ok(location.entry.clone())
     }
 
+    /// Returns a hash of the checksums of `path`, from its cached location. Files with different
+    /// content have different keys.
+    pub async fn get_content_key(
+        &self,
+        version: &VersionName,
+        path: &str,
+    ) -> Result<String, ClientError> {
+        let mut hasher = blake3::Hasher::new();
+        for segment in &self.0.locations.find_one(version, path).await?.segments {
+            hasher.update(&segment.record.root);
+            hasher.update(format!("{:?}", segment.record.extent).as_bytes());
+        }
+        Ok(hasher.finalize().to_string())
+    }
+
     /// Reads some bytes of one file into memory.
     pub async fn read(&self, version: &VersionName, read: Read) -> Result<Bytes, ClientError> {
         self.read_many(version, vec![read]).await?.swap_remove(0)
