@@ -11,6 +11,7 @@ use bytes::Bytes;
 use cep_layout::{NodeId, SegmentRecord, VersionId};
 use cep_messages::catalog::RecordPage;
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
+use cep_proof::{Block, ProofError, Tree};
 use cep_store::holder::{FetchBlocks, record_progress};
 use cep_transport::{Connection, Endpoint, RateLimiter};
 use tokio::runtime::Handle;
@@ -24,6 +25,8 @@ use crate::transfer::Holders;
 const PROBE_DELAY: Duration = Duration::from_secs(2);
 /// A holder that takes longer than this for a handshake or a probe is not asked again.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(18);
+/// The longest wait for a holder's check of a block, which may hash its whole segment.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 /// While it waits for the network, the fetcher shows this often that no disk is blocked.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The priority of pinned copies: that of large requests, so that neither starves the other.
@@ -58,13 +61,34 @@ impl BlockFetcher {
         }
     }
 
-    /// Returns the unverified payload with which `holder` answers `block`, if it answers.
-    pub fn fetch_block(&mut self, holder: NodeId, block: &BlockRequest) -> Option<Vec<u8>> {
+    /// Returns the payload with which `holder` answers `block` of `segment`, if it answers. After a
+    /// failed proof, that is the unverified answer to a second pull.
+    pub fn fetch_block(
+        &mut self,
+        holder: NodeId,
+        segment: &SegmentRecord,
+        block: &BlockRequest,
+    ) -> Option<Vec<u8>> {
         // One publication may concern every holder of the version.
         self.connections.retain(|&other, _| other == holder);
-        self.run_pull(holder, vec![block.clone()], 0, 0..0)?
-            .pop()
-            .map(Vec::from)
+        let pull_payload = |fetcher: &mut Self| {
+            fetcher
+                .run_pull(holder, vec![block.clone()], 0, 0..0)?
+                .pop()
+        };
+        let mut payload = pull_payload(self)?;
+        let proof = Block::new(
+            Tree::new(&segment.extent),
+            &block.leaves,
+            &block.anchors,
+            &block.leaves,
+        );
+        if let Err(ProofError::RootMismatch) = proof.ok()?.verify(&segment.root, &payload, |_| None)
+        {
+            self.report_failed_proof(holder, block);
+            payload = pull_payload(self)?;
+        }
+        Some(payload.into())
     }
 
     fn run_pull(
@@ -74,7 +98,6 @@ impl BlockFetcher {
         priority: u8,
         read_ahead: Range<u64>,
     ) -> Option<Vec<Bytes>> {
-        let address = *self.addresses.get(&holder)?;
         let pull = Pull {
             id: 0,
             version: self.version,
@@ -86,26 +109,34 @@ impl BlockFetcher {
             blocks,
             read_ahead,
         };
-        let (endpoint, limiter) = (self.endpoint.clone(), self.download_limiter.clone());
+        let limiter = self.download_limiter.clone();
+        let (connection, payloads) = self.run_exchange(holder, |mut connection| async move {
+            let payloads = exchange_pull(&mut connection, pull, &limiter).await?;
+            Ok((connection, payloads))
+        })?;
+        self.connections.insert(holder, connection);
+        Some(payloads)
+    }
+
+    /// Passes a connection to `holder` to `exchange`, and waits for its result.
+    fn run_exchange<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send>(
+        &mut self,
+        holder: NodeId,
+        exchange: impl FnOnce(Connection) -> F + Send + 'static,
+    ) -> Option<T> {
+        let (endpoint, address) = (self.endpoint.clone(), *self.addresses.get(&holder)?);
         let (connection, (sender, receiver)) = (self.connections.remove(&holder), mpsc::channel());
         // The node's shutdown drops a task, whereas a timer in `Handle::block_on` would panic.
         self.runtime.spawn(async move {
-            let exchange = async {
-                let mut connection = match connection {
-                    Some(connection) => connection,
-                    None => wait_for_reply(connect_source(&endpoint, address)).await?,
-                };
-                let payloads = exchange_pull(&mut connection, pull, &limiter).await?;
-                Ok::<_, Error>((connection, payloads))
+            let connection = match connection {
+                Some(connection) => Ok(connection),
+                None => wait_for_reply(connect_source(&endpoint, address)).await,
             };
-            let _ = sender.send(exchange.await);
+            let _ = sender.send(async { exchange(connection?).await }.await);
         });
         loop {
             match receiver.recv_timeout(PROGRESS_INTERVAL) {
-                Ok(Ok((connection, payloads))) => {
-                    self.connections.insert(holder, connection);
-                    return Some(payloads);
-                }
+                Ok(Ok(output)) => return Some(output),
                 Ok(Err(error)) => {
                     tracing::warn!("cannot pull from holder {address}: {error}");
                     self.addresses.remove(&holder);
@@ -127,6 +158,28 @@ impl FetchBlocks for BlockFetcher {
     ) -> Option<Vec<Bytes>> {
         let read_ahead = select_read_ahead(&last_segment.extent, &blocks.last()?.leaves);
         self.run_pull(holder, blocks, COPY_PRIORITY, read_ahead)
+    }
+
+    fn report_failed_proof(&mut self, holder: NodeId, block: &BlockRequest) {
+        let report = ToSource::CheckBlock {
+            version: self.version,
+            source: None,
+            block: block.clone(),
+        };
+        self.run_exchange(holder, |mut connection| async move {
+            if connection.writer.send(&report).await.is_ok() {
+                let wait_for_close = async {
+                    while connection
+                        .reader
+                        .read_with_payload::<FromSource>()
+                        .await
+                        .is_ok()
+                    {}
+                };
+                let _ = timeout(CHECK_TIMEOUT, wait_for_close).await;
+            }
+            Ok(())
+        });
     }
 }
 

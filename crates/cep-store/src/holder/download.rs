@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord};
 use cep_messages::pull::{BlockRequest, MAX_PULL_BLOCK_COUNT};
-use cep_proof::{Anchors, Block, GROUP_LEVEL, Tree, VerifiedBlock};
+use cep_proof::{Anchors, Block, GROUP_LEVEL, ProofError, Tree, VerifiedBlock};
 use parking_lot::Mutex;
 
 use super::error::HolderError;
@@ -148,7 +148,9 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
         mut blocks: Vec<SegmentGroups<'a>>,
         write_block: &impl Fn(usize, u64, &VerifiedBlock) -> Result<(), HolderError>,
     ) -> Result<Vec<SegmentGroups<'a>>, HolderError> {
-        for &source in self.sources {
+        // A source gets a second attempt after it has checked its copy.
+        let mut attempts = Vec::from_iter(self.sources.iter().rev().map(|&source| (source, true)));
+        while let Some((source, is_first_attempt)) = attempts.pop() {
             let Some(last) = blocks.last() else { break };
             let requests: Vec<_> = blocks.iter().map(SegmentGroups::create_request).collect();
             let payloads = fetcher.fetch_blocks(source, requests.clone(), last.record);
@@ -156,7 +158,7 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
             if payloads.is_none() {
                 self.unreachable_sources.lock().insert(source);
             }
-            let mut payloads = payloads.iter().flatten();
+            let (mut payloads, mut failed_request) = (payloads.iter().flatten(), None);
             for (groups, request) in std::mem::take(&mut blocks).into_iter().zip(&requests) {
                 let SegmentRecord { extent, root, .. } = groups.record;
                 let block = Block::new(
@@ -172,8 +174,17 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
                     .map(|payload| block.verify(root, payload, |_| None))
                 {
                     Some(Ok(verified)) => write_block(groups.index, first_offset, &verified)?,
+                    Some(Err(ProofError::RootMismatch)) => {
+                        failed_request = Some(request);
+                        blocks.push(groups);
+                    }
                     _ => blocks.push(groups),
                 }
+            }
+            // After one confirmed report, a holder verifies its other blocks by itself.
+            if let Some(request) = failed_request.filter(|_| is_first_attempt) {
+                fetcher.report_failed_proof(source, request);
+                attempts.push((source, false));
             }
         }
         Ok(blocks)

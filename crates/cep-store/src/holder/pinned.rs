@@ -41,6 +41,9 @@ pub trait FetchBlocks {
         blocks: Vec<BlockRequest>,
         last_segment: &SegmentRecord,
     ) -> Option<Vec<bytes::Bytes>>;
+
+    /// Waits until `holder` has checked its copy of `block`, which may repair its hashes.
+    fn report_failed_proof(&mut self, holder: NodeId, block: &BlockRequest);
 }
 
 /// A segment and its positions in the two files.

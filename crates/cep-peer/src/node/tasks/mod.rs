@@ -349,7 +349,9 @@ impl TaskRunner {
         );
         self.write(move |writer| {
             writer.add_replica(publication, &borrow_records(&page), &mut |holder, block| {
-                fetcher.fetch_block(holder, block)
+                let index =
+                    (page.segments).binary_search_by_key(&block.segment, |record| record.id);
+                fetcher.fetch_block(holder, &page.segments[index.ok()?], block)
             })
         })
         .await

@@ -9,6 +9,10 @@ use super::*;
 struct LocalFetcher<'a>(&'a HolderStore);
 
 impl FetchBlocks for LocalFetcher<'_> {
+    fn report_failed_proof(&mut self, _: NodeId, block: &BlockRequest) {
+        self.0.check_block(VERSION, block);
+    }
+
     fn fetch_blocks(
         &mut self,
         _: NodeId,
