@@ -1,13 +1,20 @@
-# A name that is stale at the start of a node counts as translated (open)
+# A name that was stale at the start of a node counted as translated
 
 **Found by.** The model tester `check-final`.
 
-**Symptom.** Readers exit with 3 until the node restarts, although `--advertise` resolves correctly by then.
+**Symptom.** Readers exited with 3 until the node restarted, although `--advertise` resolved correctly by then.
 
-**Cause.** A name that first resolves to a foreign address and then to a local one looks exactly like the trigger of
+**Cause.** On its own host, a name that first resolves to a foreign address and then to a local one looks exactly like the trigger of
 [Y1](bug-m3-fallback-address.md).
 
-**Fix.** Following the name caused G1 and Y1. Telling the cases apart needs a connection to the advertised address,
-which was not built.
+**Fix.** The flag for translation is gone. A node resolves its name every 2 s. If the name no longer has the advertised address, and that is not the host's own,
+the leader pings it. The node follows the name unless the reply has its ID. It leaves a local address for a foreign one only if
+that passes the ping, which covers a node that starts during the outage of Y1.
 
-**Tests.** `nodes/stale_name_counts_as_translated.py`, expected to fail.
+**Alternatives.** A node's ping of itself fails behind a NAT without hairpinning. An inbound connection proves nothing, since
+workers remember earlier addresses.
+
+**Cost.** One lookup every 2 s for each node with a name. A leader that cannot reach a translated address gives no evidence. Such a node follows its name, so readers
+fail for as long as that name resolves to an address that they cannot reach.
+
+**Tests.** `nodes/stale_name_counts_as_translated.py`, `nodes/name_is_translated_after_the_start.py`, and the scripts of T5 and M3.

@@ -109,6 +109,11 @@ pub enum CatalogCall {
         segment: SegmentId,
     },
     Replication(ReplicationCall),
+    /// Has the scheduler test whether `address` leads to `node`: [`CatalogReply::Reachability`].
+    PingNode {
+        node: NodeId,
+        address: SocketAddr,
+    },
 }
 
 impl From<ReplicationCall> for CatalogCall {
@@ -148,6 +153,7 @@ pub enum CatalogReply {
     Ranges(RangeSummary),
     /// Describes the node's data of the versions that the catalog has not sealed.
     UnrecordedCopies(Vec<String>),
+    Reachability(bool),
 }
 
 /// A sealed version and some of its paths.

@@ -1,10 +1,10 @@
 //! The network options that holders and workers share, and their environment variables.
 
 use std::fmt::Display;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use cep_layout::{Location, parse_size};
-use cep_transport::{AddressError, resolve_server_address};
+use cep_transport::{AddressError, resolve_server_address, resolves_to};
 
 use crate::{Error, ErrorKind, WaitLimits};
 
@@ -66,6 +66,11 @@ impl PeerSettings {
         };
         options.check_address_families()?;
         Ok(options)
+    }
+
+    /// Returns whether the interface, subnet or host name to advertise has the address `ip`. Blocks.
+    pub(crate) fn advertises_ip(&self, ip: IpAddr) -> bool {
+        resolves_to(&Setting::read("advertise", self.advertise.clone()).text, ip)
     }
 }
 

@@ -42,7 +42,7 @@ pub use idle::IdleConnections;
 pub use listener::{bind_listener, get_descriptor_limit, raise_descriptor_limit};
 pub use local_address::{
     AddressError, find_reachable_ip, is_loopback_text, resolve_local_address,
-    resolve_server_address,
+    resolve_server_address, resolves_to,
 };
 pub use lookup::resolve_address;
 pub use path::count_undelivered_bytes;

@@ -37,18 +37,28 @@ pub fn resolve_local_address(text: &str) -> Result<SocketAddr, AddressError> {
     if let Ok(ip) = text.parse() {
         return Ok(SocketAddr::new(ip, 0));
     }
-    let (host, port) = match text.rsplit_once(':') {
-        Some((host, port)) if text.parse::<IpNet>().is_err() => {
-            (host, port.parse().map_err(|_| AddressError::Syntax)?)
-        }
-        _ => (text, 0),
-    };
+    let (host, port) = split_port(text)?;
     let candidates = list_candidates(host)?;
     let usable = candidates.into_iter().filter(|&ip| !requires_scope(ip));
     let ip = usable
         .min_by_key(|ip| (ip.is_loopback(), ip.is_ipv6()))
         .ok_or_else(|| AddressError::Unresolved(format!("this host has no address in {host}")))?;
     Ok(SocketAddr::new(ip, port))
+}
+
+/// Returns whether `ip` is any of the addresses of the interface, subnet or host name in `text`. Blocks.
+pub fn resolves_to(text: &str, ip: IpAddr) -> bool {
+    let candidates = split_port(text).and_then(|(host, _)| list_candidates(host));
+    candidates.is_ok_and(|candidates| candidates.contains(&ip))
+}
+
+fn split_port(text: &str) -> Result<(&str, u16), AddressError> {
+    Ok(match text.rsplit_once(':') {
+        Some((host, port)) if text.parse::<IpNet>().is_err() => {
+            (host, port.parse().map_err(|_| AddressError::Syntax)?)
+        }
+        _ => (text, 0),
+    })
 }
 
 /// Like [`resolve_local_address`], for a server that other hosts connect to.

@@ -23,8 +23,7 @@ use tokio::net::TcpListener;
 use crate::cache::{Cache, Demand};
 use crate::server::RangeServer;
 use crate::server::address::{
-    bind_node_listener, find_advertised_ip, get_advertised_port, is_address_translated,
-    wait_for_new_ip,
+    bind_node_listener, find_advertised_ip, get_advertised_port, wait_for_new_ip,
 };
 use crate::stage::Stages;
 use crate::{Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
@@ -67,14 +66,12 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     config
         .require_role(Role::Node, "running a node")
         .map_err(Error::invalid)?;
-    // Later, an address that the host has lost would look the same.
-    let is_translated = is_address_translated(&options.peer);
     let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let directory = NodeDirectory::new(&options.data_directory);
     let store = open_store(directory.clone()).await?;
     tokio::select! {
         error = store.wait_for_takeover() => Err(error.into()),
-        result = serve_store(config, options, endpoint, directory, store.clone(), is_translated) => result,
+        result = serve_store(config, options, endpoint, directory, store.clone()) => result,
     }
 }
 
@@ -84,7 +81,6 @@ async fn serve_store(
     endpoint: Endpoint,
     directory: NodeDirectory,
     store: Arc<HolderStore>,
-    is_translated: bool,
 ) -> Result<(), Error> {
     let (NodeIdentity { node, port }, listener) = establish_identity(&directory, &options.peer)?;
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
@@ -136,16 +132,21 @@ async fn serve_store(
                 name,
                 address,
             };
-            let new_ip =
-                wait_for_new_ip(&client, &options.peer_settings, &options.peer, address.ip());
+            let new_ip = wait_for_new_ip(
+                &client,
+                &options.peer_settings,
+                &options.peer,
+                node,
+                address,
+            );
             let ip = tokio::select! {
                 error = holder.run_session(&client, registration, &tasks) => return error,
-                result = new_ip, if !is_translated => match result {
+                result = new_ip => match result {
                     Ok(ip) => ip,
                     Err(error) => return error,
                 },
             };
-            tracing::warn!("this host no longer has the address {address}; advertising {ip}");
+            tracing::warn!("the address {address} is outdated; advertising {ip}");
             holder.address.set_ip(ip);
             cache.set_attached(false);
         }

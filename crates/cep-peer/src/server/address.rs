@@ -4,12 +4,15 @@ use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
+use cep_layout::NodeId;
+use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_transport::{bind_listener, find_reachable_ip};
 use tokio::net::TcpListener;
 
+use crate::catalog::call_catalog;
 use crate::{Error, PeerOptions, PeerSettings, SchedulerClient};
 
-/// The interval at which a node checks that its host still has the advertised address.
+/// The interval at which a node checks its advertised address.
 const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns the IP address that other peers are told. Waits for a leader.
@@ -31,32 +34,53 @@ pub async fn find_advertised_ip(
     })
 }
 
-/// Waits until this host has lost the advertised address `ip`, and returns its replacement.
-/// Returns the first configured address if the settings resolve to it again.
+/// Waits until `node` should no longer advertise `address`, and returns the replacement.
 /// `options` are what `settings` resolved to at the start. Fails if the listener's address is lost.
+///
+/// A node follows its settings unless its address still works. Whether an address that no interface has
+/// is translated or stale shows only from outside, so the leader pings it.
 pub async fn wait_for_new_ip(
     client: &SchedulerClient,
     settings: &PeerSettings,
     options: &PeerOptions,
-    ip: IpAddr,
+    node: NodeId,
+    address: SocketAddr,
 ) -> Result<IpAddr, Error> {
-    let configured_ip = get_configured_ip(options);
-    // A configured interface that briefly lacks its address still has that of the other family.
-    let is_replacement = |new_ip: IpAddr| {
-        !is_local_ip(ip)
-            && is_local_ip(new_ip)
-            && (new_ip.is_ipv4() == ip.is_ipv4() || configured_ip.is_none())
+    let (ip, configured_ip) = (address.ip(), get_configured_ip(options));
+    let was_local = is_local_ip(ip);
+    let is_reachable = async |ip: IpAddr| {
+        let address = SocketAddr::new(ip, address.port());
+        Ok::<_, Error>(
+            call_catalog!(client, CatalogCall::PingNode { node, address } => Reachability),
+        )
+    };
+    let is_replacement = async |new_ip: IpAddr| {
+        Ok::<_, Error>(if is_local_ip(ip) {
+            !is_local_ip(new_ip) && is_reachable(new_ip).await?
+        } else {
+            // A configured interface that briefly lacks its address still has that of the other family.
+            (new_ip.is_ipv4() == ip.is_ipv4() || configured_ip.is_none())
+                && (was_local || !is_reachable(ip).await?)
+        })
     };
     loop {
         tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
-        if is_local_ip(ip) && configured_ip.is_none_or(|configured| configured == ip) {
+        if is_local_ip(ip) && options.advertise.is_none() {
             continue;
         }
         let settings = settings.clone();
-        if let Ok(Ok(current)) = tokio::task::spawn_blocking(move || settings.resolve()).await
+        let resolve = move || {
+            let current = settings.resolve().ok()?;
+            // The addresses of a name may come in any order.
+            let is_still_named =
+                get_configured_ip(&current) == Some(ip) || settings.advertises_ip(ip);
+            Some((current, is_still_named))
+        };
+        if let Ok(Some((current, is_still_named))) = tokio::task::spawn_blocking(resolve).await
             && let Ok(new_ip) = find_advertised_ip(client, &current).await
             && new_ip != ip
-            && (Some(new_ip) == configured_ip || is_replacement(new_ip))
+            && (Some(new_ip) == configured_ip
+                || !is_still_named && is_replacement(new_ip).await.unwrap_or(false))
         {
             return match options.listen {
                 Some(listen) if current.listen != options.listen => {
@@ -69,11 +93,6 @@ pub async fn wait_for_new_ip(
             };
         }
     }
-}
-
-/// Returns whether no interface has the configured address, as behind an address translation.
-pub fn is_address_translated(options: &PeerOptions) -> bool {
-    get_configured_ip(options).is_some_and(|ip| !is_local_ip(ip))
 }
 
 fn get_configured_ip(options: &PeerOptions) -> Option<IpAddr> {

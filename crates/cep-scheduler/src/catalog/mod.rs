@@ -10,18 +10,24 @@ mod tasks;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use cep_layout::NodeId;
 use cep_messages::catalog::{CatalogCall, CatalogCommand, CatalogReply};
 use cep_messages::log::{Applied, Command};
 use cep_messages::publication::{Task, TaskId, TaskOutput};
+use cep_messages::pull::ProbeReply;
 use cep_messages::replication::ReplicationCall;
 use cep_messages::session::CallError;
-use cep_transport::{Identity, Role};
+use cep_transport::{Identity, Role, send_ping};
+use tokio::time::timeout;
 
 use crate::raft::RaftHandle;
 use exclusion::VersionLocks;
 use tasks::{NODE_TIMEOUT, TaskQueues};
+
+/// Allows for two lost packets of a TCP handshake.
+const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The catalog service of one replica.
 #[derive(Clone)]
@@ -157,6 +163,12 @@ impl CatalogService {
                     .run_while_serving(self.poll_tasks(node, &running, generation))
                     .await
             }
+            CatalogCall::PingNode { node, address } => {
+                self.check_node_owner(identity, node)?;
+                let reply = timeout(PING_TIMEOUT, send_ping::<ProbeReply>(address)).await;
+                let is_reachable = matches!(reply, Ok(Ok(reply)) if reply.node == Some(node));
+                Ok(CatalogReply::Reachability(is_reachable))
+            }
             CatalogCall::CompleteTask { node, task, result } => {
                 self.check_node_owner(identity, node)?;
                 self.tasks.complete_task(node, task, result);
@@ -235,6 +247,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         CatalogCall::Remove { .. } => ("removing a version", Role::Publisher),
         CatalogCall::PollTasks { .. }
         | CatalogCall::CompleteTask { .. }
+        | CatalogCall::PingNode { .. }
         | CatalogCall::GetNodeVersions { .. }
         | CatalogCall::FindObsoletePublications { .. }
         | CatalogCall::GetSegmentRecord { .. }
