@@ -1,12 +1,13 @@
-# Bug U5: a deleted dataset download of e2b03d5 needs `overwrite=True` (open)
+# Bug U5: a deleted dataset download of e2b03d5 needed `overwrite=True`
 
-**Found by.** The model tester `check-reruns`, with `upgrade_refuses_deleted_download.py`. 7ae4301 accepted the call.
+**Found by.** The model tester `check-reruns`. 7ae4301 accepted the call.
 
 **Cause.** Its `OUTPUT.cep/` has the request of format 1, and since the fix of W1 a new download never uses that format.
 
-**Fix.** None. The fallback was rejected, because format 1 does not compare the copies of a coordinate (bug 26), which is
-worse than this error.
+**Fix.** A state with neither an output nor a payload has no data to protect, so any request may replace it.
+
+**Alternative.** A fallback to format 1 would not compare the copies of a coordinate (bug 26).
 
 **Cost.** None.
 
-**Test.** That script is expected to fail.
+**Test.** `state_of_a_deleted_output_yields_to_another_request`; `python/upgrade_refuses_deleted_download.py`.

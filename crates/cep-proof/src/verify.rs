@@ -103,7 +103,7 @@ impl BlockHashes {
 
     /// Hashes a stored copy of the block again, and returns the leaves in its intact groups.
     ///
-    /// `data` has the bytes at `offsets`, which are those of the whole block. No leaf is intact if
+    /// `data` has the bytes at `offsets`, which are those of the whole block. Returns `None` if
     /// the stored hashes do not lead to `root`.
     pub fn find_intact_leaves(
         &self,
@@ -111,7 +111,7 @@ impl BlockHashes {
         root: &Hash,
         offsets: &RangeSet,
         data: &[u8],
-    ) -> RangeSet {
+    ) -> Option<RangeSet> {
         let root_node = tree.get_root();
         let get_expected_hash = |node| {
             if node == root_node {
@@ -141,10 +141,10 @@ impl BlockHashes {
                 .iter()
                 .any(|(node, hash)| hash != get_expected_hash(node))
             {
-                return RangeSet::new();
+                return None;
             }
         }
-        get_leaves(offsets).intersect(&intact_groups)
+        Some(get_leaves(offsets).intersect(&intact_groups))
     }
 
     fn fold_level(&self, row: &mut Row, buffer: &mut Vec<Hash>) {

@@ -214,6 +214,7 @@ fn stored_block_loses_exactly_the_damaged_group() {
             verified
                 .hashes
                 .find_intact_leaves(&tree, root, block.offsets(), data)
+                .unwrap_or_default()
         };
         assert_eq!(find_intact(&root, verified.data), served);
         assert_eq!(find_intact(&[0; 32], verified.data), RangeSet::new());

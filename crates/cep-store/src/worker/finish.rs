@@ -111,6 +111,7 @@ impl WorkerStore {
     pub(super) fn confirm_finished(mut self) -> Result<Self, StoreError> {
         let output = self.get_output()?;
         output.sync_directories()?;
+        output.paths.mark_output_owner(output.get_open_request())?;
         self.complete_output(output)?;
         self.durability.get_mut().is_finished = true;
         Ok(self)
@@ -201,6 +202,9 @@ impl OutputLock {
         let changes_index = index.is_some() || self.has_output_index()?;
         // A cancellation between the renames would leave no output.
         self.paths.cancellation.check_active()?;
+        if existing.is_some() {
+            self.paths.remove_output_owner()?;
+        }
         // Only a file can replace another one in a single rename.
         if existing.is_some_and(|metadata| changes_index || metadata.is_dir() || source.is_dir()) {
             remove_path(&replaced_path)?;
@@ -213,6 +217,7 @@ impl OutputLock {
         fs::rename(source, output).context("create", output)?;
         self.sync_directories()?;
         self.check_token()?;
+        self.paths.mark_output_owner(self.get_open_request())?;
         self.paths.remove_previous_state()?;
         remove_path(&replaced_path)
     }

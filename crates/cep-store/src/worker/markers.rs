@@ -1,16 +1,18 @@
 //! Empty files in the state directory. A name survives damage to the content of every file.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use cep_layout::Hash;
 
 use super::error::StoreError;
-use super::state::{StatePaths, get_metadata, remove_path};
+use super::state::{StatePaths, StoredRequest, get_metadata, remove_path};
 use crate::files::write_file;
 use crate::io_error::IoContext;
 
 const DIGEST_PREFIX: &str = "digest-";
+const OWNER_PREFIX: &str = "output-";
 
 impl StatePaths {
     pub fn get_damage_marker_path(&self) -> PathBuf {
@@ -39,18 +41,62 @@ impl StatePaths {
 
     /// Returns whether the state is that of a version with `digest`, if a marker tells.
     pub fn has_digest(&self, digest: &Hash) -> Result<Option<bool>, StoreError> {
-        let paths = self.list_digest_paths()?;
+        let paths = self.list_markers(DIGEST_PREFIX)?;
         Ok((!paths.is_empty()).then(|| paths.contains(&self.get_digest_path(digest))))
     }
 
     /// Records that the state is that of a version with `digest`.
     pub fn mark_digest(&self, digest: &Hash) -> Result<(), StoreError> {
-        let expected = self.get_digest_path(digest);
-        let paths = self.list_digest_paths()?;
+        self.replace_marker(DIGEST_PREFIX, self.get_digest_path(digest))
+    }
+
+    /// Returns whether `request` has installed the output as it is now, if a marker tells.
+    pub fn is_output_owner(&self, request: &StoredRequest) -> Result<Option<bool>, StoreError> {
+        let Some(prefix) = self.read_owner_prefix()? else {
+            return Ok(None);
+        };
+        let paths = self.list_markers(&prefix)?;
+        Ok((!paths.is_empty()).then(|| paths.contains(&self.get_owner_path(&prefix, request))))
+    }
+
+    /// Records that `request` has installed or verified the output.
+    pub fn mark_output_owner(&self, request: &StoredRequest) -> Result<(), StoreError> {
+        self.read_owner_prefix()?.map_or(Ok(()), |prefix| {
+            self.replace_marker(OWNER_PREFIX, self.get_owner_path(&prefix, request))
+        })
+    }
+
+    /// Precedes a replacement, because a file system may give both outputs the same attributes.
+    pub fn remove_output_owner(&self) -> Result<(), StoreError> {
+        let paths = self.list_markers(OWNER_PREFIX)?;
+        paths.iter().try_for_each(|path| remove_path(path))
+    }
+
+    /// Returns the start of a marker's name, which ties it to the present file or directory.
+    fn read_owner_prefix(&self) -> Result<Option<String>, StoreError> {
+        Ok(get_metadata(&self.output)?.map(|metadata| {
+            let (seconds, nanoseconds) = (metadata.mtime(), metadata.mtime_nsec());
+            format!(
+                "{OWNER_PREFIX}{}-{seconds}.{nanoseconds:09}-",
+                metadata.ino()
+            )
+        }))
+    }
+
+    fn get_owner_path(&self, prefix: &str, request: &StoredRequest) -> PathBuf {
+        let layout = &request.layout;
+        let identity = (layout.version().digest, &request.form, layout.selection());
+        let hash = blake3::hash(&cep_messages::encode(&identity));
+        self.directory.join(format!("{prefix}{hash}"))
+    }
+
+    /// Makes `expected` the only marker with `prefix`.
+    fn replace_marker(&self, prefix: &str, expected: PathBuf) -> Result<(), StoreError> {
+        let paths = self.list_markers(prefix)?;
         let mut other_paths = paths.iter().filter(|path| **path != expected);
         other_paths.try_for_each(|path| remove_path(path))?;
         if !paths.contains(&expected) {
-            // Without a marker, a damaged request protects the output of any version.
+            // A missing marker never lets an output be replaced.
             let _ = write_file(&expected, &[]);
         }
         Ok(())
@@ -61,11 +107,11 @@ impl StatePaths {
         self.directory.join(format!("{DIGEST_PREFIX}{digest}"))
     }
 
-    fn list_digest_paths(&self) -> Result<Vec<PathBuf>, StoreError> {
+    fn list_markers(&self, prefix: &str) -> Result<Vec<PathBuf>, StoreError> {
         let mut paths = Vec::new();
         for entry in self.directory.read_dir().context("list", &self.directory)? {
             let name = entry.context("list", &self.directory)?.file_name();
-            if name.to_string_lossy().starts_with(DIGEST_PREFIX) {
+            if name.to_string_lossy().starts_with(prefix) {
                 paths.push(self.directory.join(name));
             }
         }

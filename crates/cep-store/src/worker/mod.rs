@@ -11,6 +11,7 @@
 //! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
 //! | `request.previous`, `journal.previous` | Those of an output that is being overwritten |
 //! | `digest-HASH` | Empty; names the version even if `request` is damaged |
+//! | `output-INODE-TIME-HASH` | Empty; names the request that has installed the output |
 //! | `damaged` | Empty; a writeback has failed, so unreadable bytes are fetched again |
 //!
 //! **Integrity** does not depend on the order of writes: each journal record has its own path to

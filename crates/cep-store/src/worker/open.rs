@@ -87,7 +87,11 @@ impl WorkerStore {
         let paths = lock.paths.clone();
         let is_other = |stored: &StoredRequest| !stored.is_equivalent(&request);
         let has_other_request = lock.stored_request.as_ref().is_some_and(is_other);
-        if has_other_request && !lock.overwrite {
+        // The state of a deleted output has no data to protect.
+        if has_other_request
+            && !lock.overwrite
+            && (get_metadata(&paths.payload)?.is_some() || get_metadata(&paths.output)?.is_some())
+        {
             let path = paths.directory;
             return Err(StoreError::OtherRequest { path });
         }

@@ -13,7 +13,7 @@ use super::error::StoreError;
 use super::existing_output::Comparison;
 use super::packed_payload::{PackedPayload, PartialPayload};
 use super::payload::Payload;
-use super::state::{OutputLock, open_for_update, remove_path};
+use super::state::{OutputForm, OutputLock, open_for_update, remove_path};
 use super::tree_payload::TreePayload;
 use crate::files::sync_file;
 use crate::holder::progress::record_progress;
@@ -25,19 +25,10 @@ impl WorkerStore {
     /// Makes an output of the held data appear atomically, and returns its number of bytes. A later
     /// run resumes the request and replaces that output.
     ///
-    /// An output of this request with bytes that are not held is kept: it may be their last copy.
+    /// An output that may be one of this request, and has bytes that are not held, is kept: it may be
+    /// their last copy.
     pub fn finish_partial(&self) -> Result<u64, StoreError> {
         let output = self.get_output()?;
-        let previous = output.paths.load_previous_request()?;
-        let mut is_other =
-            previous.map(|previous| !previous.is_equivalent(output.get_open_request()));
-        // After damage to its file, another request may have taken over the journal of this one.
-        let previous_paths = output.paths.get_previous_paths();
-        let byte_counts = Self::count_proven_bytes(&previous_paths, output.get_open_request())?;
-        if byte_counts.is_some_and(|(proven, total)| proven == total && total > 0) {
-            is_other = Some(false);
-        }
-        let is_different = self.unverified.lock().is_output_modified || is_other == Some(true);
         // The copy and its index must describe the same bytes.
         let _gate = self.write_gate.write();
         self.check_active()?;
@@ -52,18 +43,8 @@ impl WorkerStore {
             ),
         };
         let path = output.paths.output.clone();
-        let comparison = if output.overwrite && is_different {
+        let comparison = if output.overwrite && self.is_output_foreign()? {
             Some(Comparison::Different)
-        } else if output.overwrite && is_other.is_none() && output.paths.has_previous_state()? {
-            // Only its index can show that an output without a request has bytes of this version.
-            match self.compare_output() {
-                Ok(
-                    comparison @ Some(Comparison::Consistent {
-                        has_digest: true, ..
-                    }),
-                ) => comparison,
-                _ => Some(Comparison::Different),
-            }
         } else {
             self.compare_output()?
         };
@@ -92,6 +73,47 @@ impl WorkerStore {
         remove_path(&copy_path)?;
         index_path.iter().try_for_each(|path| remove_path(path))?;
         result
+    }
+
+    /// Returns whether the output is proven to be modified, or that of another request.
+    ///
+    /// Each proof concerns the output itself. Which state files exist, and which request they name,
+    /// proves nothing, so their loss or damage can only make the result false.
+    fn is_output_foreign(&self) -> Result<bool, StoreError> {
+        let output = self.get_output()?;
+        let (paths, request) = (&output.paths, output.get_open_request());
+        let Some(metadata) = paths.get_output_metadata()? else {
+            return Ok(false);
+        };
+        let requested_bytes = self.layout.requested_bytes();
+        let has_other_structure = match request.form {
+            OutputForm::Packed => {
+                metadata.len() != requested_bytes && !output.has_output_index()?
+            }
+            OutputForm::Tree { .. } => !metadata.is_dir(),
+        };
+        if has_other_structure || self.unverified.lock().is_output_modified {
+            return Ok(true);
+        }
+        let previous_paths = paths.get_previous_paths();
+        // Returns the length of the output if the previous journal proves all of it for `request`.
+        let prove_output = |request| {
+            let (proven, total) = Self::count_proven_bytes(&previous_paths, request).ok()??;
+            (proven == total).then_some(total)
+        };
+        let own_bytes = prove_output(request);
+        // Two requests can have the same complete output.
+        if own_bytes == Some(requested_bytes) {
+            return Ok(false);
+        }
+        if let Some(is_owner) = paths.is_output_owner(request)? {
+            return Ok(!is_owner);
+        }
+        let previous = paths.load_previous_request().ok().flatten();
+        Ok(own_bytes.is_none()
+            && (previous.as_ref()).is_some_and(|previous| {
+                !previous.is_equivalent(request) && prove_output(previous).is_some()
+            }))
     }
 
     fn copy_held_bytes(&self, path: &Path) -> Result<u64, StoreError> {

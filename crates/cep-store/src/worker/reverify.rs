@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use cep_layout::{FileId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
+use cep_layout::{
+    FileId, GROUP_BYTES, LEAF_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord,
+};
 use cep_proof::{Tree, TreeSource};
 
 use super::WorkerStore;
@@ -13,7 +15,7 @@ use super::error::StoreError;
 use super::journal::Location;
 use super::leaf_spans::Spans;
 use super::payload::Payload;
-use super::record::{Record, split_pieces};
+use super::record::{Record, Storage, split_pieces};
 use super::view::View;
 use crate::holder::progress::record_progress;
 
@@ -69,6 +71,8 @@ struct HashedBlock {
     data: Vec<u8>,
     intact_leaves: RangeSet,
     damage: Option<Damage>,
+    /// Whether a mismatch cannot be due to the record, which may be that of another request.
+    has_wrong_bytes: bool,
 }
 
 impl Unverified {
@@ -165,7 +169,7 @@ impl WorkerStore {
                 let leaves = block.intact_leaves.subtract(&intact_leaves);
                 self.restore_leaves(segment, &block, &leaves)?;
                 intact_leaves = intact_leaves.union(&leaves);
-                unverified.is_output_modified |= matches!(block.damage, Some(Damage::Mismatch));
+                unverified.is_output_modified |= block.has_wrong_bytes;
             }
             let intact_spans = spans.widen(&intact_leaves);
             if let Some(entry) = create_entry(location, &record, intact_leaves) {
@@ -302,12 +306,33 @@ fn hash_block(payload: &Payload, segment: &SegmentRecord, record: &Arc<Record>) 
     }
     let hashes = &record.hashes;
     let intact_leaves = hashes.find_intact_leaves(&tree, &segment.root, &offsets, &data);
+    let has_wrong_bytes = intact_leaves.as_ref().is_some_and(|intact| {
+        *intact != record.leaves
+            && !record
+                .leaves
+                .subtract(intact)
+                .subtract(&list_edge_groups(record))
+                .is_empty()
+    });
+    let intact_leaves = intact_leaves.unwrap_or_default();
     HashedBlock {
+        has_wrong_bytes,
         damage: (intact_leaves != record.leaves).then_some(Damage::Mismatch),
         offsets,
         data,
         intact_leaves,
     }
+}
+
+/// Returns the leaves of the groups that have edge bytes in `record`.
+fn list_edge_groups(record: &Record) -> RangeSet {
+    let group_leaf_count = GROUP_BYTES / LEAF_BYTES;
+    let pieces = record.pieces.iter();
+    let edges = pieces.filter(|piece| matches!(piece.storage, Storage::Edge { .. }));
+    edges
+        .map(|piece| piece.offsets.start / GROUP_BYTES..piece.offsets.end.div_ceil(GROUP_BYTES))
+        .map(|groups| groups.start * group_leaf_count..groups.end * group_leaf_count)
+        .collect()
 }
 
 /// Returns the index entry of `record`, or `None` if no leaf is intact.

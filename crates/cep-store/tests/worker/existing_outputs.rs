@@ -147,14 +147,33 @@ fn partial_output_overwrites_the_output_of_another_request() {
         let layout = Version::generate_file(2).select(None);
         drop(output.try_open(&layout, true).unwrap());
 
-        output
-            .try_open(&layout, true)
-            .unwrap()
-            .finish_partial()
-            .unwrap();
+        let store = output.try_open(&layout, true).unwrap();
+        let mut expected = Vec::<u8>::new();
+        if !has_state {
+            // Only a byte that differs distinguishes it from the last copy of this request.
+            assert_error!(store.finish_partial(), OutputKept);
+            let version = Version::generate_file(2);
+            pull_segment(&store, &version, 1);
+            expected.extend(&version.get_content(0)[90_001..]);
+        }
 
-        assert_eq!(output.read(), b"");
+        store.finish_partial().unwrap();
+
+        assert_eq!(output.read(), expected);
     }
+}
+
+#[test]
+fn state_of_a_deleted_output_yields_to_another_request() {
+    let ((_, output), version) = (create_complete_file(), Version::generate_file(2));
+    fs::remove_file(&output.path).unwrap();
+
+    assert_eq!(
+        complete(&output.open(&version.select(None)), &version),
+        (0, 200_000)
+    );
+
+    assert_eq!(output.read(), version.get_content(0));
 }
 
 #[test]

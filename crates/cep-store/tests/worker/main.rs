@@ -4,6 +4,7 @@ mod cancellation;
 mod existing_outputs;
 mod final_check;
 mod fixture;
+mod last_copy;
 mod local_locks;
 mod outputs;
 mod relay;
