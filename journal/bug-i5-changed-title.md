@@ -7,6 +7,11 @@
 **Cause.** Since the fix of U4, the key of a request includes its titles, because only the catalog can tell whether a
 title is a path.
 
-**Fix.** None was attempted.
+**Fix.** None is possible without the catalog. `Generated on Tuesday` is as valid a file name as the `b` of U4, and the
+state has only the selected files. Two versions that differ in whether the title is a file so leave the same state, apart
+from hashes, and need the statuses 0 and 2. Storing all names would cost each worker a listing of the version. A title that
+starts with `# ` is a comment, and needs no leader.
+
+**Rejected.** Checking titles against the state if the request covers every file would pass the script, and leave the bug.
 
 **Tests.** `worker/changed_title_needs_leader.py`, expected to fail.

@@ -1,11 +1,9 @@
-# U3 (open): more notes in a selection file are refused
+# U3: more notes in a selection file were refused
 
 **Found by.** The model tester `check-reruns`.
 
-**How it shows.** `# year end` and `# total length 3 KB` exit with 2 in a file without a header row.
+**How it showed.** `# year end` and `# total length 3 KB` exited with 2 in a file without a header row.
 
-**Cause.** The rules that refuse `# pos end` and `# lengths in KiB` match them too. It is the same trade as in G3.
+**Cause and fix.** Those of [G3](bug-g3-prose-comment-is-refused.md).
 
-**Fix.** None was attempted. Undoing those rules would bring back wrong bytes with status 0.
-
-**Test.** `worker/note_with_length_or_end_is_refused.py`, expected to fail.
+**Test.** `worker/note_with_length_or_end_is_refused.py`.

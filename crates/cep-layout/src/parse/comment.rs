@@ -1,57 +1,113 @@
 //! Finds comments that are no header, but describe other columns than the standard ones.
 //!
-//! Only known words count, and a doubtful comment is refused.
+//! A term counts by its position, not by its presence: `last` must be a name and no adjective, and
+//! a unit must qualify a column and no quantity. A doubtful comment is refused.
 
 use super::header::{Column, parse_column};
 use super::rows::{DELIMITERS, count_numbers};
 
 const START_WORDS: [&str; 4] = ["offset", "start", "begin", "first"];
-const END_WORDS: [&str; 3] = ["end", "stop", "last"];
+/// Further names of a file offset.
+const POSITION_WORDS: [&str; 7] = [
+    "byte", "pos", "position", "addr", "address", "index", "from",
+];
 /// Units that are no multiple of the byte by a prefix.
 const UNITS: [&str; 8] = [
     "bits", "words", "elements", "items", "records", "blocks", "pages", "sectors",
 ];
 
-/// Returns whether `comment` mentions an offset, a length or units, and another unit than the byte.
+/// Returns whether `comment` gives offsets or lengths another unit than the byte.
 pub(super) fn has_other_unit(comment: &str) -> bool {
-    let is_unit = |word: &String| match word.trim_end_matches('s').strip_suffix("byte") {
-        Some(prefix) => ["k", "m", "g", "t"]
-            .iter()
-            .any(|initial| prefix.starts_with(initial)),
-        None => {
-            matches!(
-                word.as_bytes(),
-                [b'k' | b'm' | b'g' | b't', b'b'] | [b'k' | b'm' | b'g' | b't', b'i', b'b']
-            ) || UNITS.contains(&&**word)
-        }
-    };
-    let words = split_words(comment);
-    let is_subject = |word: &String| {
+    let tokens = split_tokens(comment);
+    let tokens = Vec::from_iter(tokens.iter().map(String::as_str));
+    let is_subject = |word: &str| {
         word.starts_with("unit")
             || word.starts_with("length")
             || find_column(word) == Some(Column::Offset)
     };
-    words.iter().any(is_subject) && words.iter().any(is_unit)
+    let qualifies_column = |(index, &unit): (usize, &&str)| {
+        if !is_size_unit(unit) && !UNITS.contains(&unit) {
+            return false;
+        }
+        // The factor of `512-byte sectors` or `4 KiB`.
+        let is_factor = |token: &&&str| is_digits(token) || **token == "byte";
+        let factor_length = tokens[..index].iter().rev().take_while(is_factor).count();
+        let (before, factor) = tokens[..index].split_at(index - factor_length);
+        match (before, factor) {
+            (_, [.., "byte"])
+            | ([.., "k"], [])
+            | (
+                [.., "in" | "as" | "x" | "(" | "unit" | "units"]
+                | [
+                    ..,
+                    "unit" | "units" | "multiples" | "number",
+                    "of" | "is" | "are",
+                ],
+                _,
+            ) => true,
+            ([.., name], []) if find_column(name).is_some() || ["are", "is"].contains(name) => true,
+            _ => factor.is_empty() && is_size_unit(unit),
+        }
+    };
+    tokens.iter().any(|token| is_subject(token)) && tokens.iter().enumerate().any(qualifies_column)
 }
 
-/// Returns whether `comment` mentions a start and an end, or lists the columns of `row` in another
-/// order than the standard one.
-pub(super) fn has_other_columns(comment: &str, row: &[&str]) -> bool {
-    let words = split_words(comment);
-    let mentions = |names: &[&str]| {
-        words
-            .iter()
-            .any(|word| names.contains(&word.trim_end_matches('s')))
+/// Returns whether `word` is a multiple of the byte, such as `kib` or `megabytes`.
+fn is_size_unit(word: &str) -> bool {
+    word.strip_prefix(['k', 'm', 'g', 't']).is_some_and(|rest| {
+        ["b", "ib"].contains(&rest) || rest.trim_end_matches('s').ends_with("byte")
+    })
+}
+
+fn is_digits(token: &str) -> bool {
+    token.starts_with(|c: char| c.is_ascii_digit())
+}
+
+/// Returns whether `word` is one of `names`, in the singular or the plural.
+fn is_any_of(word: &str, names: &[&str]) -> bool {
+    names.contains(&word) || names.contains(&word.trim_end_matches('s'))
+}
+
+/// Returns whether `tokens` name both a start and an end, other than in `first and last month`.
+fn has_start_and_end(tokens: &[String]) -> bool {
+    let is_end = |(index, token): (usize, &String)| match tokens.get(index + 1) {
+        Some(next) if token == "last" => {
+            is_digits(next)
+                || find_column(next).is_some()
+                || is_any_of(next, &POSITION_WORDS)
+                || is_any_of(
+                    next,
+                    &["(", "of", "in", "for", "per", "are", "both", "inclusive"],
+                )
+        }
+        _ => is_any_of(token, &["end", "stop", "last"]),
     };
+    tokens.iter().any(|token| is_any_of(token, &START_WORDS))
+        && tokens.iter().enumerate().any(is_end)
+}
+
+/// Returns whether `comment` names a start and an end, or lists the columns of `row` in another
+/// order than the standard one. `is_spaced` tells whether spaces separate the fields of `row`.
+pub(super) fn has_other_columns(comment: &str, row: &[&str], is_spaced: bool) -> bool {
+    let words = split_words(comment);
     // A label such as `columns:` and remarks in parentheses are no columns.
     let text = comment.rsplit(": ").next().unwrap_or_default();
     let text: String = text.split(['(', ')']).step_by(2).collect();
     let split_at = |delimiter| Vec::from_iter(text.split(char::from(delimiter)));
     let mut name_lists = Vec::from(DELIMITERS.map(split_at));
     name_lists.push(text.split_whitespace().collect());
-    let is_other_pair = matches!(&words[..], [first, second] if matches!((&**first, &**second), (_, "end") | ("from", "to") | ("count", "start" | "offset")));
+    let is_other_pair = match &Vec::from_iter(words.iter().map(String::as_str))[..] {
+        // `year end` is a row of names only if the file has spaces between its fields.
+        [first, "end"] => {
+            is_spaced
+                || comment.contains(DELIMITERS.map(char::from))
+                || is_any_of(first, &POSITION_WORDS)
+        }
+        pair => matches!(pair, ["from", "to"] | ["count", "start" | "offset"]),
+    };
     (is_other_pair && !comment.contains(|c: char| c.is_ascii_digit()))
-        || (mentions(&START_WORDS) && mentions(&END_WORDS))
+        // A delimiter ends a name, as a bracket does.
+        || has_start_and_end(&split_tokens(&comment.replace(DELIMITERS.map(char::from), "(")))
         || (!text.contains('=') && name_lists.iter().any(|names| contradicts_order(names, row)))
 }
 
@@ -84,23 +140,31 @@ fn find_column(name: &str) -> Option<Column> {
     Some(parse_column(name).or_else(parse_last_word)?.0)
 }
 
-/// Returns the words of `text`, also within `snake_case` and `camelCase`, in lower case.
 fn split_words(text: &str) -> Vec<String> {
+    let mut tokens = split_tokens(text);
+    tokens.retain(|token| token.starts_with(char::is_alphabetic));
+    tokens
+}
+
+/// Returns the numbers and opening brackets of `text`, and its words in lower case, also within
+/// `snake_case` and `camelCase`.
+fn split_tokens(text: &str) -> Vec<String> {
     let (mut spaced, mut previous) = (String::new(), ' ');
     for character in text.chars() {
         // The last letter of `KiB` starts no word.
-        if previous.is_lowercase()
-            && character.is_uppercase()
-            && !matches!((previous, character), ('i' | 'k', 'B'))
+        if previous.is_alphabetic() != character.is_alphabetic()
+            || (previous.is_lowercase()
+                && character.is_uppercase()
+                && !matches!((previous, character), ('i' | 'k', 'B')))
         {
             spaced.push(' ');
         }
-        spaced.extend(character.to_lowercase());
+        match character {
+            '(' | '[' => spaced.push_str(" ( "),
+            _ if character.is_alphanumeric() => spaced.extend(character.to_lowercase()),
+            _ => spaced.push(' '),
+        }
         previous = character;
     }
-    let words = spaced.split(|c: char| !c.is_alphabetic());
-    words
-        .filter(|word| !word.is_empty())
-        .map(str::to_owned)
-        .collect()
+    spaced.split_whitespace().map(str::to_owned).collect()
 }

@@ -139,13 +139,14 @@ impl Header {
 }
 
 /// Returns the header that `comment` is for the range `row` below it, as `numpy.savetxt` writes
-/// one. `comment` lacks its `# `. Unless `is_binding`, a comment in the standard order is a header
-/// only if it has the `delimiter`.
+/// one. `comment` lacks its `# `. Unless the file `is_spaced` or `has_header`, a comment in the
+/// standard order is a header only if it has the `delimiter`.
 pub(super) fn parse_commented_header(
     comment: &str,
     delimiter: u8,
     row: &[&str],
-    is_binding: bool,
+    is_spaced: bool,
+    has_header: bool,
 ) -> Result<Option<Header>, ParseError> {
     let find_column = |names: &[&str], column| {
         names.iter().position(|name| {
@@ -170,7 +171,7 @@ pub(super) fn parse_commented_header(
         return Header::parse(&names).map(Some);
     }
     let skip = || {
-        if has_other_columns(comment, row) {
+        if has_other_columns(comment, row, is_spaced) {
             refuse()
         } else {
             Ok(None)
@@ -197,7 +198,7 @@ pub(super) fn parse_commented_header(
     if has_number(offset)
         && has_number(length)
         && (has_only_columns || words.len() <= row.len())
-        && (is_binding || !is_standard)
+        && (is_spaced || has_header || !is_standard)
     {
         return Header::parse(&words).map(Some);
     }

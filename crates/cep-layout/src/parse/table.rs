@@ -134,8 +134,13 @@ impl Table {
         let has_standard_order = self.header.is_none() && !self.file.patterns.is_empty();
         let mut expected = None;
         for comment in self.comments.drain(..).filter(|_| !self.has_header_row) {
-            let is_binding = self.is_spaced || self.header.is_some();
-            let Some(header) = parse_commented_header(&comment, self.delimiter, row, is_binding)?
+            let Some(header) = parse_commented_header(
+                &comment,
+                self.delimiter,
+                row,
+                self.is_spaced,
+                self.header.is_some(),
+            )?
             else {
                 continue;
             };

@@ -102,6 +102,16 @@ fn comment_that_describes_other_columns_is_refused() {
         "# offset (megabyte)\n1,2",
         "# from,to\n1,2",
         "# pos end\n1,2",
+        "# lo end\n1 2",
+        "# lo,end\n1,2",
+        "# first,last,name\n1,2",
+        "# first last stride count\n1,2,9,2",
+        "# chunk start, chunk end\n1,2",
+        "# first and last byte\n1,2",
+        "# offsets of the chunks in KiB\n1,2",
+        "# offsets are multiples of 4 KiB\n1,2",
+        "# units: 4 KiB\n1,2",
+        "# offset length (4 KiB pages)\n1,2",
         "# count,start\n1,2",
         "# start end [0-based]\n1024,3072",
         "# offset,length in 512-byte sectors\n1,2",
@@ -148,6 +158,27 @@ fn note_or_synonym_of_the_standard_columns_is_skipped() {
             let file = format!("# {comment}\n{row}");
             assert_eq!(format_patterns(file.as_bytes()), expected, "{file:?}");
         }
+    }
+}
+
+#[test]
+fn term_that_names_no_column_in_its_position_is_a_note() {
+    for line in [
+        "# first and last time step",
+        "# first 10 days of last year",
+        "First and last month",
+        "# offset length of the last time step",
+        "# units: K; 12 records",
+        "# byte offsets of the HDF5 blocks",
+        "# offsets of all records",
+        "# offsets in bytes (total 4 MB)",
+        "# total length 3 KB",
+        "# offset,length,note (total 3 KB)",
+        "# year end",
+        "Month end",
+    ] {
+        let file = format!("{line}\n5,10");
+        assert_eq!(format_patterns(file.as_bytes()), "=5:10", "{file:?}");
     }
 }
 

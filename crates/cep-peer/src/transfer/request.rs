@@ -120,6 +120,16 @@ impl Query {
         read_request_key(output) == Some(self.compute_key(client, titles))
     }
 
+    /// Like [`Self::has_state`], but only if a leader has acknowledged a run.
+    pub fn has_acknowledged_state(
+        &self,
+        client: &SchedulerClient,
+        titles: &[String],
+        output: &Path,
+    ) -> bool {
+        self.has_state(client, titles, output) && super::holders::read_file(output).is_some()
+    }
+
     /// Returns the key of its stored request. Only within one cluster does a version's name determine
     /// its bytes.
     pub(super) fn compute_key(&self, client: &SchedulerClient, titles: &[String]) -> Hash {

@@ -179,7 +179,8 @@ async fn open_store(
     };
     let key = request.query.compute_key(client, titles);
     let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
-    let acquire = move || lock_output(&output, overwrite, key, &name, cancellation);
+    let shared_cancellation = cancellation.clone();
+    let acquire = move || lock_output(&output, overwrite, key, &name, shared_cancellation);
     let LockedOutput {
         lock,
         previous,
@@ -194,8 +195,19 @@ async fn open_store(
     let is_offline = result.is_err();
     let result = match (result, previous) {
         (Err(error), Some(previous)) if error.kind() == ErrorKind::Retry => {
-            let started = verify_offline(lock, previous, error, wait).await?;
-            return Ok(Opened::VerifiedOffline(Box::new(started)));
+            if let Some(started) = verify_offline(lock, previous, wait).await? {
+                return Ok(Opened::VerifiedOffline(Box::new(started)));
+            }
+            // The state now has a payload, like that of any unfinished request.
+            return Box::pin(open_store(
+                client,
+                owner,
+                request,
+                titles,
+                wait,
+                cancellation,
+            ))
+            .await;
         }
         (Err(error), None) if error.kind() == ErrorKind::Retry => acknowledged.ok_or(error),
         (result, _) => result,
@@ -295,27 +307,27 @@ async fn limit_call<T>(
     result.unwrap_or_else(|_| Err(client.describe_timeout(limit)))
 }
 
-/// Accepts the output of the same command if it is complete, and fails with `error` otherwise.
+/// Accepts the output of the same command if it is complete. Otherwise releases `lock`.
 async fn verify_offline(
     lock: OutputLock,
     stored: StoredRequest,
-    error: Error,
     wait: &LeaderWait<'_>,
-) -> Result<Started, Error> {
+) -> Result<Option<Started>, Error> {
     let (request_id, layout) = (stored.id, stored.layout.clone());
     let store = wait
         .wait_for_disk(move || WorkerStore::open(lock, stored))
         .await??;
     if store.is_finished() {
-        Ok(Started {
+        Ok(Some(Started {
             request_id,
             layout,
             store: Arc::new(store),
             attachment: None,
             was_acknowledged: true,
-        })
+        }))
     } else {
-        Err(error)
+        wait.wait_for_disk(move || drop(store)).await?;
+        Ok(None)
     }
 }
 

@@ -179,8 +179,21 @@ async fn download(
     let config = config.clone();
     let config = runtime.spawn_blocking(move || config.load()).await??;
     let (query, mut titles) = arguments.load_query().await?;
+    titles::retain_possible_paths(&mut titles);
     if arguments.batch.wait_for_version {
-        wait_for_version(&SchedulerClient::new(&config)?, &query.version, reporter).await?;
+        let client = SchedulerClient::new(&config)?;
+        let output = arguments
+            .output
+            .clone()
+            .filter(|_| !arguments.batch.dry_run);
+        let is_resumable = {
+            let (query, client, titles) = (query.clone(), client.clone(), titles.clone());
+            move || {
+                (output.as_ref())
+                    .is_some_and(|output| query.has_acknowledged_state(&client, &titles, output))
+            }
+        };
+        wait_for_version(&client, &query.version, reporter, is_resumable).await?;
     }
     titles::check_titles(&config, arguments, &query, &mut titles).await?;
     let Some(output) = arguments
@@ -251,15 +264,24 @@ async fn report_events(transfer: &mut Transfer, reporter: &Reporter) -> Summary 
     }
 }
 
+/// Without a leader, it ends early if `is_resumable`, which may block on a disk, returns true.
 async fn wait_for_version(
     client: &SchedulerClient,
     version: &VersionName,
     reporter: &Reporter,
+    is_resumable: impl FnOnce() -> bool + Send + 'static,
 ) -> Result<(), Error> {
-    let mut is_announced = false;
+    let (mut is_announced, mut is_resumable) = (false, Some(is_resumable));
     loop {
         match cep_peer::catalog::resolve(client, version, &[]).await {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Retry) => {
+                // Once a leader has denied the version, the stored request is obsolete.
+                if let Some(is_resumable) = is_resumable.take()
+                    && error.kind() == ErrorKind::Retry
+                    && let Ok(true) = cep_transport::run_on_thread("cep-state", is_resumable).await
+                {
+                    return Ok(());
+                }
                 if !std::mem::replace(&mut is_announced, true) {
                     reporter.print_notice(format_args!("waiting: {error}"));
                 }

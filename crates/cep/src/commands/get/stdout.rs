@@ -3,9 +3,11 @@
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use cep_peer::{Error, StreamReader};
+use cep_store::files::close_file;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, fstat};
 use tokio::runtime::Handle;
@@ -31,7 +33,10 @@ pub async fn write_stream(mut reader: StreamReader) -> Result<(), Error> {
                 .write_blocking(&block)
                 .map_err(|error| Error::failed("write to stdout", error))?;
         }
-        Ok(())
+        // NFS, Lustre and FUSE may report a failed write only when a descriptor is closed.
+        (io::stdout().as_fd().try_clone_to_owned())
+            .and_then(|descriptor| close_file(descriptor.into()))
+            .map_err(|error| Error::failed("write to stdout", error))
     };
     let (runtime, (sender, result)) = (Handle::current(), oneshot::channel());
     std::thread::Builder::new()

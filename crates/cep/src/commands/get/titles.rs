@@ -10,13 +10,17 @@ use super::Arguments;
 /// How long a rerun, which needs no leader, waits for one to repeat the check of its first run.
 const RERUN_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Removes the titles that no version can have as a path.
+pub fn retain_possible_paths(titles: &mut Vec<String>) {
+    titles.retain(|title| validate_file_name(trim_path(title)).is_ok());
+}
+
 pub async fn check_titles(
     config: &Config,
     arguments: &Arguments,
     query: &Query,
     titles: &mut Vec<String>,
 ) -> Result<(), Error> {
-    titles.retain(|title| validate_file_name(trim_path(title)).is_ok());
     if titles.is_empty() {
         return Ok(());
     }
