@@ -186,12 +186,7 @@ impl HolderStore {
                 .iter()
                 .map(|copy| copy.bound.get_absent_groups().clone());
             let damaged = missing.subtract(&intersect_all(absent).unwrap_or_default());
-            let missing_or_edges = copies.iter().map(|copy| {
-                let edges = copy.bound.fragment.iter();
-                edges.fold(copy.list_unserved_groups(), |groups, fragment| {
-                    groups.union(&fragment.copied_groups)
-                })
-            });
+            let missing_or_edges = copies.iter().map(|copy| copy.list_uncounted_groups());
             let edges = intersect_all(missing_or_edges)
                 .unwrap_or_default()
                 .subtract(&missing);
@@ -224,7 +219,7 @@ impl HeldVersion {
             .map(|copy| &**copy)
     }
 
-    /// Returns the copies of `segments`, except published ones whose groups newer copies all serve.
+    /// Returns the copies of `segments`, except published ones for whose groups newer copies count.
     /// Their files may have been moved off a disk that now blocks.
     fn select_necessary_copies(&self, segments: &RangeSet) -> Vec<&HeldSegment> {
         let mut necessary = Vec::new();
@@ -239,7 +234,7 @@ impl HeldVersion {
                 {
                     necessary.push(&**copy);
                     unserved =
-                        intersect_all(unserved.into_iter().chain([copy.list_unserved_groups()]));
+                        intersect_all(unserved.into_iter().chain([copy.list_uncounted_groups()]));
                 }
             }
         }
@@ -248,6 +243,15 @@ impl HeldVersion {
 }
 
 impl HeldSegment {
+    /// Returns the groups that this copy does not serve, and its edge groups.
+    fn list_uncounted_groups(&self) -> RangeSet {
+        let unserved = self.list_unserved_groups();
+        match &self.bound.fragment {
+            Some(fragment) => unserved.union(&fragment.copied_groups),
+            None => unserved,
+        }
+    }
+
     fn list_served_keys(&self) -> RangeSet {
         let mut unserved = RangeSet::new();
         self.append_keys(&self.list_unserved_groups(), &mut unserved);
