@@ -14,6 +14,8 @@ The holder can tell the two apart: its ping reply now says whether the worker's 
 
 Still open: if each worker has a host of its own behind the congested link, no other connection shows that its path works. 50 of 128 reported for a while. Counting deliveries to neighboring hosts would hide a host with a wrong MTU whenever its pings are slow.
 
+We then measured whether any evidence of the worker's own could suffice, such as part of a response. A capture behind the link had 44 of 128 workers with a report. For 21 of them, no full-size packet arrived for 25 to 50 s, and for 14 of those for 30 s or more, while small packets passed: a full queue still has room for those. Such a path does drop all large packets for longer than a report may take, so we changed nothing.
+
 **Cost.** A path that drops large packets and has a round trip of 50 ms ends with status 4, not 3.
 
 **Tests.** `congestion_that_the_replicas_do_not_share_confirms_nothing`, `record/congested_data_network_ends_as_unavailable.py`, `connections_that_others_of_their_host_starve_cause_no_report`, `record/congested_worker_link.py`; `record/congested_rack_link.py` for the open part.

@@ -12,4 +12,4 @@ That change for K24 also removed every attempt to connect across a partition. A 
 
 **Cost.** None.
 
-**Tests.** `seeds_with_rare_faults_keep_every_promise`; the ignored `every_seed_of_a_slow_holder_link_keeps_every_promise` for the open ones.
+**Tests.** `seeds_with_rare_faults_keep_every_promise`. A seed changes with the product (K69), so each case also has a scenario: `record/damaged_region_is_reported_late.py` (K9), `report_ends_when_its_holder_returns_although_its_pulls_are_queued` (K10), and `heartbeats_that_arrive_after_a_crash_do_not_delay_its_report` (K24).

@@ -1,4 +1,4 @@
-# K15 (open): `cep status` names the worker's link when the rack's link is the limit
+# K15: `cep status` named the worker's link when the rack's link was the limit
 
 **Found by.** The link model; see `status-page.md`. 65 of 159 samples behind a saturated rack blame the worker's own
 link.
@@ -21,4 +21,7 @@ a rack's link varies. Both tests of the link model then failed. Four real worker
 Equal shares of one link look like equal links of that size, so rates cannot decide this. The worker would have to report
 its own limit: the time that it waits for its disk or its limiter, and the speed of its interface, which a virtual one lacks.
 
-**Test.** `saturated_rack_is_never_blamed_on_its_workers`, which is expected to fail.
+**Fix.** The status claims only what the leader knows: "limited by the worker's disk or link, or a link that it shares".
+It still names the rack's link in the other samples. It cannot tell the two apart any better than before.
+
+**Test.** `saturated_rack_is_never_blamed_on_its_workers`, which now rejects any reason that names only the worker.

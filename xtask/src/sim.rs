@@ -46,10 +46,10 @@ pub fn run_seeds(arguments: &Arguments) -> bool {
         .map(|seed| {
             run_simulation(Options {
                 seed,
-                bug: None,
                 overload: arguments.overload,
                 has_streams: arguments.streams,
                 is_traced,
+                ..Options::default()
             })
         })
         .collect();

@@ -27,6 +27,7 @@ struct Entry {
     sent_at: Duration,
     received_at: Duration,
     is_saturated: bool,
+    is_lagging: bool,
     damage_id: Option<u32>,
 }
 
@@ -58,7 +59,7 @@ impl HeartbeatTable {
         };
         let entry = self.entries.entry(heartbeat.node).or_default();
         (entry.sent_at, entry.received_at) = (entry.sent_at.max(sent_at.min(now)), now);
-        entry.damage_id = heartbeat.damage_id;
+        (entry.damage_id, entry.is_lagging) = (heartbeat.damage_id, heartbeat.is_lagging);
         entry.is_saturated = heartbeat.is_saturated || now >= sent_at + OVERDUE_AGE;
     }
 
@@ -109,6 +110,7 @@ impl HeartbeatTable {
             }
         }
         let is_saturated = |node: &NodeId| self.entries.get(node).is_some_and(|e| e.is_saturated);
+        let is_lagging = |node: &NodeId| self.entries.get(node).is_some_and(|e| e.is_lagging);
         let failed_nodes = query.failed_nodes.iter().copied();
         let find_damage = |&node: &NodeId| {
             let entry = query.needs_damage.then(|| self.entries.get(&node))??;
@@ -120,6 +122,7 @@ impl HeartbeatTable {
             watched_count: query.watched_nodes.len(),
             heartbeat_age,
             late_nodes,
+            lagging_nodes: failed_nodes.clone().filter(is_lagging).collect(),
             saturated_nodes: failed_nodes.filter(is_saturated).collect(),
             healthy_duration: self.get_healthy_duration(now),
             slow_handshake_age: self
@@ -152,6 +155,7 @@ mod tests {
             node: NodeId(node),
             sent_at: Some(Duration::from_secs(time_s)),
             is_saturated: true,
+            is_lagging: false,
             damage_id: None,
         }
     }

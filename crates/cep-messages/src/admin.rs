@@ -424,6 +424,7 @@ pub enum Bottleneck {
     WorkerDetached {
         seconds: u64,
     },
+    /// The worker receives at its highest rate. Rates cannot tell its own link from a share of another.
     DownloadLink,
     /// The uplink or the disk of a node. The planner leaves `name` empty, and the leader sets it.
     Node {
@@ -459,7 +460,7 @@ impl fmt::Display for Bottleneck {
                     "the worker has been disconnected for {seconds} s"
                 );
             }
-            Self::DownloadLink => "limited by the worker's own link or disk",
+            Self::DownloadLink => "limited by the worker's disk or link, or a link that it shares",
             Self::Node { name, .. } => {
                 return write!(formatter, "limited by the link or disk of node {name:?}");
             }

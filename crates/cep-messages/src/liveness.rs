@@ -21,6 +21,8 @@ pub struct NodeHeartbeat {
     pub sent_at: Option<Duration>,
     /// Whether responses have waited for the holder's link since the previous heartbeat.
     pub is_saturated: bool,
+    /// Whether the timers of the holder's server have recently been late, so that its replies may be too.
+    pub is_lagging: bool,
     /// Set if the holder may lack bytes that the catalog places on it. It changes when those do.
     pub damage_id: Option<u32>,
 }
@@ -32,9 +34,9 @@ pub struct LivenessQuery {
     pub sent_at: Duration,
     /// The receiver's holders. The list only grows, so a connection carries each entry once.
     pub watched_nodes: Vec<NodeId>,
-    /// The holders to which the receiver's path has failed.
+    /// The holders to which the receiver's path has failed, or that have stopped answering it.
     pub failed_nodes: Vec<NodeId>,
-    /// Whether no leader tells the receiver of lost cells.
+    /// Whether the receiver lacks a leader, or a holder that the leader's list of lost cells may count.
     pub needs_damage: bool,
 }
 
@@ -51,6 +53,8 @@ pub struct LivenessReply {
     pub late_nodes: Vec<(NodeId, Option<HeartbeatAges>)>,
     /// Those of the query's `failed_nodes` whose links are saturated.
     pub saturated_nodes: Vec<NodeId>,
+    /// Those of the query's `failed_nodes` whose servers are lagging.
+    pub lagging_nodes: Vec<NodeId>,
     /// If the query `needs_damage`, the watched nodes with a `damage_id` in a timely heartbeat.
     pub damaged_nodes: Vec<(NodeId, u32)>,
     /// The time for which the replica has been running with timely timers.

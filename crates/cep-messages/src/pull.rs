@@ -186,6 +186,8 @@ pub struct ProbeReply {
     pub is_full: bool,
     /// The source address of the ping, if any connection from it has just acknowledged a large response.
     pub delivered_host: Option<std::net::IpAddr>,
+    /// That of a holder's heartbeats, for a receiver that reaches no replica.
+    pub damage_id: Option<u32>,
 }
 
 /// What a response has of one block.

@@ -211,6 +211,10 @@ impl Worker {
     /// Returns the state of the source at `address`, for which it may close another connection.
     pub(super) fn open_source(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
         if let Some(evicted) = self.sources.select_evicted(address) {
+            if self.has_late_pull(evicted, true) {
+                self.actions
+                    .extend(self.availability.take_eviction_test(now, evicted));
+            }
             self.drop_pulls(evicted);
             self.sources.remove(evicted);
             self.actions.push_back(Action::Disconnect(evicted));
@@ -233,6 +237,9 @@ impl Worker {
             );
         }
         self.pull_count += 1;
+        let is_test = pull
+            .node
+            .is_some_and(|node| self.availability.has_failed_pull(node));
         self.actions.push_back(Action::Pull(PlannedPull {
             id: self.pull_count,
             address: pull.address,
@@ -241,6 +248,7 @@ impl Worker {
             rank,
             // A fallback's pulls are small, and complete cells that children wait for.
             priority: match pull.source_index {
+                _ if is_test => TEST_PRIORITY,
                 0 => pull.assignment.0,
                 _ => 0,
             },

@@ -9,7 +9,7 @@ use cep_messages::pull::{Absences, ProbeReply};
 
 use super::assignment::ActiveAssignment;
 use super::availability::DirectPull;
-use super::sources::Silence;
+use super::sources::{MIN_STALL_TIMEOUT, Silence};
 use super::{Action, PathError, Worker};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
@@ -131,7 +131,11 @@ impl Worker {
         for (address, silence) in self.sources.take_silent(now, round_trip) {
             match silence {
                 Silence::NeedsProbe => self.actions.push_back(Action::Probe(address)),
-                Silence::Slow => self.release_source(address),
+                Silence::Slow => {
+                    self.availability
+                        .handle_silence(now.saturating_sub(MIN_STALL_TIMEOUT), address);
+                    self.release_source(address);
+                }
             }
         }
         // Pulls may have become overdue, which frees window.

@@ -21,6 +21,8 @@ use crate::{Error, SchedulerClient};
 
 /// The CPU time in one heartbeat interval that idle timers do not reach, and a starved server does.
 const MIN_BUSY_CPU_TIME: Duration = Duration::from_millis(1);
+/// A server is lagging for [`PROBE_INTERVAL`] after its timer was this late.
+const MIN_LAG: Duration = Duration::from_millis(250);
 
 /// Notices from the heartbeat thread that the others run, however long their task queues are.
 struct CpuMonitor {
@@ -54,6 +56,11 @@ impl CpuMonitor {
     }
 }
 
+/// Returns whether the sample after that of `sampled_at` is late.
+fn is_overdue(sampled_at: Instant) -> bool {
+    sampled_at.elapsed() >= NODE_HEARTBEAT_INTERVAL + MIN_LAG
+}
+
 /// Sends the heartbeats of `node` until the result is dropped. Call it on the serving runtime.
 pub(super) fn start_heartbeats(
     client: &SchedulerClient,
@@ -61,22 +68,24 @@ pub(super) fn start_heartbeats(
     node: NodeId,
     damage: Arc<DamageTracker>,
 ) -> Result<AbortOnDropHandle<()>, Error> {
-    let create_sample = move |is_saturated| {
+    let create_sample = move |is_saturated, is_lagging| {
         (
             Instant::now(),
             NodeHeartbeat {
                 node,
                 sent_at: None,
                 is_saturated,
+                is_lagging,
                 damage_id: damage.get_damage_id(),
             },
         )
     };
-    let (sender, samples) = watch::channel(create_sample(false));
+    let (sender, samples) = watch::channel(create_sample(false, false));
     let (replicas, mut closure) = (client.get_replicas(), samples.clone());
     let monitor = Mutex::new(CpuMonitor::new());
     let get_heartbeat = Arc::new(move || {
-        let (sampled_at, heartbeat) = *samples.borrow();
+        let (sampled_at, mut heartbeat) = *samples.borrow();
+        heartbeat.is_lagging |= is_overdue(sampled_at);
         let ran_at = sampled_at.max(monitor.lock().find_busy_time());
         (ran_at.elapsed() < PROBE_INTERVAL).then_some(heartbeat)
     });
@@ -94,13 +103,20 @@ pub(super) fn start_heartbeats(
         .spawn(move || runtime.block_on(async { while closure.changed().await.is_ok() {} }))
         .map_err(describe)?;
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        let mut lagging_until = Instant::now();
         loop {
             let previous_ms = server.get_upload_load().busy_ms;
             sleep(NODE_HEARTBEAT_INTERVAL).await;
             let busy_ms = server.get_upload_load().busy_ms.saturating_sub(previous_ms);
-            sender.send_replace(create_sample(
+            if is_overdue(sender.borrow().0) {
+                lagging_until = Instant::now() + PROBE_INTERVAL;
+            }
+            let sample = create_sample(
                 u128::from(2 * busy_ms) >= NODE_HEARTBEAT_INTERVAL.as_millis(),
-            ));
+                Instant::now() < lagging_until,
+            );
+            server.set_damage_id(sample.1.damage_id);
+            sender.send_replace(sample);
         }
     })))
 }

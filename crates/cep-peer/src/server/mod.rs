@@ -58,6 +58,7 @@ struct ServerState {
     memory: ServerMemory,
     /// The last use of the connection that was last closed at the connection limit.
     evicted_use: Mutex<Option<Instant>>,
+    damage_id: Mutex<Option<u32>>,
 }
 
 /// Where the blocks of a pull come from.
@@ -93,6 +94,7 @@ impl ServerState {
     fn get_probe_reply(&self, host: Option<IpAddr>) -> ProbeReply {
         ProbeReply {
             delivered_host: host.filter(|&host| self.deliveries.has_recent(host)),
+            damage_id: *self.damage_id.lock(),
             node: self.holder.get().map(|&(node, _)| node),
             is_full: self
                 .evicted_use
@@ -114,6 +116,7 @@ impl RangeServer {
             deliveries: Deliveries::default(),
             memory: ServerMemory::new(),
             evicted_use: Mutex::default(),
+            damage_id: Mutex::default(),
             send_queue: SendQueue::new(options.upload_limit),
         });
         socket::select_congestion_control(&listener);
@@ -135,6 +138,11 @@ impl RangeServer {
     /// effect.
     pub(crate) fn set_cache(&self, cache: Arc<Cache>) {
         self.state.cache.get_or_init(|| cache);
+    }
+
+    /// Sets the damage ID of the replies to pings.
+    pub(crate) fn set_damage_id(&self, damage_id: Option<u32>) {
+        *self.state.damage_id.lock() = damage_id;
     }
 
     /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.

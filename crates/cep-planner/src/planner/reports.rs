@@ -232,6 +232,8 @@ fn record_rates(state: &mut State, key: PeerKey, progress: &Progress, new_bytes:
 fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
     let mut assignments = state.assignments[key].assignments.iter();
     let assignment = assignments.find(|active| active.id == result.id);
+    let is_relayed =
+        assignment.is_some_and(|active| state.index.get(active.get_source()).is_some());
     let has_failed = |shortfall: &Shortfall| shortfall.cause == ShortfallCause::Failed;
     if let Some(assignment) =
         assignment.filter(|_| result.source_bytes > 0 && !result.shortfalls.iter().any(has_failed))
@@ -243,6 +245,14 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
         }
         state.network.record_success(source);
         record_round_trip(state, key, source, result.round_trip_us as f32 / 1e6);
+    }
+    // A relay may answer without ever having a byte: its address leads elsewhere, or its output is gone.
+    if result.source_bytes == 0
+        && !result.shortfalls.is_empty()
+        && !result.shortfalls.iter().any(has_failed)
+        && is_relayed
+    {
+        state.histories[key].record_relay_result(state.now, true);
     }
     for shortfall in &result.shortfalls {
         let Some(source) = state.peers.find_key(shortfall.peer) else {

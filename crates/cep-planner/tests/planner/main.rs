@@ -495,3 +495,20 @@ fn replaces_a_stage_that_cannot_reach_the_holder() {
     assert!(cluster.run_until_complete(Duration::from_secs(30)));
     assert!(cluster.receivers.contains_key(&PeerId(first_stage.0 + 1)));
 }
+
+#[test]
+fn holder_replaces_relays_that_answer_without_bytes() {
+    let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+    for _ in 0..150 {
+        add_worker(&mut cluster, FIRST_SEGMENT);
+    }
+    assert!(cluster.run_until_complete(TIMEOUT));
+    for relay in cluster.receivers.values_mut() {
+        relay.held = RangeSet::new();
+    }
+    let assignment_count = cluster.assignment_count;
+    add_worker(&mut cluster, FIRST_SEGMENT);
+    assert!(cluster.run_until_complete(TIMEOUT));
+    let tried_count = cluster.assignment_count - assignment_count;
+    assert!(tried_count < 100, "{tried_count} assignments");
+}

@@ -91,6 +91,7 @@ impl World {
             node: NodeId(host as u64),
             // All clocks are equal here, so the replicas need not answer with theirs.
             sent_at: Some(now),
+            is_lagging: false,
             is_saturated: !self.hosts[host].send_queue.is_empty(),
             damage_id: self.get_damage_id(host),
         };
@@ -137,12 +138,14 @@ impl World {
     pub fn answer_ping(&mut self, process: ProcessId, connection: ConnectionId) {
         let host = self.network.get_host(process);
         let node = (host < self.holder_count).then_some(NodeId(host as u64));
+        let damage_id = node.and_then(|_| self.get_damage_id(host));
         self.network.send(
             connection,
             process,
             Message::PingReply(ProbeReply {
                 is_full: false,
                 delivered_host: None,
+                damage_id,
                 node,
             }),
         );

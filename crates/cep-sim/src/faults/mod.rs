@@ -124,6 +124,8 @@ pub struct Options {
     pub bug: Option<InjectedBug>,
     /// Replaces the random faults.
     pub overload: Option<Overload>,
+    /// Replaces the random rate of [`Overload::HolderLink`].
+    pub holder_link_bytes_per_s: Option<f64>,
     /// Whether most workers are ordered streams, with consumers that are slow or block.
     pub has_streams: bool,
     /// Whether every event is printed to standard error.

@@ -165,19 +165,6 @@ impl Network {
         self.resources.push(Resource::new(hosts, capacity));
     }
 
-    /// Returns the time from which the uplink of `host` takes another response.
-    ///
-    /// A real source admits responses only as fast as its link drains. The model allows the longest
-    /// queue that a connection survives, so that other messages are still late.
-    pub fn get_admission_time(&self, host: HostId) -> Duration {
-        let resources = self.resources.iter();
-        let free_times = resources.filter_map(|resource| resource.get_uplink_free_time(host));
-        free_times
-            .max()
-            .unwrap_or_default()
-            .saturating_sub(PATH_TIMEOUT)
-    }
-
     pub fn schedule(&mut self, time: Duration, event: Event) {
         self.event_count += 1;
         self.events

@@ -49,6 +49,7 @@ impl World {
             }
             Overload::HolderLink => {
                 let bytes_per_s = sample_log_uniform(&mut self.rng, 1e4..5e4);
+                let bytes_per_s = self.options.holder_link_bytes_per_s.unwrap_or(bytes_per_s);
                 self.network
                     .add_resource(holders, Capacity::Uplink { bytes_per_s });
             }

@@ -46,12 +46,6 @@ impl Resource {
         }
     }
 
-    /// Returns when the queue will be empty, if it is the uplink of `host`.
-    pub fn get_uplink_free_time(&self, host: HostId) -> Option<Duration> {
-        (matches!(self.capacity, Capacity::Uplink { .. }) && self.hosts.contains(&host))
-            .then_some(self.free_at)
-    }
-
     /// Queues `event`, which `sender` has sent to `receiver`; a timer has no sender. Returns the
     /// time at which it leaves the queue, or `None` if it does not use this resource.
     pub fn enqueue(

@@ -161,11 +161,7 @@ impl World {
                     }
                 };
         }
-        let get_free_time = |world: &Self| {
-            world.hosts[host]
-                .uplink_free_at
-                .max(world.network.get_admission_time(host))
-        };
+        let get_free_time = |world: &Self| world.hosts[host].uplink_free_at;
         let ready = queue
             .iter()
             .enumerate()

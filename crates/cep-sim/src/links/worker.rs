@@ -120,6 +120,7 @@ impl Simulation<'_> {
                         Ok(ProbeReply {
                             is_full: false,
                             delivered_host: None,
+                            damage_id: None,
                             node,
                         }),
                     );
@@ -132,6 +133,7 @@ impl Simulation<'_> {
                         heartbeat_age: Duration::ZERO,
                         late_nodes: Vec::new(),
                         saturated_nodes: Vec::new(),
+                        lagging_nodes: Vec::new(),
                         damaged_nodes: Vec::new(),
                         healthy_duration: now,
                     };

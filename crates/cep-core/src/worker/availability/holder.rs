@@ -17,6 +17,8 @@ use super::{
 
 /// The consecutive failed probes that a report needs, and the errors that confirm it.
 const FAILURE_COUNT: u32 = 2;
+/// A failed probe is out of date at this age, which a holder that is being probed does not reach.
+const FAILED_PROBE_LIFETIME: Duration = Duration::from_secs(10);
 /// The number of blocked segments from which their whole disk is suspected.
 const MIN_BLOCKED_DISK_SEGMENT_COUNT: usize = 4;
 /// How long a slow ping reply shows congestion if nothing else arrives.
@@ -84,6 +86,8 @@ pub(super) struct Holder {
     pub tested_at: Option<Duration>,
     path: PathState,
     evidence_at: Duration,
+    /// Since when it has owed this worker a reply, although its server was not lagging.
+    pub unanswered_since: Option<Duration>,
     /// From the pull of its last response, or one probe interval before, to the arrival.
     response_period: Range<Duration>,
     /// When a heartbeat last arrived at any replica, plus twice its delay: a retransmission
@@ -94,6 +98,8 @@ pub(super) struct Holder {
     saturated_at: Option<Duration>,
     /// The end of the last congestion of its path, which a response or a fast ping reply brings forward.
     congested_until: Option<Duration>,
+    /// Until then, or its next response, a lack of heartbeats does not show that it has stopped.
+    starved_until: Duration,
     /// The probes and the connection errors since the last evidence.
     probe_count: u32,
     error_count: u32,
@@ -156,6 +162,7 @@ impl Holder {
         ages: HeartbeatAges,
         path_delay: Duration,
         is_saturated: bool,
+        is_lagging: bool,
     ) {
         let received_at = query_at.saturating_sub(ages.received);
         self.silent_from = self.silent_from.max(received_at + path_delay * 2);
@@ -163,19 +170,30 @@ impl Holder {
             self.saturated_at = self.saturated_at.max(Some(received_at));
         }
         if self.path == PathState::Open {
-            self.add_evidence(now, query_at.saturating_sub(ages.sent));
+            let sent_at = query_at.saturating_sub(ages.sent);
+            if is_lagging {
+                self.unanswered_since = self.unanswered_since.map(|time| time.max(sent_at));
+            }
+            match self.unanswered_since {
+                // The kernel would have reported a failed path by now, but not a forwarder that has stopped.
+                Some(time) if now >= time + CONFIRMATION_DELAY => {
+                    self.evidence_at = self.evidence_at.min(time);
+                }
+                _ => self.add_evidence(now, sent_at),
+            }
         }
     }
 
     pub fn handle_activity(&mut self, now: Duration) {
         if !self.has_failed_pull() {
-            self.path = PathState::Open;
+            (self.path, self.unanswered_since) = (PathState::Open, None);
             self.add_evidence(now, now);
         }
     }
 
     /// The replicas may be on another network, so only a ping measures the path of the data.
     pub fn handle_ping_reply(&mut self, now: Duration, reply: ProbeReply) {
+        self.damage_id = reply.damage_id.or(self.damage_id);
         let is_slow = self
             .probed_at
             .is_some_and(|time| now >= time + CONGESTED_ROUND_TRIP);
@@ -183,6 +201,10 @@ impl Holder {
             true => Some(now + CONGESTION_TIMEOUT),
             false => self.congested_until.min(Some(now)),
         };
+        // The congestion that fails its pulls may also starve its heartbeats, and its next ping replies.
+        if is_slow && self.has_failed_pull() {
+            self.starved_until = now + CONGESTION_TIMEOUT;
+        }
         // A holder at its connection limit fails pulls itself, which says nothing about the path.
         // Nor does a flow that others starve, on a congested path that carries their large packets.
         if reply.is_full || reply.delivered_host.is_some() && is_slow && !self.has_failed_proof {
@@ -208,9 +230,14 @@ impl Holder {
     }
 
     /// A response that the path drops would hold up this reply, so the holder has yet to send one.
+    /// That says nothing new about a reported path that passes pings, and only prevents a confirmation.
     pub fn handle_probe_reply(&mut self, now: Duration) {
         self.handle_activity(now);
-        self.add_evidence(now, now);
+        if self.is_unreachable(now) && !self.has_failed_ping && !self.has_failed_proof {
+            self.error_count = 0;
+        } else {
+            self.add_evidence(now, now);
+        }
     }
 
     pub fn handle_response(
@@ -222,7 +249,8 @@ impl Holder {
     ) {
         self.response_period = pulled_at.max(now.saturating_sub(PROBE_INTERVAL))..now;
         (self.path, self.has_failed_proof) = (PathState::Open, false);
-        self.tested_at = None;
+        (self.tested_at, self.unanswered_since) = (None, None);
+        self.starved_until = Duration::ZERO;
         self.congested_until = self.congested_until.min(Some(now));
         self.add_evidence(now, now);
         for run in served {
@@ -363,6 +391,7 @@ impl Holder {
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         let shift = |time: Duration| now.min(time + pause);
         self.evidence_at = shift(self.evidence_at);
+        self.unanswered_since = self.unanswered_since.map(shift);
         self.listed_at = shift(self.listed_at);
         self.outage = (self.outage.take()).map(|outage| shift(outage.start)..shift(outage.end));
         if let PathState::Failed(since) = &mut self.path {
@@ -380,6 +409,11 @@ impl Holder {
 
     pub fn is_suspect(&self, now: Duration) -> bool {
         now >= self.evidence_at + PROBE_INTERVAL
+    }
+
+    /// Returns whether it can be asked about damage that its last list of absences may lack.
+    pub fn has_new_damage(&self) -> bool {
+        self.damage_id != self.listed_damage_id && !self.is_failing()
     }
 
     pub fn has_path_error(&self) -> bool {
@@ -405,6 +439,10 @@ impl Holder {
     /// The first two have fixed times after the last evidence, so a late start does not delay the
     /// report. Only a failed proof shortens the interval: the holder excludes that damage at once.
     pub fn take_probe(&mut self, now: Duration) -> bool {
+        // It was not probed while other holders had its bytes, and may have returned.
+        if now >= self.probe_deadline + FAILED_PROBE_LIFETIME {
+            self.probe_count = self.probe_count.min(FAILURE_COUNT - 1);
+        }
         if self.count_failed_probes(now) > 0 {
             self.backdate_last_response();
             self.mark_unserved(now, self.evidence_at);
@@ -436,7 +474,10 @@ impl Holder {
 
     /// Returns whether a healthy replica lacks its heartbeats too.
     pub fn is_silent(&self) -> bool {
-        self.observed_at >= self.silent_from + CONFIRMATION_DELAY
+        self.observed_at
+            >= self
+                .starved_until
+                .max(self.silent_from + CONFIRMATION_DELAY)
     }
 
     /// Returns whether connections are failing repeatedly while neither link was congested. The

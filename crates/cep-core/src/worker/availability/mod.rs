@@ -5,7 +5,7 @@
 //! | Question | Evidence |
 //! |---|---|
 //! | Does it run? | Its heartbeats at any replica, or anything that it sends to this worker |
-//! | Can this worker reach it? | Errors of the kernel and failed proofs, never an application timeout |
+//! | Can this worker reach it? | Errors of the kernel, failed proofs, and unanswered pings unless its server is lagging |
 //! | Does it have the bytes? | Its [`negative_replies`] |
 //!
 //! [`probing`] and [`sampling`] seek the evidence that is lacking, and [`verdict`] reports what stays
@@ -250,7 +250,8 @@ impl Availability {
                 } else {
                     Duration::ZERO
                 };
-                holder.handle_heartbeat(now, sent_at, age, path_delay, is_saturated);
+                let is_lagging = reply.lagging_nodes.contains(node);
+                holder.handle_heartbeat(now, sent_at, age, path_delay, is_saturated, is_lagging);
             }
         }
     }
@@ -259,6 +260,17 @@ impl Availability {
     pub fn handle_activity(&mut self, now: Duration, address: SocketAddr) {
         self.find_holders(address)
             .for_each(|holder| holder.handle_activity(now));
+    }
+
+    /// Records that the connection to `address` has pulls, and has been silent since `time`.
+    pub fn handle_silence(&mut self, time: Duration, address: SocketAddr) {
+        for holder in self.find_holders(address) {
+            holder.unanswered_since.get_or_insert(time);
+        }
+    }
+
+    pub fn has_failed_pull(&self, node: NodeId) -> bool {
+        self.holders.get(&node).is_some_and(Holder::has_failed_pull)
     }
 
     /// Records a reply on a connection to `address` whose pulls are waiting in the source.

@@ -69,7 +69,8 @@ impl Availability {
         let mut plan = ProbePlan::default();
         plan.actions.extend(self.take_query(now));
         plan.actions.extend(self.take_path_tests(now, coverage));
-        if self.unsupported.is_empty() && unplanned.is_empty() {
+        let has_new_damage = self.holders.values().any(Holder::has_new_damage);
+        if self.unsupported.is_empty() && unplanned.is_empty() && !has_new_damage {
             return plan;
         }
         plan.actions.extend(self.take_refresh(now));
@@ -90,7 +91,7 @@ impl Availability {
     /// Returns the holders that are due for a query, those that have waited longest first.
     ///
     /// The direct `sources` are asked, the holders whose negative replies decide a report, and those
-    /// whose heartbeats show new damage. Other holders of `unplanned` positions are asked less often.
+    /// whose heartbeats or pings show new damage. Other holders of `unplanned` positions are asked less often.
     fn select_queried_holders(
         &mut self,
         now: Duration,
@@ -117,8 +118,7 @@ impl Availability {
                 break;
             }
             let refused = holder.negative_replies.select_all();
-            let has_new_damage =
-                holder.damage_id != holder.listed_damage_id && is_due(PROBE_INTERVAL);
+            let has_new_damage = holder.has_new_damage() && is_due(PROBE_INTERVAL);
             if !has_new_damage
                 && !sources.contains(node)
                 && refused.intersect(&self.unsupported).is_empty()
@@ -169,16 +169,33 @@ impl Availability {
         pings.collect()
     }
 
+    /// Returns a ping of the silent holder at `address`, whose connection is closed before the kernel
+    /// could time it out. One timeout makes all holders suspect, so one such ping runs at a time.
+    pub fn take_eviction_test(&mut self, now: Duration, address: SocketAddr) -> Option<Action> {
+        let mut test_times = self.holders.values().filter_map(|holder| holder.tested_at);
+        if test_times.any(|time| now < time + PROBE_INTERVAL) {
+            return None;
+        }
+        let mut holders = self.find_holders(address);
+        holders
+            .find(|holder| holder.unanswered_since.is_some() && !holder.is_failing())?
+            .tested_at = Some(now);
+        Some(Action::Ping(address))
+    }
+
     fn take_query(&mut self, now: Duration) -> Option<Action> {
         (now >= self.next_query_at).then(|| {
             self.next_query_at = now + PROBE_TIMEOUT;
             let holders = self.holders.iter();
-            let failed = holders.filter(|(_, holder)| holder.has_path_error());
+            let failed = holders
+                .filter(|(_, holder)| holder.has_path_error() || holder.unanswered_since.is_some());
             Action::QueryLiveness(LivenessQuery {
                 sent_at: now,
                 watched_nodes: self.watched_nodes.clone(),
                 failed_nodes: failed.map(|(&node, _)| node).collect(),
-                needs_damage: now >= self.planned_at + PROBE_TIMEOUT,
+                // The leader calls no cell lost that it has a holder for, even one that this worker lacks.
+                needs_damage: now >= self.planned_at + PROBE_TIMEOUT
+                    || self.holders.values().any(|holder| holder.is_suspect(now)),
             })
         })
     }

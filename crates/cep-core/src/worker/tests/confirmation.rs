@@ -213,3 +213,40 @@ fn holder_that_is_no_longer_probed_is_not_announced_as_currently_unreachable() {
     };
     assert_eq!(scenario.count_actions(is_expected), 1);
 }
+
+#[test]
+fn lack_of_heartbeats_confirms_nothing_while_slow_pings_are_answered() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::CongestedUplink);
+    for sequence in 1..120 {
+        scenario.assign(sequence, SECOND_CELLS, &[1]);
+        scenario.run(Duration::from_secs(1), &serve_all);
+        assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
+    }
+    scenario.set_fault(1, Fault::Dead);
+    scenario.run(Duration::from_secs(45), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}
+
+#[test]
+fn probes_that_failed_long_ago_cause_no_report() {
+    let mut scenario = Scenario::new();
+    scenario.add_replicas(0..2);
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.run(Duration::from_secs(1), &serve_all);
+    scenario.set_fault(0, Fault::Dead);
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    scenario.wait_for_report(&serve_all);
+    scenario.set_fault(0, None);
+    scenario.run(Duration::from_secs(22), &serve_all);
+    let report_count = count_reports(&scenario);
+
+    scenario.set_fault(1, Fault::Slow(Duration::from_secs(1)));
+    scenario.assign(3, SECOND_CELLS, &[0]);
+    scenario.run(Duration::from_secs(10), &|source, block| match source {
+        0 => lack_second_segment(source, block),
+        _ => serve_all(source, block),
+    });
+    assert_eq!(count_reports(&scenario), report_count);
+}

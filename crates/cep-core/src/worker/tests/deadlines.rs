@@ -2,7 +2,6 @@
 
 use cep_layout::NodeId;
 use cep_messages::dispatch::Source;
-use cep_messages::liveness::NodeHeartbeat;
 
 use super::availability::*;
 use super::*;
@@ -196,15 +195,7 @@ fn stream_without_a_leader_reports_the_damage_that_400_heartbeats_show() {
     scenario.absences.segments = [(Absence::Damaged, (1..2).into())].into();
     for _ in 0..28 {
         for node in (2..402).map(NodeId) {
-            let heartbeat = NodeHeartbeat {
-                node,
-                sent_at: Some(scenario.now),
-                is_saturated: false,
-                damage_id: Some(7),
-            };
-            scenario
-                .heartbeats
-                .handle_heartbeat(scenario.now, heartbeat);
+            scenario.send_heartbeat(node, scenario.now, Some(7));
         }
         scenario.run(Duration::from_secs(1), &serve_all);
     }
@@ -235,4 +226,108 @@ fn report_stays_when_a_dead_holder_of_finished_bytes_gains_a_replica() {
     scenario.run(Duration::from_secs(20), &serve_all);
     assert_eq!(count_reports(&scenario), 1);
     assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}
+
+#[test]
+fn stream_without_any_replica_reports_the_damage_that_400_pings_show() {
+    let mut scenario = Scenario::new();
+    scenario.worker.start_stream(1 << 14);
+    scenario.add_replicas(1..=400);
+    (scenario.lost_cells, scenario.replica_round_trip) = (None, None);
+    scenario.run(Duration::from_secs(30), &serve_all);
+    scenario.absences.segments = [(Absence::Damaged, (1..2).into())].into();
+    scenario.wait_for_report(&serve_all);
+    assert_second_segment_reported(&scenario, UnavailableReason::Corrupt);
+}
+
+#[test]
+fn holder_behind_a_paused_forwarder_is_reported_until_it_answers() {
+    for mut scenario in list_scenarios().filter(|scenario| scenario.lost_cells.is_some()) {
+        scenario.set_fault(1, Fault::PausedForwarder);
+        scenario.wait_for_report(&serve_all);
+        scenario.run(Duration::from_secs(60), &serve_all);
+        assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
+        assert_eq!(count_reports(&scenario), 1);
+
+        scenario.set_fault(1, None);
+        scenario.resume_requests();
+        scenario.run(Duration::from_secs(1), &serve_all);
+        assert!(scenario.worker.list_unavailable().is_empty());
+    }
+}
+
+#[test]
+fn probe_replies_do_not_withdraw_the_report_of_a_path_that_drops_large_packets() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::DropsLargePackets);
+    scenario.assign(1, SECOND_CELLS, &[1]);
+    scenario.wait_for_report(&serve_all);
+    for sequence in 2..60 {
+        scenario.assign(sequence, SECOND_CELLS, &[1]);
+        scenario.run(Duration::from_secs(1), &serve_all);
+        scenario
+            .worker
+            .handle_probe_reply(scenario.now, get_source(1).address);
+    }
+    assert_eq!(count_reports(&scenario), 1);
+}
+
+#[test]
+fn stream_reports_damage_whose_other_replica_it_cannot_reach() {
+    let mut scenario = Scenario::new();
+    scenario.worker.start_stream(1 << 14);
+    scenario.add_replicas([0, 2].into_iter());
+    scenario.set_fault(1, Fault::Dead);
+    scenario.set_fault(0, Fault::DropsLargePackets);
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    let mut segments = scenario.layout.segments().to_vec();
+    segments[0].holders = vec![NodeId(2)];
+    scenario.worker.set_holders(&segments, []);
+    scenario.absences.segments = [(Absence::Damaged, (1..2).into())].into();
+    for _ in 0..28 {
+        scenario.send_heartbeat(NodeId(2), scenario.now, Some(7));
+        scenario.run(Duration::from_secs(1), &serve_all);
+    }
+    assert_second_segment_reported(&scenario, UnavailableReason::Corrupt);
+}
+
+#[test]
+fn partition_from_more_holders_than_connections_is_reported_in_time() {
+    let mut scenario = Scenario::new();
+    scenario.add_replicas(1..=400);
+    for index in 1..=400 {
+        scenario.set_fault(index, Fault::Partitioned);
+    }
+    for index in 1..=560 {
+        for node in (2..=400).map(NodeId) {
+            scenario.send_heartbeat(node, scenario.now, None);
+        }
+        let (mut source, cell) = (get_source(1 + index % 400), 25 + u64::from(index) % 39);
+        source.node = Some(NodeId(source.peer.0));
+        scenario.assign_sources(index.into(), cell..cell + 1, vec![source]);
+        scenario.run(TICK, &serve_all);
+    }
+    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+}
+
+#[test]
+fn report_ends_when_its_holder_returns_although_its_pulls_are_queued() {
+    for mut scenario in list_scenarios() {
+        scenario.set_fault(1, Fault::Dead);
+        scenario.wait_for_report(&serve_all);
+        scenario.set_fault(1, None);
+        scenario.run(Duration::from_millis(8500), &|_, _| None);
+        assert!(scenario.worker.list_unavailable().is_empty());
+    }
+}
+
+#[test]
+fn heartbeats_that_arrive_after_a_crash_do_not_delay_its_report() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Dead);
+    for _ in 0..28 {
+        scenario.send_heartbeat(NodeId(1), Duration::ZERO, None);
+        scenario.run(Duration::from_secs(1), &serve_all);
+    }
+    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
 }

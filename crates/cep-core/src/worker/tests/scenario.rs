@@ -53,12 +53,16 @@ pub enum Fault {
     Paused,
     /// It sends heartbeats, but no packet passes between it and the worker.
     Partitioned,
+    /// It sends heartbeats, but the forwarder at its address is paused.
+    PausedForwarder,
     /// It answers pings, and resets a connection whose response it cannot send.
     DropsLargePackets,
     /// It sends heartbeats, and answers everything this late.
     Slow(Duration),
     /// Its path delays pings, and starves the connections that carry responses.
     Congested,
+    /// Like `Congested`, and its heartbeats are starved too.
+    CongestedUplink,
     /// It is at its connection limit, and closes every connection with pulls.
     Full,
     /// It runs, but has not bound its parts.
@@ -243,20 +247,25 @@ impl Scenario {
         }
     }
 
+    pub fn send_heartbeat(&mut self, node: NodeId, sent_at: Duration, damage_id: Option<u32>) {
+        let heartbeat = NodeHeartbeat {
+            node,
+            sent_at: Some(sent_at),
+            is_saturated: false,
+            is_lagging: matches!(self.faults.get(&(node.0 as u16)), Some(Fault::Slow(_))),
+            damage_id,
+        };
+        self.heartbeats.handle_heartbeat(self.now, heartbeat);
+    }
+
     pub fn run_scheduler(&mut self) {
         self.heartbeats.handle_tick(self.now);
         for index in [0, 1] {
-            if !matches!(self.faults.get(&index), Some(Fault::Dead | Fault::Paused)) {
-                let (node, sent_at, is_saturated) = (NodeId(index.into()), Some(self.now), false);
-                self.heartbeats.handle_heartbeat(
-                    self.now,
-                    NodeHeartbeat {
-                        node,
-                        sent_at,
-                        is_saturated,
-                        damage_id: None,
-                    },
-                );
+            if !matches!(
+                self.faults.get(&index),
+                Some(Fault::Dead | Fault::Paused | Fault::CongestedUplink)
+            ) {
+                self.send_heartbeat(NodeId(index.into()), self.now, None);
             }
         }
         if let Some(cells) = self.lost_cells.clone() {
@@ -286,6 +295,11 @@ impl Scenario {
                 let command = WorkerCommand::RoutesChecked(nodes.current.clone());
                 return self.worker.handle_command(self.now, command);
             }
+            Action::Disconnect(address) => {
+                return self.exchanges.retain(|(_, other, exchange)| {
+                    other != address || !matches!(exchange, Exchange::ConnectionError(_))
+                });
+            }
             _ => return,
         };
         let is_ping = matches!(action, Action::Ping(_));
@@ -295,13 +309,17 @@ impl Scenario {
             Exchange::ConnectionError
         };
         let (delay, exchange) = match self.faults.get(&(address.port() - 1000)) {
-            Some(Fault::Paused) => return self.paused_actions.push(action),
+            Some(Fault::Paused | Fault::PausedForwarder) => {
+                return self.paused_actions.push(action);
+            }
             Some(Fault::Dead) => (Duration::ZERO, fail(PathError::Rejection)),
             Some(Fault::Partitioned) => (PATH_TIMEOUT, fail(PathError::Timeout)),
-            Some(Fault::DropsLargePackets | Fault::Congested | Fault::Full) if !is_ping => {
-                (PATH_TIMEOUT + MIN_STALL_TIMEOUT, fail(PathError::Rejection))
+            Some(
+                Fault::DropsLargePackets | Fault::Congested | Fault::CongestedUplink | Fault::Full,
+            ) if !is_ping => (PATH_TIMEOUT + MIN_STALL_TIMEOUT, fail(PathError::Rejection)),
+            Some(Fault::Congested | Fault::CongestedUplink) => {
+                (Duration::from_millis(250), Exchange::Request(action))
             }
-            Some(Fault::Congested) => (Duration::from_millis(250), Exchange::Request(action)),
             Some(Fault::NoLocalAddress) => (Duration::ZERO, fail(PathError::Local)),
             Some(Fault::BlockedDisk) => {
                 (self.start_blocked_reads(&action), Exchange::Request(action))
@@ -343,6 +361,7 @@ impl Scenario {
                 Exchange::Request(Action::Pull(pull)) => self.answer_pull(&pull, behavior),
                 Exchange::Request(Action::Ping(_)) => {
                     let reply = ProbeReply {
+                        damage_id: (is_unready || !self.absences.segments.is_empty()).then_some(7),
                         is_full: fault == Some(Fault::Full),
                         delivered_host: self.has_recent_delivery.then_some(address.ip()),
                         node: Some(NodeId((address.port() - 1000).into())),
