@@ -89,10 +89,11 @@ struct StartupWait {
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
 pub struct Transfer {
     store: StoreGuard,
+    /// Dropped before `stop`, which would make it sync the closed store.
+    task: AbortOnDropHandle<Summary>,
     events: mpsc::UnboundedReceiver<TransferEvent>,
     stop: oneshot::Sender<driver::StopReason>,
     reader: Option<StreamReader>,
-    task: AbortOnDropHandle<Summary>,
     has_finished: bool,
 }
 
