@@ -32,6 +32,11 @@ use crate::io_error::IoContext;
 /// Above this many files, one `syncfs` per file system is faster than one `fsync` per file.
 const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;
 
+/// Ten bytes for each file of the largest version.
+const MAX_RECORD_BYTES: u64 = 10 << 24;
+/// Gets a copy of the record of a failed sync, for the publishers of this host's other nodes.
+const HOST_RECORD_DIRECTORY: &str = "/dev/shm";
+
 static RECORD_EXTENSION: LazyLock<String> =
     LazyLock::new(|| format!("unsynced-{}", BOOT_ID.as_deref().unwrap_or_default()));
 
@@ -49,7 +54,12 @@ pub(super) fn sync_with_record(
     lock_file(&file, LockMode::Exclusive)
         .and_then(|()| file.write_all(&cep_messages::encode(&inodes)))
         .context("write", &path)?;
-    sync_files(files)?;
+    sync_files(files).inspect_err(|_| {
+        let content = cep_messages::encode(&inodes);
+        let name = format!("cep-{}.{}", blake3::hash(&content), *RECORD_EXTENSION);
+        let copy = File::create_new(Path::new(HOST_RECORD_DIRECTORY).join(name));
+        let _ = copy.and_then(|mut copy| copy.write_all(&content));
+    })?;
     // Another publisher may have opened the record already.
     let result = file.set_len(0).and_then(|()| fs::remove_file(&path));
     Ok(result.context("remove", &path)?)
@@ -63,14 +73,14 @@ pub(super) fn is_current_sync_record(path: &Path) -> bool {
 
 /// Returns the inodes in the record at `path`, unless its sync is running or has succeeded.
 fn read_failed_sync(path: &Path) -> Option<Vec<u64>> {
-    let mut file = is_current_sync_record(path)
+    let file = is_current_sync_record(path)
         .then(|| File::open(path))?
         .ok()?;
     try_lock_file(&file, LockMode::Shared)
         .ok()
         .filter(|&has_ended| has_ended)?;
     let mut content = Vec::new();
-    file.read_to_end(&mut content).ok()?;
+    file.take(MAX_RECORD_BYTES).read_to_end(&mut content).ok()?;
     cep_messages::decode(&content).ok()
 }
 
@@ -84,6 +94,16 @@ pub(super) fn check_written_back(
     for entry in fs::read_dir(&directory).context("list", &directory)? {
         let path = entry.context("list", &directory)?.path();
         inodes.extend(read_failed_sync(&path).into_iter().flatten());
+    }
+    for entry in fs::read_dir(HOST_RECORD_DIRECTORY)
+        .into_iter()
+        .flatten()
+        .flatten()
+    {
+        // Any user can write there, and opening a FIFO would block.
+        if entry.file_type().is_ok_and(|kind| kind.is_file()) {
+            inodes.extend(read_failed_sync(&entry.path()).into_iter().flatten());
+        }
     }
     let suspected = parts
         .par_iter()
