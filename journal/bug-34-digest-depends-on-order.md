@@ -23,3 +23,8 @@ part covered another. A part that a later one replaces on its node is not among 
 fail. To keep the cuts of the earlier part would break replacement, and change the digest after every corrected
 publication. To ignore the cuts of the later one would leave its file without a whole segment, and so unserved, as in bug 15.
 The seal leaves the version open, and publishing the covered part again restores the digest.
+
+Three more designs were rejected on paper. Serving the covered part as a fragment would cost one tree and the edge groups of its
+whole segment for each such file, so 1,000 tiles beside their whole file could take 1,000 times its size. Ignoring it only if
+it is in the same file would change digests, and leave the bug for other files. Trying both orders for a removed
+name needs one attempt for each combination of files.

@@ -19,6 +19,7 @@ mod operators;
 mod outages;
 mod pinned_copies;
 mod publication;
+mod publication_model;
 mod real_data;
 mod reruns;
 mod revocation;
