@@ -11,4 +11,9 @@ The latter exits as replaced, and the others wait for it until it is started aga
 hang in each of six sweeps: two such replicas wait for each other, and neither prints its remedy. It also kept replaced machines running
 and answering probes. I undid it.
 
-**Open.** `abandoned_move_ends_replica_with_old_disk.py` is expected to fail.
+**Fix.** A replica exits only when no further peer can contradict the move: all have answered, at their latest or their configured address, or one that has
+a bound refuses it. Two such replicas therefore no longer wait for each other. Safety never depended on the exit, since a pause can delay it, and the model now delays it too.
+
+**Cost.** While the cluster waits for a stopped replica, a replaced machine waits too. There is one new request, `CheckReplacement`.
+
+**Test.** `abandoned_move_ends_replica_with_old_disk.py`.

@@ -24,7 +24,7 @@ acknowledged entry is lost, and that all catch up at the end. The rules before t
 its own return, which a logged move then overtook; and a diverged disk at a former address was refused before it could compare
 histories. Its requests are atomic, and it has no snapshots or override, so it is evidence and no proof. It finds unsafe variants
 only rarely: counting replies from former addresses lost an entry in 1 of 3,700 seeds (and hung in 5%), and letting any disk return in 1 of 3,000.
-It did not refute consent by one peer, or a move without confirmation. Both rules stay on the strength of the argument alone.
+It did not refute consent by one peer, or a move without confirmation. [A later version](model-of-moves.md) does.
 
 **Failed attempt.** At first a replica kept a peer's moves after that peer had lost them. The model tester `check-raft` restored the
 replicas one after another, which left a move only in one replica's memory, and no leader (E1,
@@ -38,10 +38,6 @@ replaced machine, and emptying it loses nothing, since a log with the move is mo
 directories, and a third replica that restarts with both former addresses still in its configuration while it reaches neither successor, are
 by definition a rebuild. The model counts an emptied, running machine as a lost disk. A probe of a moved peer that is down also
 tries its configured address, for up to 2 s.
-
-**Open.** In seed 6559, a return is agreed while the log has a move that nobody has applied. One replica then applies that move, another
-keeps the return, and after a restart of all there is no leader (`rebuild_after_an_interrupted_move_elects_a_leader`, expected to fail).
-No fix was tried, and I did not reproduce it with processes.
 
 **Tests.** `moves_and_restores_never_elect_two_leaders_or_lose_an_entry`, `only_a_backup_from_after_a_move_returns_to_the_former_address`,
 `an_applied_move_diverges_from_a_log_that_has_continued_without_it`, `diverged_disk_never_reaches_leader.py`, `two_replicas_cannot_return.py`.

@@ -9,5 +9,10 @@ address. Three replicas run without a leader. Nothing is lost.
 
 **Failed attempt.** One report per name passes this case, but loses a committed entry (`bug-j7-moves-outlive-their-log.md`).
 
-**Open.** The report is only in memory, so a restart of that replica ends the wait. An untried fix tells a refused sender
-the moves for which it is refused, and lets its request to return carry them. `report_of_retired_address_blocks_rebuild.py` is expected to fail.
+**Fix.** Until a replica has caught up, it forgets a report that its machine has not repeated for 5 to 10 s. Reports are only in memory, so that is as
+safe as a restart, provided that it also discards the replies that it has counted towards a bound. The model refutes the variant that keeps them.
+At first only a replica without a bound did so. The model found no need for that condition, and it left the hang for a replica that had its bound from the successor.
+
+**Cost.** Such a rebuild waits up to 10 s.
+
+**Tests.** `report_of_retired_address_blocks_rebuild.py`, and the model's rules `ExpireReports` and `DiscardRepliesAtExpiry`.

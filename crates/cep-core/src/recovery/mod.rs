@@ -171,9 +171,14 @@ impl Recovery {
         };
         self.peers = subtract(&self.peers).or_else(|_| subtract(&self.all_peers))?;
         self.returned_peers.clear();
+        self.discard_replies();
+        Ok(())
+    }
+
+    /// Makes the next bound need two rounds of probes that are sent after this call.
+    pub fn discard_replies(&mut self) {
         self.incarnations.clear();
         self.start_round();
-        Ok(())
     }
 
     fn is_awaited(&self, peer: ReplicaId) -> bool {

@@ -91,9 +91,14 @@ impl ReplicaContext {
 
     /// Returns the address of this replica's successor, if it has been replaced.
     pub fn find_successor(&self) -> Option<String> {
-        self.storage
-            .get_known_metadata()
-            .find_successor(&self.own_address)
+        let known = self.storage.get_known_metadata();
+        let has_bound = self.recovery.borrow().get_bound().is_some();
+        known.find_successor(&self.own_address).or_else(|| {
+            let moves = self.storage.reported_moves.lock();
+            moves
+                .find_conflicting_successor(&known, &self.own_address)
+                .filter(|_| !has_bound)
+        })
     }
 
     /// Returns the ID of the other replica called `name`.

@@ -103,8 +103,14 @@ impl ClusterMetadata {
 
     /// Returns whether this metadata has every move of `other`.
     pub fn contains_moves(&self, other: &Self) -> bool {
-        let mut histories = other.address_histories.iter();
-        histories.all(|(name, history)| self.get_addresses(name).starts_with(history))
+        let mut names = other.address_histories.keys();
+        names.all(|name| self.contains_moves_of(name, other))
+    }
+
+    /// Like [`Self::contains_moves`], for the moves of replica `name`.
+    pub fn contains_moves_of(&self, name: &str, other: &Self) -> bool {
+        self.get_addresses(name)
+            .starts_with(other.get_addresses(name))
     }
 
     /// Returns the number of addresses that replica `name` has had, or 0 if it has never moved.

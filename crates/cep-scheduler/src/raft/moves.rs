@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod model;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cep_core::recovery::History;
 use cep_transport::SchedulerAddress;
@@ -27,6 +27,8 @@ pub(super) struct ReportedMoves {
     /// The latest moves of each machine by its address, so that a replaced one cannot retract those
     /// of its successor.
     reports: BTreeMap<String, (ClusterMetadata, History)>,
+    /// The addresses that have reported since the last [`Self::drop_stale_reports`].
+    recent_reporters: BTreeSet<String>,
 }
 
 impl ReportedMoves {
@@ -39,6 +41,7 @@ impl ReportedMoves {
         history: &History,
         own_history: &History,
     ) {
+        self.recent_reporters.insert(peer.address.clone());
         self.histories.insert(peer.name.clone(), history.clone());
         self.reports
             .insert(peer.address.clone(), (metadata, history.clone()));
@@ -48,6 +51,31 @@ impl ReportedMoves {
             !histories
                 .any(|other| other.diverges_from(reported) && !other.diverges_from(own_history))
         });
+    }
+
+    /// Drops the reports that were not repeated since the last call, and returns whether there were any.
+    ///
+    /// A stopped machine cannot retract its report. To forget it is as safe as a restart, provided that
+    /// the replica discards the replies that it has counted towards a recovery bound.
+    pub fn drop_stale_reports(&mut self) -> bool {
+        let (recent, count) = (
+            std::mem::take(&mut self.recent_reporters),
+            self.reports.len(),
+        );
+        self.reports.retain(|address, _| recent.contains(address));
+        self.reports.len() < count
+    }
+
+    /// Returns a successor of `replica` in a report that the `known` moves do not continue. An
+    /// interrupted move can be committed on one peer after another has consented to a return.
+    pub fn find_conflicting_successor(
+        &self,
+        known: &ClusterMetadata,
+        replica: &SchedulerAddress,
+    ) -> Option<String> {
+        (self.reports.values())
+            .filter(|(reported, _)| !known.contains_moves_of(&replica.name, reported))
+            .find_map(|(reported, _)| reported.find_successor(replica))
     }
 
     /// Returns `stored` with the reported moves that continue it.

@@ -1,10 +1,10 @@
 //! Drives the recovery rule: probes every other replica until this one has caught up.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, io, time::Duration};
 
 use cep_core::recovery::History;
 use cep_messages::raft::{Probe, ProbeReply, ReplicaId};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join_all, try_join, try_join_all};
 use tokio::sync::Mutex;
 
 use super::{
@@ -19,6 +19,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval between probes while the log is behind the bound.
 const CATCH_UP_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds the interval between the replies of a running peer.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct ProbeResult {
     history: History,
@@ -34,7 +36,22 @@ pub(super) async fn probe_until_caught_up(context: &ReplicaContext) -> io::Resul
     let histories = Mutex::default();
     let peers = context.peers.iter();
     let probes = peers.map(|(&peer, client)| probe_peer(context, peer, client, &histories));
-    tokio::try_join!(try_join_all(probes), track_local_log(context)).map(drop)
+    tokio::select! {
+        result = try_join(try_join_all(probes), track_local_log(context)) => result.map(drop),
+        never = expire_reports(context) => match never {},
+    }
+}
+
+/// Forgets the moves that only stopped machines have reported.
+async fn expire_reports(context: &ReplicaContext) -> Infallible {
+    loop {
+        tokio::time::sleep(REPORT_TIMEOUT).await;
+        context.recovery.send_modify(|recovery| {
+            if context.storage.reported_moves.lock().drop_stale_reports() {
+                recovery.discard_replies();
+            }
+        });
+    }
 }
 
 /// Adopts the revocations of one peer, which this replica may have missed or forgotten.

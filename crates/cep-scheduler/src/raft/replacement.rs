@@ -14,7 +14,7 @@ use super::{
     context::ReplicaContext,
     metadata::{ClusterMetadata, MetadataChange},
     moves::{check_return, may_request_return},
-    network::{PeerClient, Refusal, Request, Response, RpcError},
+    network::{Refusal, Request, Response, RpcError},
 };
 use crate::Error;
 
@@ -54,7 +54,12 @@ pub(super) async fn confirm_move(
         requests_commit: false,
     });
     let confirmations = FuturesUnordered::new();
-    for peer in context.peers.values() {
+    // The replaced machine needs no reply from its successor.
+    for peer in context
+        .peers
+        .values()
+        .filter(|peer| peer.target().name != replacement)
+    {
         confirmations.push(async move {
             while !matches!(peer.call(request, CONFIRMATION_TIMEOUT).await,
                 Ok(Response::Probe(_, stored, _)) if stored.count_addresses(replacement) >= address_count)
@@ -75,6 +80,7 @@ pub(super) async fn wait_for_replacement(context: &ReplicaContext) -> Error {
     loop {
         if context.find_successor().is_some()
             && !request_return(context).await
+            && is_replacement_certain(context).await
             && let Some(successor_address) = context.find_successor()
         {
             let replica = context.own_address.clone();
@@ -87,16 +93,24 @@ pub(super) async fn wait_for_replacement(context: &ReplicaContext) -> Error {
     }
 }
 
+/// Returns whether no further peer can show that a restore has undone this replica's replacement.
+///
+/// A replica with a bound has the history of a leader, or those of all peers.
+async fn is_replacement_certain(context: &ReplicaContext) -> bool {
+    if context.recovery.borrow().get_bound().is_some() {
+        return true;
+    }
+    let results = call_peers(context, &Request::CheckReplacement, CONFIRMATION_TIMEOUT).await;
+    results.iter().any(is_final_refusal) || results.iter().all(Result::is_ok)
+}
+
 /// Asks all peers to accept this replica at its former address. Returns false if that is refused.
 /// This replica learns the result from their reports.
 async fn request_return(context: &ReplicaContext) -> bool {
     let (storage, own_address) = (&context.storage, &context.own_address);
-    if context.recovery.borrow().get_bound().is_some() {
-        return false;
-    }
-    if !may_request_return(&storage.identity.get_metadata(), own_address) {
-        // The history of another peer may show that a restore has undone the move.
-        join_all(context.peers.values().map(PeerClient::connect)).await;
+    if context.recovery.borrow().get_bound().is_some()
+        || !may_request_return(&storage.identity.get_metadata(), own_address)
+    {
         return false;
     }
     let address_count = storage
@@ -107,11 +121,8 @@ async fn request_return(context: &ReplicaContext) -> bool {
             address_count,
             is_unanimous,
         };
-        let peers = context.peers.values();
-        let results = join_all(peers.map(|peer| request_consent(peer, &request))).await;
-        if (results.iter())
-            .any(|result| matches!(result, Err(RpcError::Refused(Refusal::Invalid(_)))))
-        {
+        let results = call_peers(context, &request, RETURN_TIMEOUT).await;
+        if results.iter().any(is_final_refusal) {
             return false;
         }
         if results.iter().any(Result::is_err) {
@@ -121,12 +132,23 @@ async fn request_return(context: &ReplicaContext) -> bool {
     true
 }
 
-/// A peer that does not answer at its latest address may be returning too.
-async fn request_consent(peer: &PeerClient, request: &Request) -> Result<Response, RpcError> {
-    match peer.call(request, RETURN_TIMEOUT).await {
-        result @ (Ok(_) | Err(RpcError::Refused(_))) => result,
-        error => (peer.call_former_address(request, RETURN_TIMEOUT).await).unwrap_or(error),
-    }
+fn is_final_refusal(result: &Result<Response, RpcError>) -> bool {
+    matches!(result, Err(RpcError::Refused(Refusal::Invalid(_))))
+}
+
+/// Sends `request` to every peer. One that does not answer at its latest address may be returning too.
+async fn call_peers(
+    context: &ReplicaContext,
+    request: &Request,
+    timeout: Duration,
+) -> Vec<Result<Response, RpcError>> {
+    let calls = context.peers.values().map(|peer| async move {
+        match peer.call(request, timeout).await {
+            result @ (Ok(_) | Err(RpcError::Refused(_))) => result,
+            error => (peer.call_former_address(request, timeout).await).unwrap_or(error),
+        }
+    });
+    join_all(Vec::from_iter(calls)).await
 }
 
 /// Answers [`Request::ReturnToAddress`] of `sender`.

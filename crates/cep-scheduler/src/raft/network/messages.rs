@@ -56,6 +56,8 @@ pub(in crate::raft) enum Request {
         address_count: usize,
         is_unanimous: bool,
     },
+    /// Is refused if the receiver has a recovery bound, and knows that the sender has been replaced.
+    CheckReplacement,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -63,11 +63,13 @@ impl RequestHandler<'_> {
             (self.hello, self.comparison) = (Some(hello.clone()), None);
         }
         // The sender may have been replaced since it connected.
-        self.check_sender(matches!(
-            request,
-            Request::Hello(_) | Request::ReturnToAddress { .. }
-        ))
-        .map_err(Refusal::Invalid)?;
+        let allows_replaced = match request {
+            Request::Hello(_) | Request::ReturnToAddress { .. } => true,
+            Request::CheckReplacement => context.recovery.borrow().get_bound().is_none(),
+            _ => false,
+        };
+        self.check_sender(allows_replaced)
+            .map_err(Refusal::Invalid)?;
         if matches!(
             request,
             Request::Append(_) | Request::SnapshotChunk(_) | Request::InstallSnapshot(_)
@@ -94,6 +96,7 @@ impl RequestHandler<'_> {
                 }
                 Response::Done
             }
+            Request::CheckReplacement => Response::Done,
             Request::Ping => Response::Ping {
                 http_address: context.http_address.get().copied(),
             },

@@ -78,7 +78,7 @@ pub(super) struct Storage {
     pub identity: Arc<IdentityFile>,
     pub log: LogStore,
     pub state_machine: StateMachine,
-    reported_moves: Mutex<ReportedMoves>,
+    pub reported_moves: Mutex<ReportedMoves>,
     /// The last entry of a move that an earlier process has applied.
     last_applied_move: Mutex<Option<LogId>>,
     directory: Directory,

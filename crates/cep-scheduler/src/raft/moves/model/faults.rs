@@ -8,9 +8,14 @@ use rand::prelude::*;
 
 use super::{
     Model,
-    machine::{Disk, Machine},
+    machine::{Disk, Machine, Role},
+    rules::Rule,
 };
-use crate::raft::{metadata::MetadataChange, types::LogCommand};
+use crate::raft::{
+    metadata::{ClusterMetadata, MetadataChange},
+    moves::may_request_return,
+    types::LogCommand,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -25,10 +30,17 @@ pub enum Fault {
     RemoveReplacedMachine,
     RebuildFromSurvivor,
     RestoreAll,
+    RestoreInTurn,
+    RestoreWithOverride,
+    RebuildWithOverride,
+    IsolateReplicaSet,
+    IsolateMachine,
+    StartRemovedMachine,
+    CheckProgress,
 }
 
 impl Fault {
-    pub const ALL: [Self; 11] = [
+    const ALL: [Self; 18] = [
         Self::StopMachine,
         Self::StopAll,
         Self::PartitionSites,
@@ -40,7 +52,34 @@ impl Fault {
         Self::RemoveReplacedMachine,
         Self::RebuildFromSurvivor,
         Self::RestoreAll,
+        Self::RestoreInTurn,
+        Self::RestoreWithOverride,
+        Self::RebuildWithOverride,
+        Self::IsolateReplicaSet,
+        Self::IsolateMachine,
+        Self::StartRemovedMachine,
+        Self::CheckProgress,
     ];
+
+    /// Returns the faults of one seed. Most rules matter only in a combination that a small set repeats.
+    pub fn choose_set(rng: &mut StdRng) -> Vec<Self> {
+        let (required, probability): (&[_], _) = match rng.random_range(0..6) {
+            0 | 1 => (&[Self::ReplaceReplica, Self::IsolateReplicaSet], 0.05),
+            2 => (
+                &[Self::RestoreWithOverride, Self::RebuildWithOverride],
+                0.15,
+            ),
+            3 => (&[Self::RestoreAll, Self::IsolateReplicaSet], 0.15),
+            _ => (&[Self::ReplaceReplica], 0.35),
+        };
+        let optional = Self::ALL
+            .into_iter()
+            .filter(|_| rng.random_bool(probability));
+        optional
+            .chain([Self::EndPartition])
+            .chain(required.iter().copied())
+            .collect()
+    }
 }
 
 impl Model {
@@ -58,11 +97,8 @@ impl Model {
             Fault::PartitionSites => self.cut_random_links(true),
             Fault::CutLinks => self.cut_random_links(false),
             Fault::EndPartition => self.cut_links.clear(),
-            Fault::LoseDisk if self.tolerates_loss(id) => {
-                let disk = self.choose_disk(id);
-                self.machines[index].replace_disk(disk);
-            }
-            Fault::ReplaceReplica if self.tolerates_loss(id) => _ = self.replace_replica(id),
+            Fault::LoseDisk => self.lose_disk(index),
+            Fault::ReplaceReplica if self.tolerates_loss(Some(id)) => _ = self.replace_replica(id),
             Fault::UpdateConfiguration if self.is_current(index) => {
                 self.machines[index].configured = self.addresses.clone()
             }
@@ -75,7 +111,14 @@ impl Model {
                 ) = (false, false);
             }
             Fault::RebuildFromSurvivor => _ = self.rebuild_from_survivor(),
-            Fault::RestoreAll => _ = self.restore_all(),
+            Fault::RestoreAll => _ = self.restore_all(false),
+            Fault::RestoreInTurn => _ = self.restore_all(true),
+            Fault::RestoreWithOverride => _ = self.restore_with_override(),
+            Fault::RebuildWithOverride => _ = self.rebuild_with_override(),
+            Fault::IsolateReplicaSet => self.isolate_replica_set(index),
+            Fault::IsolateMachine => self.isolate_machines(&[index]),
+            Fault::StartRemovedMachine => _ = self.start_removed_machine(),
+            Fault::CheckProgress => self.check_progress(),
             _ => {}
         }
         if self.find_leader().is_some() {
@@ -108,17 +151,81 @@ impl Model {
         }
     }
 
-    fn is_current(&self, index: usize) -> bool {
+    fn isolate_machines(&mut self, site: &[usize]) {
+        self.cut_links.clear();
+        for outside in (0..self.machines.len()).filter(|index| !site.contains(index)) {
+            let links = site
+                .iter()
+                .flat_map(|&inside| [(inside, outside), (outside, inside)]);
+            self.cut_links.extend(links);
+        }
+    }
+
+    /// Isolates and restarts the machines that machine `index` is configured for, and some others. One
+    /// may lag, and one may lose its disk.
+    fn isolate_replica_set(&mut self, index: usize) {
+        let mut site = Vec::from_iter(self.machines[index].configured.iter().map(get_index));
+        let other = self.rng.random_range(0..self.machines.len());
+        let current = get_index(self.addresses.choose(&mut self.rng).unwrap());
+        match self.rng.random_range(0..4) {
+            0 => site[self.machines[other].id as usize] = other,
+            1 => {}
+            _ => {
+                self.isolate_machines(&[current]);
+                self.run_until_fault();
+                site.push(current);
+            }
+        }
+        self.trace.push(format!("site {site:?}"));
+        self.isolate_machines(&site);
+        for &index in &site {
+            self.machines[index].is_running &= self.rng.random_bool(0.3);
+        }
+        if self.rng.random_bool(0.7) {
+            site.resize(2 * site.len(), index);
+            let index = *site.choose(&mut self.rng).unwrap();
+            self.lose_disk(index);
+        }
+    }
+
+    fn lose_disk(&mut self, index: usize) {
+        let id = self.machines[index].id;
+        if self.tolerates_loss(Some(id)) {
+            let disk = self.choose_disk(id);
+            self.trace.push(format!(
+                "{index} has a disk with {} entries",
+                disk.log.len()
+            ));
+            self.machines[index].replace_disk(disk);
+        }
+    }
+
+    /// Starts a machine that the operator has given up. One whose move a restore has abandoned counts
+    /// as a lost disk, since the others cannot know that it is replaced.
+    fn start_removed_machine(&mut self) -> Option<()> {
+        self.acknowledged.and(self.find_leader())?;
+        let removed = (0..self.machines.len()).filter(|&index| !self.machines[index].can_start);
+        let index = removed.choose(&mut self.rng)?;
+        let tolerates_loss = self.tolerates_loss(Some(self.machines[index].id));
+        let machine = &mut self.machines[index];
+        machine.has_lost_data |= !machine.is_replaced;
+        machine.can_start = tolerates_loss;
+        self.trace
+            .push(format!("{index} can start: {tolerates_loss}"));
+        None
+    }
+
+    pub(super) fn is_current(&self, index: usize) -> bool {
         self.addresses.contains(self.machines[index].get_address())
     }
 
     /// Returns whether a majority has its data if replica `id` loses its disk.
-    fn tolerates_loss(&self, id: ReplicaId) -> bool {
+    pub(super) fn tolerates_loss(&self, id: Option<ReplicaId>) -> bool {
         let lost = self
             .machines
             .iter()
             .filter(|machine| machine.can_start && machine.has_lost_data);
-        BTreeSet::from_iter(lost.map(|machine| machine.id).chain([id])).len()
+        BTreeSet::from_iter(lost.map(|machine| machine.id).chain(id)).len()
             <= self.replica_count / 2
     }
 
@@ -133,7 +240,10 @@ impl Model {
 
     pub(super) fn find_leader(&self) -> Option<usize> {
         let leaders = (0..self.machines.len()).filter(|&index| self.machines[index].is_serving());
-        leaders.max_by_key(|&index| self.machines[index].disk.term)
+        leaders.max_by_key(|&index| {
+            let machine = &self.machines[index];
+            (!machine.process.is_excluded, machine.disk.term)
+        })
     }
 
     /// The replaced machine keeps restarting, and the other configurations change later or never.
@@ -146,11 +256,11 @@ impl Model {
             self.machines[leader].process.configured[id as usize].clone();
         let old_address = metadata.resolve_address(&name, &address).to_owned();
         let new_address = self.machines.len().to_string();
-        self.machines[old_address.parse::<usize>().unwrap()].is_running = false;
+        let replaced: usize = old_address.parse().unwrap();
+        self.machines[replaced].is_running = false;
         let mut addresses = self.addresses.clone();
         addresses[id as usize].address.clone_from(&new_address);
-        self.trace
-            .push(format!("{leader} moves {old_address} to {new_address}"));
+        self.record_step(format!("{leader} moves {old_address} to {new_address}"));
         metadata.apply(MetadataChange::MoveReplica {
             name,
             old_address,
@@ -158,25 +268,40 @@ impl Model {
         });
         let change = MetadataChange::MergeAddresses(metadata.clone());
         self.machines.push(Machine::new(id, addresses.clone()));
-        self.commit_command(leader, Some(LogCommand::ClusterMetadata(change)));
-        self.replicate_to_all(leader);
-        let confirming = self
-            .machines
-            .iter()
-            .filter(|machine| machine.disk.metadata.contains_moves(&metadata));
-        let is_confirmed = confirming.count() > self.replica_count / 2;
+        let is_confirmed = self.commit_command(leader, Some(LogCommand::ClusterMetadata(change)))
+            && (self.is_broken(Rule::ConfirmMove) || self.confirm_move(leader, &metadata));
+        let machine = &mut self.machines[replaced];
+        machine.is_replaced |= is_confirmed;
+        // A disk that has not applied the cluster ID, or its own return, is still that of a rebuild.
+        machine.has_lost_data |= may_request_return(&machine.disk.metadata, machine.get_address());
         self.machines.last_mut()?.can_start = is_confirmed;
+        // Only the successor may hear of the commit.
+        if self.rng.random_bool(0.2) {
+            self.isolate_machines(&[leader, self.machines.len() - 1]);
+        }
         is_confirmed.then(|| self.addresses = addresses)
+    }
+
+    /// Returns whether a majority has stored `metadata` after one more round of `leader`.
+    fn confirm_move(&mut self, leader: usize, metadata: &ClusterMetadata) -> bool {
+        self.replicate_to_all(leader);
+        let (id, mut count) = (self.machines[leader].id, 1);
+        for peer in (0..self.replica_count as u64).filter(|&peer| peer != id) {
+            if let Some(index) = self.connect_peer(leader, peer)
+                && self.rng.random_bool(0.9)
+            {
+                let machine = &mut self.machines[index];
+                machine.apply_entries(machine.process.commit_count);
+                count += usize::from(machine.disk.metadata.contains_moves(metadata));
+            }
+        }
+        count > self.replica_count / 2
     }
 
     /// Moves all replicas but the leader to any of their former machines, with any disks. Of the
     /// machines that count as lost, those of one replica keep restarting.
     fn rebuild_from_survivor(&mut self) -> Option<()> {
-        let survivor = self.find_leader()?;
-        let machine = &self.machines[survivor];
-        (machine.process.applied_count == self.acknowledged.len()
-            && machine.disk.log.len() == self.acknowledged.len())
-        .then_some(())?;
+        let survivor = self.find_survivor()?;
         let restarting_id = self.rng.random_range(0..self.replica_count as u64);
         for id in 0..self.replica_count as u64 {
             let machines = self.machines.iter().enumerate();
@@ -193,34 +318,150 @@ impl Model {
             }
             self.addresses[id as usize] = self.machines[index].get_address().clone();
         }
-        self.restart_at_addresses(Some(restarting_id));
+        // A predecessor of the survivor would complete the cluster of an old backup.
+        let survivor_id = self.machines[survivor].id;
+        self.restart_at_addresses(Some(restarting_id).filter(|&id| id != survivor_id));
         None
     }
 
-    /// Returns all replicas to one backup, which abandons the later entries and moves.
-    fn restore_all(&mut self) -> Option<()> {
-        let backup = self.backups.choose(&mut self.rng)?.clone();
-        self.addresses.clear();
+    /// Returns all replicas to one backup, which abandons the later entries and moves. If that
+    /// `is_in_turn`, each starts before the next is stopped.
+    fn restore_all(&mut self, is_in_turn: bool) -> Option<()> {
+        let mut backup = self.backups.choose(&mut self.rng)?.clone();
+        self.addresses = backup.iter().map(|(replica, _)| replica.clone()).collect();
+        (self.is_restoring, self.has_restored) = (true, true);
+        backup.shuffle(&mut self.rng);
         for (replica, disk) in backup {
-            self.machines[get_index(&replica)].replace_disk(disk);
-            self.addresses.push(replica);
+            if is_in_turn {
+                self.run_until_fault();
+            }
+            for machine in &mut self.machines {
+                if machine.get_address().name == replica.name {
+                    (machine.is_running, machine.can_start, machine.is_replaced) =
+                        (false, false, false);
+                }
+            }
+            let machine = &mut self.machines[get_index(&replica)];
+            machine.replace_disk(disk);
+            (machine.configured, machine.can_start) = (self.addresses.clone(), true);
         }
-        self.acknowledged.clear();
-        self.elected_terms.clear();
-        self.restart_at_addresses(None);
+        self.is_restoring = false;
+        self.abandon_entries();
+        self.trace.push(format!(
+            "restored at {:?}",
+            Vec::from_iter(self.addresses.iter().map(get_index))
+        ));
         None
     }
 
+    /// Restores all replicas but the leader, which is cut off and keeps running. The others exclude it.
+    fn restore_with_override(&mut self) -> Option<()> {
+        let excluded = self
+            .find_leader()
+            .filter(|&leader| self.is_current(leader))?;
+        let backups = self.backups.iter().filter(|backup| {
+            backup
+                .iter()
+                .map(|(replica, _)| replica)
+                .eq(&self.addresses)
+        });
+        let backup = backups.choose(&mut self.rng)?.clone();
+        self.restart_at_addresses(None);
+        self.abandon_entries();
+        self.isolate_machines(&[excluded]);
+        self.machines
+            .iter_mut()
+            .for_each(|machine| machine.is_replaced = false);
+        let machine = &mut self.machines[excluded];
+        (
+            machine.is_running,
+            machine.has_lost_data,
+            machine.process.is_excluded,
+        ) = (true, true, true);
+        machine.process.role = Role::Leader(Default::default());
+        for (replica, disk) in backup {
+            self.start_with_override(get_index(&replica), Some(disk), excluded);
+        }
+        None
+    }
+
+    /// Empties the followers of a leader beside which an excluded machine still runs. The operator may
+    /// repeat the override.
+    fn rebuild_with_override(&mut self) -> Option<()> {
+        let survivor = self.find_survivor()?;
+        let history = self.machines[survivor].get_history();
+        let excluded = self.machines.iter().position(|machine| {
+            machine.is_running
+                && machine.process.is_excluded
+                && machine.get_history().diverges_from(&history)
+        })?;
+        let repeats_override = self.rng.random_bool(0.5);
+        self.cut_links.clear();
+        for index in Vec::from_iter(self.addresses.iter().map(get_index)) {
+            self.start_with_override(index, (index != survivor).then(Disk::default), excluded);
+            self.machines[index].is_running &= repeats_override || index == excluded;
+        }
+        None
+    }
+
+    fn start_with_override(&mut self, index: usize, disk: Option<Disk>, excluded: usize) {
+        if index == excluded {
+            return self.trace.push(format!("{excluded} is excluded"));
+        }
+        let excluded_ids = [self.machines[excluded].id].into();
+        let machine = &mut self.machines[index];
+        disk.into_iter().for_each(|disk| machine.replace_disk(disk));
+        machine.start_process(self.rng.random());
+        machine
+            .process
+            .recovery
+            .exclude_peers(&excluded_ids)
+            .unwrap();
+    }
+
+    /// Returns a leader whose disk suffices for a rebuild.
+    fn find_survivor(&mut self) -> Option<usize> {
+        let survivor = self.find_leader()?;
+        let disk = &self.machines[survivor].disk;
+        (disk.log.last()?.0 == self.acknowledged?.1).then_some(())?;
+        // The lost disks may have had later terms.
+        self.elected_terms.retain(|&term| term <= disk.term);
+        self.has_restored = true;
+        Some(survivor)
+    }
+
+    pub(super) fn abandon_entries(&mut self) {
+        for machine in &mut self.machines {
+            machine.process.acknowledged_at_start = Default::default();
+        }
+        (self.has_restored, self.acknowledged) = (true, None);
+        self.acknowledged_ids.clear();
+        self.elected_terms.clear();
+    }
+
+    /// Stops all machines except those that are already waiting at the intended addresses.
     pub(super) fn restart_at_addresses(&mut self, restarting_id: Option<ReplicaId>) {
         self.trace.push(format!(
             "rebuild at {:?}",
             Vec::from_iter(self.addresses.iter().map(get_index))
         ));
+        // The operator gives up the disks of machines that have returned unasked.
+        for index in 0..self.machines.len() {
+            if !self.is_current(index) && std::mem::take(&mut self.machines[index].has_returned) {
+                let current = get_index(&self.addresses[self.machines[index].id as usize]);
+                self.machines[current].has_lost_data = true;
+                self.machines[index].can_start = false;
+                self.abandon_entries();
+            }
+        }
         for machine in &mut self.machines {
-            (machine.is_running, machine.has_exited) = (false, false);
+            machine.is_running &=
+                !machine.has_bound() && machine.process.configured == self.addresses;
+            machine.has_exited = false;
             machine.can_start &= Some(machine.id) == restarting_id;
             if self.addresses.contains(machine.get_address()) {
                 (machine.configured, machine.can_start) = (self.addresses.clone(), true);
+                machine.is_replaced = false;
             }
         }
     }

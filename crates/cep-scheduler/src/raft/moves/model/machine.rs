@@ -1,9 +1,11 @@
 //! One machine of the model: its disk, its configuration and its process.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use cep_core::recovery::{History, Recovery};
-use cep_messages::raft::{Incarnation, ReplicaId, ReplicaPosition};
+use cep_messages::raft::{Incarnation, LogPosition, ProbeReply, ReplicaId, ReplicaPosition};
 use cep_transport::SchedulerAddress;
 use openraft::EntryPayload;
 
@@ -63,14 +65,39 @@ pub struct ReturnAttempt {
     pub consenting: BTreeSet<ReplicaId>,
 }
 
+/// The reply to a probe, on its way.
+pub struct PendingReply {
+    pub responder: SchedulerAddress,
+    pub reply: ProbeReply,
+    pub metadata: ClusterMetadata,
+    pub history: Rc<History>,
+    /// False if one of the two replicas is at a former address.
+    pub is_current: bool,
+}
+
 pub struct Process {
     pub configured: Vec<SchedulerAddress>,
     pub incarnation: Incarnation,
     pub recovery: Recovery,
     pub reported_moves: ReportedMoves,
     pub last_applied_move: Option<LogId>,
-    pub peer_histories: BTreeMap<ReplicaId, History>,
-    pub diverged_peers: BTreeMap<ReplicaId, History>,
+    pub peer_histories: BTreeMap<ReplicaId, Rc<History>>,
+    pub diverged_peers: BTreeMap<ReplicaId, Rc<History>>,
+    /// The incarnation of each machine to which a connection is pooled.
+    pub connections: BTreeMap<usize, Incarnation>,
+    pub pending_replies: BTreeMap<ReplicaId, PendingReply>,
+    /// The history that a leader's pooled connections have announced.
+    pub election_history: Rc<History>,
+    pub acknowledged_at_start: LogPosition,
+    /// The peers that have been configured for this machine, without a bound or its successor.
+    pub waiting_peers: BTreeSet<ReplicaId>,
+    /// The last step with a request of a leader, or with a vote.
+    pub contact_time: u64,
+    /// Whether it has kept running through a restore of the others.
+    pub is_excluded: bool,
+    /// The history of the last leader whose entries were accepted.
+    pub accepted_history: Rc<History>,
+    pub commit_count: usize,
     pub applied_count: usize,
     pub applied: ClusterMetadata,
     pub role: Role,
@@ -88,6 +115,15 @@ impl Process {
             last_applied_move: None,
             peer_histories: BTreeMap::new(),
             diverged_peers: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            pending_replies: BTreeMap::new(),
+            election_history: Rc::default(),
+            acknowledged_at_start: LogPosition::default(),
+            waiting_peers: BTreeSet::new(),
+            contact_time: 0,
+            is_excluded: false,
+            accepted_history: Rc::default(),
+            commit_count: 0,
             applied_count: 0,
             applied: ClusterMetadata::default(),
             role: Role::Follower,
@@ -95,6 +131,9 @@ impl Process {
         }
     }
 }
+
+/// The ID of the last entry, the number of applied entries, and the last applied move.
+type HistoryKey = (u64, usize, Option<LogId>);
 
 pub struct Machine {
     pub id: ReplicaId,
@@ -107,6 +146,11 @@ pub struct Machine {
     pub has_exited: bool,
     /// Whether its disk is empty or old, and it has not caught up since.
     pub has_lost_data: bool,
+    /// Whether a confirmed move has replaced it, and no return or restore has undone that.
+    pub is_replaced: bool,
+    /// Whether it has taken over its name without the intent of the operator.
+    pub has_returned: bool,
+    cached_history: RefCell<Option<(HistoryKey, Rc<History>)>>,
 }
 
 impl Machine {
@@ -120,6 +164,9 @@ impl Machine {
             can_start: true,
             has_exited: false,
             has_lost_data: true,
+            is_replaced: false,
+            has_returned: false,
+            cached_history: RefCell::default(),
         }
     }
 
@@ -153,7 +200,22 @@ impl Machine {
             .extend_metadata(self.disk.metadata.clone())
     }
 
-    pub fn get_history(&self) -> History {
+    pub fn get_history(&self) -> Rc<History> {
+        let last_id = self.disk.log.last().unwrap().0;
+        let key = (
+            last_id,
+            self.process.applied_count,
+            self.process.last_applied_move,
+        );
+        let mut cached = self.cached_history.borrow_mut();
+        cached.take_if(|(cached_key, _)| *cached_key != key);
+        cached
+            .get_or_insert_with(|| (key, self.build_history().into()))
+            .1
+            .clone()
+    }
+
+    fn build_history(&self) -> History {
         let mut history = History::default();
         for (index, (_, entry)) in self.disk.log.iter().enumerate() {
             extend_history(&mut history, entry);
@@ -192,6 +254,14 @@ impl Machine {
             }
         }
         process.applied_count = process.applied_count.max(count);
+        let applied = get_log_position(
+            self.disk.log[..count]
+                .last()
+                .map(|(_, entry)| &entry.log_id),
+        );
+        self.has_lost_data &= process.is_excluded
+            || process.recovery.get_probe().is_some()
+            || applied.term < self.disk.term.max(1);
     }
 
     pub fn update_recovery(&mut self) {
@@ -200,7 +270,6 @@ impl Machine {
             self.process
                 .recovery
                 .handle_local_log(self.disk.get_position().last_log);
-            self.has_lost_data &= self.process.recovery.get_probe().is_some();
         }
     }
 }

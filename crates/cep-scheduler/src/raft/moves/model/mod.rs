@@ -4,28 +4,72 @@
 //! drivers call those rules are modelled. It has no snapshots and no override. No term may have two
 //! leaders, and only a restore of all replicas may drop an entry that a serving leader has committed.
 
+mod checks;
 mod faults;
 mod machine;
 mod protocol;
+mod recovery;
+mod rules;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
+use cep_messages::raft::LogPosition;
 use cep_transport::SchedulerAddress;
 use rand::prelude::*;
 
 use self::{
+    checks::Violation,
     faults::Fault,
     machine::{Disk, Machine, Role},
+    rules::Rule,
 };
-use crate::raft::types::get_marker;
+use crate::raft::{metadata::MetadataChange, types::LogCommand};
 
 const FAULT_COUNT: usize = 30;
+const DEFAULT_SEED_COUNT: u64 = 200;
+const MAX_SEARCH_SEEDS: u64 = 10_000;
+
+/// The probabilities of a machine's optional actions in one of its steps. They differ between seeds.
+struct Settings {
+    start: f64,
+    new_connection: f64,
+    apply: f64,
+    check_replacement: f64,
+    expire_reports: f64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            start: 0.3,
+            new_connection: 0.1,
+            apply: 0.5,
+            check_replacement: 0.5,
+            expire_reports: 0.005,
+        }
+    }
+}
+
+impl Settings {
+    fn choose(rng: &mut StdRng) -> Self {
+        let mut choose = |values: &[f64]| *values.choose(rng).unwrap();
+        Self {
+            start: choose(&[0.1, 0.5]),
+            new_connection: choose(&[0.0, 0.03, 0.3]),
+            apply: choose(&[0.05, 0.5]),
+            check_replacement: choose(&[0.02, 0.5, 1.0]),
+            expire_reports: choose(&[0.0, 0.02, 0.5]),
+        }
+    }
+}
 
 struct Model {
     rng: StdRng,
     time: u64,
     replica_count: usize,
-    /// A random subset, so that some seeds repeat a rare combination.
+    broken_rule: Option<Rule>,
+    settings: Settings,
     faults: Vec<Fault>,
     /// The address of a machine is its index.
     machines: Vec<Machine>,
@@ -33,16 +77,23 @@ struct Model {
     /// The addresses that the operator intends.
     addresses: Vec<SchedulerAddress>,
     backups: Vec<Vec<(SchedulerAddress, Disk)>>,
-    /// The IDs of the entries that serving leaders have committed.
-    acknowledged: Vec<u64>,
+    /// Nothing is promised while the operator restores one replica after another.
+    is_restoring: bool,
+    has_restored: bool,
+    /// The position and ID of the last entry that a serving leader has committed.
+    acknowledged: Option<(LogPosition, u64)>,
+    /// The IDs of that entry and of all before it.
+    acknowledged_ids: BTreeSet<u64>,
     elected_terms: BTreeSet<u64>,
     /// The kinds of rare steps that have occurred.
     events: BTreeSet<&'static str>,
+    is_fault_due: bool,
+    violation: Option<Violation>,
     trace: Vec<String>,
 }
 
 impl Model {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, broken_rule: Option<Rule>) -> Self {
         let replica_count = [3, 3, 5][seed as usize % 3];
         let addresses = Vec::from_iter((0..replica_count).map(|id: usize| SchedulerAddress {
             name: id.to_string(),
@@ -50,37 +101,68 @@ impl Model {
         }));
         let machines = (0..replica_count as u64).map(|id| Machine::new(id, addresses.clone()));
         let mut rng = StdRng::seed_from_u64(seed);
-        let mut faults = vec![Fault::EndPartition, Fault::ReplaceReplica];
-        faults.extend(Fault::ALL.into_iter().filter(|_| rng.random_bool(0.5)));
+        let faults = Fault::choose_set(&mut rng);
         Self {
+            settings: Settings::choose(&mut rng),
             rng,
             faults,
             time: 0,
             replica_count,
+            broken_rule,
             machines: machines.collect(),
             cut_links: BTreeSet::new(),
             addresses,
             backups: Vec::new(),
-            acknowledged: Vec::new(),
+            is_restoring: false,
+            has_restored: false,
+            acknowledged: None,
+            acknowledged_ids: BTreeSet::new(),
             elected_terms: BTreeSet::new(),
             events: BTreeSet::new(),
+            is_fault_due: false,
+            violation: None,
             trace: vec![format!("seed {seed}")],
+        }
+    }
+
+    fn is_broken(&self, rule: Rule) -> bool {
+        self.broken_rule == Some(rule)
+    }
+
+    /// Adds a step of the protocol to the trace. The next fault often follows it at once.
+    fn record_step(&mut self, description: String) {
+        self.trace.push(description);
+        self.is_fault_due |= self.rng.random_bool(0.15);
+    }
+
+    fn run_until_fault(&mut self) {
+        let step_count = (self.machines.len() * self.replica_count) << self.rng.random_range(2..7);
+        for _ in 0..step_count {
+            if std::mem::take(&mut self.is_fault_due) || self.violation.is_some() {
+                return;
+            }
+            self.run_step();
         }
     }
 
     fn run_step(&mut self) {
         self.time += 1;
         let index = self.rng.random_range(0..self.machines.len());
+        let acknowledged = self.get_acknowledged_position();
         let machine = &mut self.machines[index];
         let peer = (machine.id + self.rng.random_range(1..self.replica_count as u64))
             % self.replica_count as u64;
         if !machine.is_running {
-            if machine.can_start && self.rng.random_bool(0.1) {
+            if machine.can_start && self.rng.random_bool(self.settings.start) {
                 machine.start_process(self.rng.random());
+                machine.process.acknowledged_at_start = acknowledged;
             }
             return;
         }
-        let has_timed_out = self.rng.random_bool(0.03) && !self.hears_leader(index);
+        if self.rng.random_bool(self.settings.apply) {
+            machine.apply_entries(machine.process.commit_count);
+        }
+        let has_timed_out = self.rng.random_bool(0.05) && !self.hears_leader(index);
         match self.machines[index].process.role {
             Role::Leader(_) => {
                 self.append_next_entry(index);
@@ -90,123 +172,120 @@ impl Model {
             _ if has_timed_out => self.start_campaign(index),
             _ => {}
         }
-        self.send_probe(index, peer);
-        if self.rng.random_bool(0.5) {
+        if has_timed_out && self.rng.random_bool(self.settings.check_replacement) {
+            self.exit_if_superseded(index);
+        }
+        self.run_probe(index, peer);
+        if self.rng.random_bool(self.settings.expire_reports) {
+            self.expire_reports(index);
+        }
+        if self.rng.random_bool(self.settings.check_replacement) {
             self.request_return(index, peer);
         }
     }
 
-    /// Ends the faults, and restarts all replicas at the intended addresses. Each must catch up, if need
-    /// be after the remedy that its error names, unless logs have diverged without a majority.
-    fn check_progress(&mut self) {
-        self.cut_links.clear();
-        let indexes = Vec::from_iter(self.addresses.iter().map(faults::get_index));
-        for _attempt in 0..self.replica_count {
-            self.restart_at_addresses(None);
-            for _ in 0..2000 * self.machines.len() {
-                self.run_step();
-                let mut machines = indexes.iter().map(|&index| &self.machines[index]);
-                if machines.all(|machine| machine.is_running && machine.process.applied_count > 0) {
-                    return;
-                }
-            }
-            let exited = self
-                .machines
-                .iter_mut()
-                .filter(|machine| machine.has_exited);
-            let exited = Vec::from_iter(exited);
-            if !exited.is_empty() {
-                exited
-                    .into_iter()
-                    .for_each(|machine| machine.replace_disk(Disk::default()));
-                continue;
-            }
-            let histories = Vec::from_iter(
-                indexes
-                    .iter()
-                    .map(|&index| self.machines[index].get_history()),
-            );
-            for history in &histories {
-                let diverged = Vec::from_iter(
-                    histories
-                        .iter()
-                        .filter(|other| other.diverges_from(history)),
-                );
-                assert!(
-                    !history.is_superseded(&diverged, self.replica_count),
-                    "a superseded log remains: {:?}",
-                    self.trace
-                );
-            }
-            if histories
-                .iter()
-                .any(|history| histories.iter().any(|other| other.diverges_from(history)))
-            {
-                return;
-            }
-        }
-        panic!("a replica does not catch up: {:?}", self.trace);
-    }
-
     fn hears_leader(&mut self, index: usize) -> bool {
-        let is_connected = |leader| !self.cut_links.contains(&(leader, index));
-        self.find_leader().is_some_and(is_connected) && self.rng.random_bool(0.9)
+        let silence = self.time - self.machines[index].process.contact_time;
+        silence < (3 * self.machines.len() * self.replica_count) as u64
+            && self.rng.random_bool(0.99)
     }
 
-    fn record_election(&mut self, leader: usize) {
-        let term = self.machines[leader].disk.term;
-        self.trace.push(format!("{leader} leads term {term}"));
-        assert!(
-            self.elected_terms.insert(term),
-            "a term has two leaders: {:?}",
-            self.trace
-        );
-    }
-
-    fn record_commit(&mut self, leader: usize) {
-        let machine = &self.machines[leader];
-        let entry_ids = Vec::from_iter(machine.disk.log.iter().map(|&(entry_id, _)| entry_id));
-        // No client is told of the marker itself.
-        let is_marker = get_marker(&machine.disk.log[entry_ids.len() - 1].1).is_some();
-        if machine.is_serving() && !is_marker && !self.acknowledged.starts_with(&entry_ids) {
-            assert!(
-                entry_ids.starts_with(&self.acknowledged),
-                "{leader} has lost an entry: {:?}",
-                self.trace
-            );
-            self.acknowledged = entry_ids;
-        }
+    fn get_acknowledged_position(&self) -> LogPosition {
+        self.acknowledged.unwrap_or_default().0
     }
 }
 
-/// Returns the kinds of rare steps that `seed` has.
-fn run_seed(seed: u64) -> BTreeSet<&'static str> {
-    let mut model = Model::new(seed);
+/// Returns the model after the faults of `seed`, or at its first violation.
+fn run_faults(seed: u64, broken_rule: Option<Rule>) -> Model {
+    let mut model = Model::new(seed, broken_rule);
     for _ in 0..FAULT_COUNT {
-        let step_count =
-            (model.machines.len() * model.replica_count) << model.rng.random_range(1..7);
-        (0..step_count).for_each(|_| model.run_step());
-        model.inject_fault();
+        model.run_until_fault();
+        if model.violation.is_none() {
+            model.inject_fault();
+        }
     }
+    model
+}
+
+/// Asserts that `seed` has no violation under all rules, and returns the kinds of its rare steps.
+fn check_seed(seed: u64) -> BTreeSet<&'static str> {
+    let mut model = run_faults(seed, None);
     model.check_progress();
+    assert_eq!(model.violation, None, "{:?}", model.trace);
     model.events
 }
 
-/// A known issue: one replica has applied a move that overtakes the return which another has stored.
-#[test]
-#[should_panic(expected = "a replica does not catch up")]
-fn rebuild_after_an_interrupted_move_elects_a_leader() {
-    run_seed(6559);
+/// `CEP_MODEL_SEEDS` sets the number of seeds, which start at `CEP_MODEL_FIRST_SEED`.
+fn get_seeds() -> Range<u64> {
+    let read_variable = |name| std::env::var(name).ok().map(|value| value.parse().unwrap());
+    let first_seed: u64 = read_variable("CEP_MODEL_FIRST_SEED").unwrap_or(0);
+    first_seed..first_seed + read_variable("CEP_MODEL_SEEDS").unwrap_or(DEFAULT_SEED_COUNT)
 }
 
-/// `CEP_MODEL_SEEDS` sets the number of seeds, which start at `CEP_MODEL_FIRST_SEED`.
 #[test]
 fn moves_and_restores_never_elect_two_leaders_or_lose_an_entry() {
-    let seed_count = std::env::var("CEP_MODEL_SEEDS").map_or(150, |count| count.parse().unwrap());
     let mut events = BTreeSet::new();
-    let first_seed = std::env::var("CEP_MODEL_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    for seed in first_seed..first_seed + seed_count {
-        events.append(&mut run_seed(seed));
+    for seed in get_seeds() {
+        events.append(&mut check_seed(seed));
     }
-    assert_eq!(events.len(), 7, "a rare step has not occurred: {events:?}");
+    assert_eq!(events.len(), 8, "a rare step has not occurred: {events:?}");
+}
+
+#[test]
+fn each_broken_rule_causes_a_violation() {
+    let find_violation = |rule: Rule, seed| {
+        let mut model = run_faults(seed, Some(rule));
+        if rule.is_for_progress() {
+            model.check_progress();
+        }
+        let violation = model.violation?;
+        (rule.is_for_progress() == (violation == Violation::NoProgress))
+            .then_some((seed, violation))
+    };
+    std::thread::scope(|scope| {
+        for (rule, first_seed) in Rule::SEARCHED {
+            scope.spawn(move || {
+                let found = (first_seed..first_seed + MAX_SEARCH_SEEDS)
+                    .find_map(|seed| find_violation(rule, seed));
+                let (seed, violation) = found.unwrap_or_else(|| panic!("no seed needs {rule:?}"));
+                println!("without {rule:?}, seed {seed} has {violation:?}");
+                check_seed(seed);
+            });
+        }
+    });
+}
+
+/// Replica 2 has moved to machine 3. Replica 1 has applied a move to 4, and replica 0 has stored a return.
+#[test]
+fn rebuild_after_an_interrupted_move_elects_a_leader() {
+    let broken = (Some(Rule::ReturnAfterConflict), Some(Violation::NoProgress));
+    for (rule, expected) in [(None, None), broken] {
+        let mut model = Model::new(0, rule);
+        model.check_progress();
+        let mut disk = model.machines[0].disk.clone();
+        let mut returned = disk.metadata.clone();
+        for index in [3, 4] {
+            returned.clone_from(&disk.metadata);
+            returned.record_return(&disk.metadata, &model.addresses[2]);
+            let change = MetadataChange::MoveReplica {
+                name: "2".to_owned(),
+                old_address: (index - 1).to_string(),
+                new_address: index.to_string(),
+            };
+            disk.metadata.apply(change.clone());
+            disk.append_entry(index, Some(LogCommand::ClusterMetadata(change)));
+            let mut configured = model.addresses.clone();
+            configured[2].address = index.to_string();
+            model.machines.push(Machine::new(2, configured));
+        }
+        model.machines[1].replace_disk(disk.clone());
+        model.machines[0].replace_disk(Disk {
+            metadata: returned,
+            ..disk
+        });
+        model.machines[2].replace_disk(Disk::default());
+        model.abandon_entries();
+        model.check_progress();
+        assert_eq!(model.violation, expected, "{:?}", model.trace);
+    }
 }

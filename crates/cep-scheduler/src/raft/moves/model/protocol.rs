@@ -1,42 +1,59 @@
-//! The requests between replicas. Each is atomic, and any other step can come between two.
+//! Connections, and the requests of Raft. Each is atomic, and any other step can come between two.
 //!
 //! `sender`, `receiver` and `leader` are indexes of machines.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, rc::Rc};
 
-use cep_core::recovery::TermMarker;
-use cep_messages::raft::{ProbeReply, ReplicaId};
-use cep_transport::MAX_SCHEDULERS;
+use cep_core::recovery::{History, TermMarker};
+use cep_messages::raft::ReplicaId;
+use cep_transport::{MAX_SCHEDULERS, SchedulerAddress};
 use rand::prelude::*;
 
-use super::{
-    Model,
-    machine::{Disk, ReturnAttempt, Role},
-};
+use super::{Model, checks::Violation, machine::Role, rules::Rule};
 use crate::raft::{
-    metadata::MetadataChange,
-    moves::{check_return, may_request_return},
-    network::Refusal,
-    types::LogCommand,
+    metadata::{ClusterMetadata, MetadataChange},
+    types::{LogCommand, get_marker},
 };
 
 impl Model {
-    fn find_reachable(&self, sender: usize, address: &str) -> Option<usize> {
+    pub(super) fn find_reachable(&self, sender: usize, address: &str) -> Option<usize> {
         let receiver: usize = address.parse().unwrap();
         let is_cut = self.cut_links.contains(&(sender, receiver));
         (self.machines[receiver].is_running && !is_cut).then_some(receiver)
     }
 
-    fn report_moves(&mut self, sender: usize, receiver: usize) {
-        let [sender, receiver] = self.machines.get_disjoint_mut([sender, receiver]).unwrap();
-        let (address, metadata) = (sender.get_address(), sender.disk.metadata.clone());
-        let own_history = receiver.get_history();
-        let moves = &mut receiver.process.reported_moves;
-        moves.handle_report(address, metadata, &sender.get_history(), &own_history);
+    pub(super) fn report_moves(&mut self, sender: usize, receiver: usize) {
+        let sender = &self.machines[sender];
+        let (address, metadata) = (sender.get_address().clone(), sender.disk.metadata.clone());
+        self.handle_report(receiver, address, metadata, &sender.get_history());
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        receiver: usize,
+        mut sender: SchedulerAddress,
+        metadata: ClusterMetadata,
+        history: &History,
+    ) {
+        if self.is_broken(Rule::KeepReportsPerAddress) {
+            sender.address.clone_from(&sender.name);
+        }
+        let own_history = self.machines[receiver].get_history();
+        let moves = &mut self.machines[receiver].process.reported_moves;
+        moves.handle_report(&sender, metadata, history, &own_history);
+    }
+
+    pub(super) fn has_diverged(&mut self, own: &History, other: &History) -> bool {
+        let has_diverged = own.diverges_from(other);
+        self.check(
+            self.has_restored || !has_diverged,
+            Violation::FalseDivergence,
+        );
+        has_diverged
     }
 
     /// Most requests use a pooled connection, which exchanges no moves.
-    fn connect_peer(&mut self, sender: usize, peer: ReplicaId) -> Option<usize> {
+    pub(super) fn connect_peer(&mut self, sender: usize, peer: ReplicaId) -> Option<usize> {
         let machine = &self.machines[sender];
         let (target, known) = (
             &machine.process.configured[peer as usize],
@@ -44,96 +61,56 @@ impl Model {
         );
         let receiver =
             self.find_reachable(sender, known.resolve_address(&target.name, &target.address))?;
-        if self.rng.random_bool(0.1) {
+        let incarnation = self.machines[receiver].process.incarnation;
+        let pooled = self.machines[sender]
+            .process
+            .connections
+            .insert(receiver, incarnation);
+        if pooled != Some(incarnation) || self.rng.random_bool(self.settings.new_connection) {
             self.report_moves(sender, receiver);
             self.report_moves(receiver, sender);
         }
         Some(receiver)
     }
 
-    fn connect_configured(&mut self, sender: usize, peer: ReplicaId) -> Option<usize> {
+    pub(super) fn connect_configured(&mut self, sender: usize, peer: ReplicaId) -> Option<usize> {
         let target = &self.machines[sender].process.configured[peer as usize];
         let receiver = self.find_reachable(sender, &target.address)?;
         self.report_moves(sender, receiver);
         Some(receiver)
     }
 
-    fn is_accepted(&self, sender: usize, receiver: usize) -> bool {
+    pub(super) fn is_accepted(&self, sender: usize, receiver: usize) -> bool {
         let known = self.machines[receiver].get_known_metadata();
         known
             .find_successor(self.machines[sender].get_address())
             .is_none()
+            || self.is_broken(Rule::RefuseReplacedSender)
     }
 
     /// Returns the machine of `peer` if it accepts Raft's requests from `sender`.
     fn connect_voter(&mut self, sender: usize, peer: ReplicaId) -> Option<usize> {
         let receiver = self.connect_peer(sender, peer)?;
         let (own, other) = (&self.machines[sender], &self.machines[receiver]);
-        if !self.is_accepted(sender, receiver)
-            || !other.has_bound()
-            || own.get_history().diverges_from(&other.get_history())
+        let (own_term, other_term) = (own.disk.term, other.disk.term);
+        let announced = match own.process.role {
+            Role::Leader(_) => own.process.election_history.clone(),
+            _ => own.get_history(),
+        };
+        let history = other.get_history();
+        let is_compared = Rc::ptr_eq(&announced, &other.process.accepted_history);
+        if !other.has_bound()
+            || !other.process.recovery.allows_leader(own.id)
+                && !self.is_broken(Rule::RefuseExcludedLeader)
+            || !self.is_accepted(sender, receiver)
+            || !is_compared
+                && self.has_diverged(&announced, &history)
+                && !self.is_broken(Rule::RefuseDivergedLeader)
         {
             return None;
         }
-        let (own_term, other_term) = (own.disk.term, other.disk.term);
         self.machines[sender].raise_term(other_term);
         (own_term >= other_term).then_some(receiver)
-    }
-
-    pub(super) fn send_probe(&mut self, sender: usize, peer: ReplicaId) -> Option<()> {
-        let probe = self.machines[sender].process.recovery.get_probe()?;
-        self.machines[sender].process.diverged_peers.remove(&peer);
-        let connected = self.connect_peer(sender, peer);
-        let current = connected.filter(|&receiver| self.is_accepted(sender, receiver));
-        let receiver = current
-            .or_else(|| self.connect_configured(sender, peer))
-            .or(connected)?;
-        let has_commit = probe.requests_commit
-            && self.is_accepted(sender, receiver)
-            && self.commit_command(receiver, None);
-        let responder = &self.machines[receiver];
-        let (position, history) = (responder.disk.get_position(), responder.get_history());
-        let reply = ProbeReply {
-            probe,
-            incarnation: responder.process.incarnation,
-            position,
-            committed: has_commit.then_some(position.last_log),
-        };
-        if current.is_some() {
-            self.report_moves(receiver, sender);
-            self.machines[sender]
-                .process
-                .peer_histories
-                .insert(peer, history.clone());
-        }
-        let machine = &mut self.machines[sender];
-        let (own_history, process) = (machine.get_history(), &mut machine.process);
-        if !history.diverges_from(&own_history) {
-            let is_contested = process
-                .peer_histories
-                .values()
-                .any(|other| other.diverges_from(&history));
-            if current.is_some() && (!is_contested || has_commit) {
-                process.recovery.handle_reply(peer, reply);
-                machine.update_recovery();
-            }
-            return None;
-        }
-        process.diverged_peers.insert(peer, history);
-        let diverged = Vec::from_iter(process.diverged_peers.values());
-        if (has_commit || own_history.is_superseded(&diverged, self.replica_count))
-            && !machine.has_bound()
-        {
-            machine.disk.log = Disk::default().log;
-            machine.disk.metadata.clear_addresses();
-            machine.process.last_applied_move = None;
-            machine.process.diverged_peers.clear();
-            self.events.insert(match current {
-                Some(_) => "archive",
-                None => "archive after a reply from a former address",
-            });
-        }
-        None
     }
 
     pub(super) fn start_campaign(&mut self, candidate: usize) {
@@ -141,6 +118,7 @@ impl Model {
         let mut position = machine.disk.get_position();
         position.term = (position.term + 1).next_multiple_of(MAX_SCHEDULERS as u64) + machine.id;
         if machine.process.recovery.allows_vote(position) {
+            machine.process.contact_time = self.time;
             machine.disk.term = position.term;
             machine.process.role = Role::Candidate([machine.id].into());
         }
@@ -155,10 +133,12 @@ impl Model {
             && position.last_log >= voter.disk.get_position().last_log
         {
             voter.raise_term(position.term);
+            voter.process.contact_time = self.time;
             voters.insert(peer);
             if voters.len() > self.replica_count / 2 {
                 candidate.process.role = Role::Leader(BTreeMap::new());
                 candidate.disk.append_entry(self.rng.random(), None);
+                candidate.process.election_history = candidate.get_history();
                 self.record_election(sender);
             }
         }
@@ -167,12 +147,23 @@ impl Model {
 
     /// Appends what a leader commits before it serves, or else an entry of a client.
     pub(super) fn append_next_entry(&mut self, leader: usize) {
+        let skips_wait = self.is_broken(Rule::CommitMarkerFirst);
+        // Wrong clocks let the majority alone decide.
+        let time = if self.is_broken(Rule::ArchiveOnlyForLaterHistory) {
+            !self.time
+        } else {
+            self.time
+        };
         let machine = &mut self.machines[leader];
+        if machine.process.applied_count < machine.disk.log.len() {
+            if skips_wait && get_marker(&machine.disk.log.last().unwrap().1).is_some() {
+                machine.disk.append_entry(self.rng.random(), None);
+            }
+            return;
+        }
         let mut merged = machine.process.applied.clone();
         merged.extend_addresses(&machine.get_known_metadata());
-        let command = if machine.process.applied_count < machine.disk.log.len() {
-            return;
-        } else if machine.is_serving() {
+        let command = if machine.is_serving() {
             None
         } else if merged.cluster_id.is_none() {
             Some(LogCommand::ClusterMetadata(MetadataChange::SetClusterId(1)))
@@ -181,7 +172,7 @@ impl Model {
                 merged,
             )))
         } else {
-            let (term, nonce, time) = (machine.disk.term, self.rng.random(), self.time);
+            let (term, nonce) = (machine.disk.term, self.rng.random());
             Some(LogCommand::TermMarker(TermMarker { term, nonce, time }))
         };
         if command.is_some() || self.rng.random_bool(0.2) {
@@ -195,13 +186,32 @@ impl Model {
         let Role::Leader(lengths) = &mut leader.process.role else {
             return None;
         };
+        follower.process.contact_time = self.time;
+        follower.process.accepted_history = leader.process.election_history.clone();
         follower.raise_term(leader.disk.term);
-        follower.disk.log.clone_from(&leader.disk.log);
-        follower.apply_entries(leader.process.applied_count);
+        let (log, own_log) = (&leader.disk.log, &mut follower.disk.log);
+        let common_length = log
+            .iter()
+            .zip(&*own_log)
+            .take_while(|(entry, own)| entry.0 == own.0)
+            .count();
+        if common_length < follower.process.commit_count {
+            follower.is_running = false;
+            let is_lost = self.acknowledged_ids.contains(&own_log[common_length].0);
+            self.check(!is_lost, Violation::LostEntry);
+            return None;
+        }
+        own_log.splice(common_length.., log[common_length..].iter().cloned());
+        follower.process.commit_count = follower
+            .process
+            .commit_count
+            .max(leader.process.applied_count);
+        follower.has_returned |= !self.addresses.contains(follower.get_address());
         follower.update_recovery();
         let length = leader.disk.log.len();
         lengths.insert(peer, length);
         if lengths.values().filter(|&&other| other == length).count() >= self.replica_count / 2 {
+            leader.process.commit_count = length;
             leader.apply_entries(length);
             self.record_commit(sender);
         }
@@ -226,79 +236,5 @@ impl Model {
             .append_entry(self.rng.random(), command);
         self.replicate_to_all(leader);
         self.machines[leader].process.applied_count == self.machines[leader].disk.log.len()
-    }
-
-    /// Lets a replaced replica exit, or ask `peer` for its consent.
-    pub(super) fn request_return(&mut self, sender: usize, peer: ReplicaId) -> Option<()> {
-        let machine = &mut self.machines[sender];
-        let address = machine.get_address().clone();
-        if machine.process.return_attempt.is_none() {
-            let known = machine.get_known_metadata();
-            known.find_successor(&address)?;
-            if machine.has_bound() || !may_request_return(&machine.disk.metadata, &address) {
-                (machine.is_running, machine.has_exited) = (false, true);
-                self.events.insert("exit of a replaced machine");
-                return None;
-            }
-            let (is_unanimous, consenting) = (false, BTreeSet::new());
-            machine.process.return_attempt = Some(ReturnAttempt {
-                address_count: known.count_addresses(&address.name),
-                is_unanimous,
-                consenting,
-            });
-        }
-        let mut attempt = machine.process.return_attempt.take()?;
-        let current = self.connect_peer(sender, peer);
-        let receiver = current.or_else(|| self.connect_configured(sender, peer))?;
-        if let Err(refusal) = self.handle_return(sender, receiver, &attempt) {
-            self.machines[sender].is_running = refusal == Refusal::Recovering;
-            self.events.insert("refused return");
-            return None;
-        }
-        attempt.consenting.insert(peer);
-        if current.is_none() && attempt.is_unanimous {
-            self.events.insert("consent from a former address");
-        }
-        let machine = &mut self.machines[sender];
-        if attempt.consenting.len() + 1 == self.replica_count {
-            if attempt.is_unanimous {
-                self.events.insert(match machine.disk.metadata.cluster_id {
-                    Some(_) => "return of a backup",
-                    None => "return of an empty disk",
-                });
-                return None;
-            }
-            (attempt.is_unanimous, attempt.consenting) = (true, BTreeSet::new());
-        }
-        machine.process.return_attempt = Some(attempt);
-        None
-    }
-
-    fn handle_return(
-        &mut self,
-        sender: usize,
-        receiver: usize,
-        attempt: &ReturnAttempt,
-    ) -> Result<(), Refusal> {
-        let (id, address) = (
-            self.machines[sender].id,
-            self.machines[sender].get_address().clone(),
-        );
-        let is_rebuild = self.machines[receiver]
-            .process
-            .configured
-            .contains(&address)
-            && self.connect_peer(receiver, id).is_none()
-            && !self.machines[receiver].has_bound();
-        let known = self.machines[receiver].get_known_metadata();
-        check_return(&known, &address, attempt.address_count, is_rebuild)?;
-        if attempt.is_unanimous {
-            self.trace.push(format!("{receiver} consents to {sender}"));
-            self.machines[receiver]
-                .disk
-                .metadata
-                .record_return(&known, &address);
-        }
-        Ok(())
     }
 }

@@ -1,0 +1,275 @@
+//! The requests of a replica without a bound: probes, and the return to a former address.
+
+use std::collections::BTreeSet;
+
+use cep_messages::raft::{ProbeReply, ReplicaId};
+use rand::prelude::*;
+
+use super::{
+    Model,
+    machine::{Disk, PendingReply, ReturnAttempt},
+    rules::Rule,
+};
+use crate::raft::{
+    moves::{check_return, may_request_return},
+    network::Refusal,
+};
+
+impl Model {
+    /// Sends a probe to `peer` unless one is pending, and delivers the reply now or in a later step.
+    pub(super) fn run_probe(&mut self, sender: usize, peer: ReplicaId) -> Option<()> {
+        let pending = self.machines[sender].process.pending_replies.remove(&peer);
+        let Some(pending) = pending.or_else(|| self.send_probe(sender, peer)) else {
+            self.machines[sender].process.diverged_peers.remove(&peer);
+            return None;
+        };
+        if self.rng.random_bool(0.2) {
+            self.machines[sender]
+                .process
+                .pending_replies
+                .insert(peer, pending);
+        } else {
+            self.handle_reply(sender, peer, pending);
+        }
+        None
+    }
+
+    fn send_probe(&mut self, sender: usize, peer: ReplicaId) -> Option<PendingReply> {
+        let probe = self.machines[sender].process.recovery.get_probe()?;
+        let connected = self.connect_peer(sender, peer);
+        let current = connected.filter(|&receiver| self.is_accepted(sender, receiver));
+        // A refusal closes the connection.
+        if let (Some(receiver), None) = (connected, current) {
+            self.machines[sender].process.connections.remove(&receiver);
+        }
+        let receiver = current
+            .or_else(|| self.connect_configured(sender, peer))
+            .or(connected)?;
+        let is_accepted = self.is_accepted(sender, receiver);
+        let has_commit =
+            probe.requests_commit && is_accepted && self.commit_command(receiver, None);
+        let responder = &self.machines[receiver];
+        let position = responder.disk.get_position();
+        Some(PendingReply {
+            responder: responder.get_address().clone(),
+            reply: ProbeReply {
+                probe,
+                incarnation: responder.process.incarnation,
+                position,
+                committed: has_commit.then_some(position.last_log),
+            },
+            metadata: responder.disk.metadata.clone(),
+            history: responder.get_history(),
+            is_current: current.is_some()
+                || is_accepted && self.is_broken(Rule::IgnoreReplyFromFormerAddress),
+        })
+    }
+
+    fn handle_reply(&mut self, index: usize, peer: ReplicaId, pending: PendingReply) {
+        let PendingReply {
+            responder,
+            reply,
+            metadata,
+            history,
+            is_current,
+        } = pending;
+        if is_current {
+            if !self.is_broken(Rule::LearnMovesFromReplies) {
+                self.handle_report(index, responder, metadata, &history);
+            }
+            self.machines[index]
+                .process
+                .peer_histories
+                .insert(peer, history.clone());
+        }
+        let own_history = self.machines[index].get_history();
+        let has_diverged =
+            self.has_diverged(&own_history, &history) && !self.is_broken(Rule::IgnoreDivergedReply);
+        let ignores_contest = self.is_broken(Rule::IgnoreContestedReply);
+        let machine = &mut self.machines[index];
+        let (had_bound, has_commit) = (machine.has_bound(), reply.committed.is_some());
+        let process = &mut machine.process;
+        if !has_diverged {
+            process.diverged_peers.remove(&peer);
+            let is_contested = process.peer_histories.iter().any(|(&id, other)| {
+                !process.recovery.is_excluded(id) && other.diverges_from(&history)
+            });
+            if is_current && (!is_contested || ignores_contest || has_commit) {
+                process.recovery.handle_reply(peer, reply);
+                if !had_bound && machine.has_bound() {
+                    self.record_bound(index);
+                }
+                self.machines[index].update_recovery();
+            }
+            return;
+        }
+        process.diverged_peers.insert(peer, history);
+        let diverged = Vec::from_iter(process.diverged_peers.values().map(|history| &**history));
+        if (has_commit || own_history.is_superseded(&diverged, self.replica_count)) && !had_bound {
+            machine.disk.log = Disk::default().log;
+            machine.disk.metadata.clear_addresses();
+            process.last_applied_move = None;
+            process.diverged_peers.clear();
+            self.record_step(format!("{index} archives its log"));
+            self.events.insert(if is_current {
+                "archive"
+            } else {
+                "archive after a reply from a former address"
+            });
+        }
+    }
+
+    /// Stops a running replica if a reachable leader serves another history.
+    pub(super) fn exit_if_superseded(&mut self, index: usize) -> Option<()> {
+        let leader = self
+            .find_leader()
+            .filter(|&leader| !self.cut_links.contains(&(index, leader)))?;
+        let machine = &self.machines[index];
+        if machine.has_bound()
+            && machine
+                .get_history()
+                .diverges_from(&self.machines[leader].get_history())
+            && self.commit_command(leader, None)
+        {
+            self.machines[index].is_running = false;
+        }
+        None
+    }
+
+    pub(super) fn expire_reports(&mut self, index: usize) {
+        if !self.is_broken(Rule::ExpireReports)
+            && self.machines[index].process.recovery.get_probe().is_some()
+            && self.machines[index]
+                .process
+                .reported_moves
+                .drop_stale_reports()
+            && !self.is_broken(Rule::DiscardRepliesAtExpiry)
+        {
+            self.machines[index].process.recovery.discard_replies();
+            self.events.insert("expiry of a report");
+        }
+    }
+
+    /// Lets a replaced replica exit, or ask `peer` for its consent.
+    pub(super) fn request_return(&mut self, sender: usize, peer: ReplicaId) -> Option<()> {
+        let attempt = self.machines[sender].process.return_attempt.take();
+        let mut attempt = attempt.or_else(|| self.start_return(sender))?;
+        let current = self.connect_peer(sender, peer);
+        let receiver = current.or_else(|| self.connect_configured(sender, peer))?;
+        if let Err(refusal) = self.handle_return(sender, receiver, &attempt) {
+            if refusal != Refusal::Recovering && self.is_replacement_certain(sender) {
+                self.machines[sender].is_running = false;
+                self.events.insert("refused return");
+            }
+            return None;
+        }
+        attempt.consenting.insert(peer);
+        if current.is_none() && attempt.is_unanimous {
+            self.events.insert("consent from a former address");
+        }
+        let required_count = if self.is_broken(Rule::RequireAllConsents) {
+            self.replica_count / 2
+        } else {
+            self.replica_count - 1
+        };
+        let machine = &mut self.machines[sender];
+        if attempt.consenting.len() == required_count {
+            if attempt.is_unanimous {
+                self.events.insert(match machine.disk.metadata.cluster_id {
+                    Some(_) => "return of a backup",
+                    None => "return of an empty disk",
+                });
+                return None;
+            }
+            (attempt.is_unanimous, attempt.consenting) = (true, BTreeSet::new());
+        }
+        machine.process.return_attempt = Some(attempt);
+        None
+    }
+
+    fn has_successor(&self, index: usize) -> bool {
+        let machine = &self.machines[index];
+        let (known, address) = (machine.get_known_metadata(), machine.get_address());
+        let moves = &machine.process.reported_moves;
+        known.find_successor(address).is_some()
+            || !machine.has_bound()
+                && !self.is_broken(Rule::ReturnAfterConflict)
+                && moves.find_conflicting_successor(&known, address).is_some()
+    }
+
+    fn start_return(&mut self, sender: usize) -> Option<ReturnAttempt> {
+        let machine = &self.machines[sender];
+        self.has_successor(sender).then_some(())?;
+        let address = machine.get_address();
+        let may_return = may_request_return(&machine.disk.metadata, address)
+            || self.is_broken(Rule::RefuseReturnOfOldDisk);
+        if may_return && !machine.has_bound() {
+            return Some(ReturnAttempt {
+                address_count: machine.get_known_metadata().count_addresses(&address.name),
+                is_unanimous: false,
+                consenting: BTreeSet::new(),
+            });
+        }
+        if self.is_replacement_certain(sender) {
+            let machine = &mut self.machines[sender];
+            (machine.is_running, machine.has_exited) = (false, !may_return);
+            self.events.insert("exit of a replaced machine");
+        }
+        None
+    }
+
+    fn is_replacement_certain(&mut self, sender: usize) -> bool {
+        let (id, mut is_refused) = (self.machines[sender].id, self.machines[sender].has_bound());
+        let mut answer_count = 0;
+        for peer in (0..self.replica_count as u64).filter(|&peer| peer != id) {
+            let current = self.connect_peer(sender, peer);
+            if let Some(receiver) = current.or_else(|| self.connect_configured(sender, peer)) {
+                is_refused |=
+                    self.machines[receiver].has_bound() && !self.is_accepted(sender, receiver);
+                answer_count += 1;
+            }
+        }
+        (is_refused || answer_count + 1 == self.replica_count) && self.has_successor(sender)
+    }
+
+    fn handle_return(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        attempt: &ReturnAttempt,
+    ) -> Result<(), Refusal> {
+        let address = self.machines[sender].get_address().clone();
+        let successor = self.connect_peer(receiver, self.machines[sender].id);
+        let machine = &self.machines[receiver];
+        let (peer, known) = (machine.id, machine.get_known_metadata());
+        let conditions = [
+            (
+                Rule::ConsentOnlyToConfiguredAddress,
+                machine.process.configured.contains(&address),
+            ),
+            (
+                Rule::ConsentOnlyWithoutSuccessor,
+                successor.is_none_or(|index| index == sender),
+            ),
+            (Rule::ConsentOnlyWithoutBound, !machine.has_bound()),
+        ];
+        if conditions.iter().all(|&(_, holds)| holds) {
+            self.machines[sender].process.waiting_peers.insert(peer);
+        }
+        let is_rebuild = conditions
+            .iter()
+            .all(|&(rule, holds)| holds || self.is_broken(rule));
+        check_return(&known, &address, attempt.address_count, is_rebuild)?;
+        if attempt.is_unanimous || self.is_broken(Rule::RecordOnlyUnanimousReturn) {
+            self.machines[receiver]
+                .disk
+                .metadata
+                .record_return(&known, &address);
+            if known.find_successor(&address).is_some() {
+                self.record_step(format!("{receiver} consents to {sender}"));
+                self.record_return(sender);
+            }
+        }
+        Ok(())
+    }
+}
