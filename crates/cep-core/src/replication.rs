@@ -21,7 +21,7 @@ struct VerifiedCopy {
     incarnation: PeerId,
     intact_keys: RangeSet,
     damaged_keys: RangeSet,
-    edge_keys: RangeSet,
+    uncounted_keys: RangeSet,
     published_keys: BTreeMap<FileIdentity, RangeSet>,
     /// For each node that has reported earlier, the keys that both have in the same file.
     shared_keys: BTreeMap<NodeId, RangeSet>,
@@ -58,7 +58,7 @@ impl BatchCopies {
             incarnation,
             intact_keys: keys.subtract(&report.missing_keys),
             damaged_keys: report.damaged_keys.clone(),
-            edge_keys: report.edge_keys.clone(),
+            uncounted_keys: report.uncounted_keys.clone(),
             published_keys: report.published_keys.clone(),
             shared_keys: BTreeMap::new(),
         };
@@ -71,7 +71,9 @@ impl BatchCopies {
                 copy.damaged_keys = copy
                     .damaged_keys
                     .union(&earlier.damaged_keys.subtract(&keys));
-                copy.edge_keys = copy.edge_keys.union(&earlier.edge_keys.subtract(&keys));
+                copy.uncounted_keys = copy
+                    .uncounted_keys
+                    .union(&earlier.uncounted_keys.subtract(&keys));
                 for (file, earlier_keys) in earlier.published_keys {
                     let file_keys = copy.published_keys.entry(file).or_default();
                     *file_keys = file_keys.union(&earlier_keys.subtract(&keys));
@@ -145,8 +147,8 @@ impl BatchCopies {
         copies.fold(keys, |keys, copy| keys.subtract(&copy.intact_keys))
     }
 
-    /// Returns the keys that `node` has only as edge groups, or in a file that counts as the copy of
-    /// another node.
+    /// Returns the keys that `node` has reported as uncounted, or has only in a file that counts as
+    /// the copy of another node.
     pub fn find_shared_keys(&self, nodes: &NodeEntries, node: NodeId) -> RangeSet {
         let own = self
             .iter_counted(nodes)
@@ -219,7 +221,7 @@ impl BatchCopies {
             let shared = earlier_nodes
                 .iter()
                 .filter_map(|node| copy.shared_keys.get(node));
-            let own_keys = copy.intact_keys.subtract(&copy.edge_keys);
+            let own_keys = copy.intact_keys.subtract(&copy.uncounted_keys);
             let counted_keys = shared.fold(own_keys, |keys, shared| keys.subtract(shared));
             earlier_nodes.push(copy.node);
             (copy, entry, counted_keys)

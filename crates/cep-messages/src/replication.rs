@@ -84,8 +84,8 @@ pub enum CopyAction {
     /// the first of `sources` that proves each byte.
     Pin {
         sources: Vec<NodeId>,
-        /// The segments with intact groups that do not count: edge groups, and those of a published
-        /// file that is also another node's copy.
+        /// The segments with intact groups that do not count: [`CopyReport::uncounted_keys`], and
+        /// those of a published file that is also another node's copy.
         shared_segments: RangeSet,
     },
 }
@@ -193,14 +193,15 @@ pub struct BatchPage {
 }
 
 /// The [group keys](get_group_keys) that a node lacks of some segments. It has just verified all
-/// others, and they are durable.
+/// others, and those that count are durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
     pub missing_keys: RangeSet,
     /// Those of `missing_keys` that are not just outside a replica of a part of a segment.
     pub damaged_keys: RangeSet,
-    /// The verified keys that are only edge groups of a replica, which a plain removal deletes.
-    pub edge_keys: RangeSet,
+    /// The verified keys that are only edge groups of a replica, which a plain removal deletes, or
+    /// only in a file that cannot be synced.
+    pub uncounted_keys: RangeSet,
     /// The size of the pinned copies that the task has added.
     pub copied_bytes: u64,
     /// The sources that have not answered a pull of the task.

@@ -286,6 +286,15 @@ impl BoundSegment {
             .map_or(&EMPTY, |fragment| &fragment.absent_groups)
     }
 
+    /// Returns the groups that are neither absent nor edges.
+    pub(super) fn list_source_groups(&self) -> RangeSet {
+        let groups = list_groups(&self.extent).subtract(self.get_absent_groups());
+        match &self.fragment {
+            Some(fragment) => groups.subtract(&fragment.copied_groups),
+            None => groups,
+        }
+    }
+
     /// Returns the groups that are read from the published file or from the edge file.
     pub(super) fn list_file_groups(&self) -> RangeSet {
         let groups = list_groups(&self.extent).subtract(self.get_absent_groups());

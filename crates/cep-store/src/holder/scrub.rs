@@ -5,6 +5,7 @@ pub(super) mod page_cache;
 mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -186,11 +187,11 @@ impl HolderStore {
                 .iter()
                 .map(|copy| copy.bound.get_absent_groups().clone());
             let damaged = missing.subtract(&intersect_all(absent).unwrap_or_default());
-            let missing_or_edges = copies.iter().map(|copy| copy.list_uncounted_groups());
-            let edges = intersect_all(missing_or_edges)
+            let uncounted = copies.iter().map(|copy| copy.list_uncounted_groups());
+            let uncounted = intersect_all(uncounted)
                 .unwrap_or_default()
                 .subtract(&missing);
-            copies[0].append_keys(&edges, &mut report.edge_keys);
+            copies[0].append_keys(&uncounted, &mut report.uncounted_keys);
             copies[0].append_keys(&missing, &mut report.missing_keys);
             copies[0].append_keys(&damaged, &mut report.damaged_keys);
         }
@@ -243,8 +244,11 @@ impl HeldVersion {
 }
 
 impl HeldSegment {
-    /// Returns the groups that this copy does not serve, and its edge groups.
+    /// Returns the groups that this copy does not serve, or not durably, and its edge groups.
     fn list_uncounted_groups(&self) -> RangeSet {
+        if self.has_failed_sync.load(Ordering::Relaxed) {
+            return list_groups(&self.bound.extent);
+        }
         let unserved = self.list_unserved_groups();
         match &self.bound.fragment {
             Some(fragment) => unserved.union(&fragment.copied_groups),
@@ -275,14 +279,27 @@ impl HeldSegment {
 fn flush_page_cache<'a>(
     copies: impl Iterator<Item = &'a HeldSegment>,
 ) -> Result<BTreeSet<&'a Path>, HolderError> {
+    let mut unsynced_paths = BTreeSet::new();
     let mut files = BTreeMap::<&Path, Vec<_>>::new();
     for copy in copies {
         let (source, tree) = (&copy.bound.source, copy.get_tree());
         let positions = files.entry(&source.path).or_default();
         if positions.is_empty() {
             record_progress();
-            sync_changed_file(source)?;
+            match sync_changed_file(source) {
+                // Unlike a writeback error, this one would end each later check too.
+                Err(HolderError::Io(error))
+                    if error.cause.kind() == ErrorKind::ReadOnlyFilesystem =>
+                {
+                    tracing::warn!("a changed file counts as no copy: {error}");
+                    unsynced_paths.insert(&source.path);
+                }
+                result => drop(result?),
+            }
         }
+        let has_failed_sync = unsynced_paths.contains(&source.path);
+        copy.has_failed_sync
+            .store(has_failed_sync, Ordering::Relaxed);
         positions.push(source.get_positions(copy.bound.extent.bounds()));
         if let Some(edges) = &copy.edge_source {
             let positions = files.entry(&edges.path).or_default();

@@ -6,6 +6,7 @@ mod verified_source;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use cep_layout::{Hash, RangeSet, SegmentId, intersect_ranges};
@@ -81,6 +82,8 @@ pub(super) struct HeldSegment {
     /// Set if the edges of a fragment are in the binding's edge file.
     pub edge_source: Option<Box<SourceFile>>,
     pub health: Mutex<Health>,
+    /// Whether its file system, being read-only, has refused the last scrub's sync of its changed file.
+    pub has_failed_sync: AtomicBool,
     /// Held during a check, so that many reports of one fault cause one repair.
     pub check_lock: Mutex<()>,
     /// The clock of the latest holder of `check_lock`.
@@ -112,6 +115,7 @@ impl HeldSegment {
             trees_path,
             edge_source,
             health,
+            has_failed_sync: AtomicBool::default(),
             check_lock: Mutex::new(()),
             check_clock: Mutex::default(),
             failed_reads: Mutex::default(),
