@@ -19,6 +19,16 @@ each thread.
 
 The threshold belongs to the whole process, so a library must not set it.
 
+A second attempt, with single runs of a release build:
+
+| Change | NetCDF-4 | Zarr |
+|---|---|---|
+| None | 1.83 | 2.69 |
+| Python frees each compressed chunk once it is decoded | 1.88 | 2.49 |
+| Kept: that, and a capacity for the splitter's large buffers that glibc always maps | 1.59 | 2.05 |
+| Also zarr's codecs on the calling thread, without its output array. This needs private APIs | 1.63 | 1.78 |
+| All of these, with the threshold | 1.50 | 1.44 |
+
 **What remains.** A peak of 1.3 leaves 39 MB here, and one decoded Zarr chunk and the window already take 49 MB. Keeping it
 needs codecs that decode a stream directly into the result, which is not how this package can use h5py and zarr. The script
 stays as the test that is expected to fail.

@@ -17,9 +17,11 @@ confirm two indexes failed seed 42 of the property test, where the year told two
 **Cost.** Of 1,500 seeds, none mixed steps. 38 complete ones were refused, each with two steps, no date, and a diagnostic such as a wall clock.
 Their values have the form of seed 42, so the test now gives such diagnostics only to three or more steps.
 The variables with one value per step are now read from each selected file, and from all files of the selected subdomains if they differ.
+With 11 of them in each of 180 NetCDF-4 files, one read took 6.7 s of CPU time instead of 0.9 s, after about 5 s for opening them.
+A first version raised `TypeError` for a variable-length type, which a review found.
 
 **What no rule can tell.** Step numbers that no two ranks share look like a diagnostic. A step number that disagrees beside a counter that
 agrees looks like a wall clock beside a step number. Both are accepted. Attributes are not compared: most files have the wall clock in one, and `drop_variables`
-could not exclude it.
+could not exclude it. All three have a test that is expected to fail.
 
 **Tests.** `python/tests/test_labels.py`, `python/texts_of_ranks_match_time_pattern.py` and `python/numeric_steps_are_not_compared.py`.

@@ -54,7 +54,10 @@ class _Table:
         self._parts = parts
         self.subdomains = list(dict.fromkeys(part.subdomain for part in parts))
         self.rows = {subdomain: row for row, subdomain in enumerate(self.subdomains)}
-        codes, self._values = pd.factorize(np.concatenate(arrays), use_na_sentinel=False)
+        values = np.concatenate(arrays)
+        if values.dtype.kind in "OV":
+            values = np.fromiter(map(_convert_to_hashable, values), object)
+        codes, self._values = pd.factorize(values, use_na_sentinel=False)
         all_indexes = np.concatenate([part.indexes for part in parts])
         self._indexes, columns = np.unique(all_indexes, return_inverse=True)
         rows = np.repeat([self.rows[part.subdomain] for part in parts], list(map(len, arrays)))
@@ -91,7 +94,7 @@ class _Table:
             return _Kind.TIME
         counters = (Counter(codes[codes >= 0].tolist()) for codes in self.codes)
         changing = [counts for counts in counters if len(counts) > 1]
-        if variable.dtype.kind in "OSUT":
+        if any(isinstance(value, str | bytes) for value in self._values):
             texts = (v.decode("latin-1") if isinstance(v, bytes) else str(v) for v in self._values)
             if any(map(_DATE_PATTERN.match, texts)) and (changing or len(self._indexes) == 1):
                 return _Kind.DATE
@@ -211,6 +214,11 @@ class LabelCheck(NamedTuple):
 
     requests: Sequence[ArrayRequest] = ()
     check_values: Callable[[Sequence[NDArray[Any]]], None] = lambda _: None
+
+
+def _convert_to_hashable(value: object) -> object:
+    """Converts a value of a compound or variable-length type, so that its NaN equals itself."""
+    return (repr(value.tolist()),) if isinstance(value, np.ndarray | np.void) else value
 
 
 def _build_tables(parts: Sequence[_Part], arrays: Sequence[NDArray[Any]]) -> dict[Hashable, _Table]:

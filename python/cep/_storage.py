@@ -199,8 +199,10 @@ class ClusterStorage:
             indexes, arguments = list(batch), (version, list(batch.values()), window_bytes)
             with closing(iter_stream(self.client.binding.stream_results(*arguments))) as blocks:
                 for positions, results in blocks:
-                    for position, result in zip(positions, results, strict=True):
-                        yield indexes[position], _check_result(reads[indexes[position]], result)
+                    # A result is freed as soon as the caller has decoded it.
+                    results.reverse()
+                    for index in map(indexes.__getitem__, positions):
+                        yield index, _check_result(reads[index], results.pop())
 
 
 def _group_reads(reads: Sequence[Read]) -> list[tuple[str, dict[int, NativeRead]]]:

@@ -211,8 +211,8 @@ class Block(NamedTuple):
     byte_count: int
     """The size of its chunks without compression, or of its decoded values if that is larger."""
 
-    def decode_values(self, contents: Sequence[bytes | None]) -> None:
-        """Writes the block to its result. `contents` are the results of the reads of `plan`."""
+    def decode_values(self, contents: list[bytes | None]) -> None:
+        """Writes the block to its result. It empties `contents`, the results of `plan.reads`."""
         decoded, encoded = self.tile.decoded, self.tile.encoded
         # An array of characters has one more axis than its decoded strings.
         key = tuple(map(convert_to_indexer, self.selection[: decoded.ndim]))
@@ -220,6 +220,7 @@ class Block(NamedTuple):
             values = np.asarray(decoded[key].data)
         else:
             values = self.plan.extract_values(contents)
+            contents.clear()
             with encoded.provide_values(self.selection, values):
                 values = mask_missing_times(decoded, values, np.asarray(decoded[key].data))
         self.result.write_block(self.tile.url, self.spans, values)
@@ -278,6 +279,7 @@ def _decode_blocks(blocks: Sequence[Block], contents: IndexedResults) -> None:
     for index, content in contents:
         block, received = owners[index]
         received[index] = content
+        del content
         if len(received) == len(_get_reads(block)):
             result_count += len(received)
             block.decode_values([received.pop(key) for key in sorted(received)])

@@ -325,6 +325,7 @@ def iter_stream(stream: _native.Stream[_Block]) -> Generator[_Block, None, None]
     try:
         while (block := stream.read_block().wait()) is not None:
             yield block
+            del block
     finally:
         # A traceback would keep this frame, and so the request and its window.
         del stream

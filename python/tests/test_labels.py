@@ -2,7 +2,9 @@
 
 import random
 from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
 
+import netCDF4
 import numpy as np
 import pytest
 from local_cluster import LocalCluster
@@ -108,3 +110,42 @@ def test_values_of_two_ranks(cluster: LocalCluster, variables: list, is_refused:
             read_ranks(cluster, ranks)
     else:
         assert read_ranks(cluster, ranks) == [[step, step] for step in ranks[0]]
+
+
+@pytest.mark.xfail(strict=True, reason="the same values can be diagnostics of complete ranks")
+@pytest.mark.parametrize(
+    "ranks",
+    [
+        [{1: [72], 2: [144]}, {3: [216], 4: [288]}],
+        [{1: [72, 0], 2: [144, 1], 4: [288, 2]}, {1: [72, 0], 3: [216, 1], 4: [288, 2]}],
+    ],
+    ids=["no common step", "equal counters"],
+)
+def test_steps_that_resemble_a_diagnostic_are_compared(cluster: LocalCluster, ranks: list) -> None:
+    with pytest.raises(cep.InvalidRequestError):
+        read_ranks(cluster, ranks)
+
+
+@pytest.mark.xfail(strict=True, reason="an attribute may be the wall clock, and cannot be dropped")
+def test_steps_in_attributes_are_compared(cluster: LocalCluster) -> None:
+    files = [
+        build_step({"v": step}, range(rank, rank + 1)).assign_attrs(iteration=step)
+        for rank, steps in enumerate([[1, 2, 4], [1, 3, 4]])
+        for step in steps
+    ]
+    with pytest.raises(cep.InvalidRequestError):
+        cep.read_dataset(publish_datasets(cluster, files), concat_dim="time")
+
+
+def test_diagnostics_may_have_any_type(cluster: LocalCluster, tmp_path: Path) -> None:
+    for rank, step in np.ndindex(2, 2):
+        path, value = tmp_path / f"{rank}-{step}.nc", 2 * rank + step
+        build_step({"v": step}, range(rank, rank + 1)).to_netcdf(path, engine="netcdf4")
+        with netCDF4.Dataset(path, "a") as file:
+            pair_type = file.createCompoundType(np.dtype("i4,f8"), "pair_type")
+            file.createVariable("pair", pair_type, "time")[0] = np.full((), value, pair_type.dtype)
+            list_type = file.createVLType(np.int32, "list_type")
+            file.createVariable("list", list_type, "time")[0] = np.arange(value + 2, dtype="i4")
+            file.createVariable("host", str, "time")[0] = f"host-{rank}"
+    result = cep.read_dataset(f"{cluster.publish_path(tmp_path)}/*", "v", concat_dim="time")
+    assert result.v.values.tolist() == [[0, 0], [1, 1]]

@@ -7,6 +7,11 @@ use bytes::Bytes;
 
 use super::packed::{FileSelection, LocatedRead, find_file_index};
 
+/// glibc returns only a buffer of this capacity to the kernel for certain. Each thread keeps its
+/// smaller ones, so a large result gets that capacity. Its unused pages take no memory.
+const MIN_MAPPED_BYTES: usize = 33 << 20;
+const MIN_LARGE_RESULT_BYTES: usize = 8 << 20;
+
 /// Keeps only the bytes of the reads that have started and are not complete.
 pub(super) struct StreamSplitter {
     /// Each file, and the packed offset of its first byte.
@@ -64,7 +69,11 @@ impl StreamSplitter {
         let (start, end) = (self.cursor, self.cursor + block.len() as u64);
         self.cursor = end;
         while let Some(mut read) = self.unstarted.pop_if(|read| read.span.start < end) {
-            read.bytes.reserve_exact(read.extent.byte_count() as usize);
+            read.bytes
+                .reserve_exact(match read.extent.byte_count() as usize {
+                    MIN_LARGE_RESULT_BYTES..MIN_MAPPED_BYTES => MIN_MAPPED_BYTES,
+                    byte_count => byte_count,
+                });
             self.started.push(read);
         }
         let clip_offset = |offset: u64| (offset.clamp(start, end) - start) as usize;
