@@ -24,4 +24,4 @@ used up the descriptors. A missing report is worse than an error that names its 
 would bound those, and the detector takes the errors and the activity of a connection as the evidence of one request.
 
 **Test.** `core/concurrent_reads_exhaust_descriptors.py` and `core/concurrent_reads_exceed_hard_descriptor_limit.py`, of whose 64 reads 53 had failed.
-`core/concurrent_streams_exceed_hard_descriptor_limit.py` is expected to fail.
+`core/concurrent_streams_exceed_hard_descriptor_limit.py` is expected to fail. Its 32 streams were still stalled after 70 s, and had logged running holders as unavailable.

@@ -10,6 +10,9 @@ one. Its bytes were in no statistics, so the checker excused all silence while a
 The checker takes such a record for an `unavailable` event of `cep get`, with the same checks of its delay, its justification and its
 holders. The exemption is gone: a call must receive bytes, and progress replaces no report. Downloads and streams get the checks of resends.
 
+**Review.** The model tester `check-python` showed that progress could hide an unreported loss of fewer bytes than the call had received. Progress
+of a Python call now does not count during an outage of over 30 s, unless a holder is slow.
+
 **Rejected.** Raising `RetryError`, as a read into memory does, would end downloads that outlast a restart of all schedulers today.
 
 **Cost.** Statistics are larger for a client that also downloads. Reads into memory have no check of their wire bytes, since they promise none.

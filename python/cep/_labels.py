@@ -11,19 +11,25 @@ from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from enum import IntEnum
 from functools import cache, partial
+from pathlib import PurePosixPath
 from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
+from cep._arguments import split_url
 from cep._concatenation import Concatenation, list_stacked_names
 from cep._indexes import convert_to_array
 from cep._tiles import ArrayRequest, Tile, TiledArray, load_arrays
-from cep.errors import InvalidRequestError
+from cep.errors import InvalidRequestError, UnavailableError
 
-# The year and the month at the start of an ISO 8601 date.
-_DATE_PATTERN = re.compile(r"\s*\d{4}(-\d\d|[01]\d[0-3]\d)")
+# Finds 20200201, 2020-02, 2020/2/1, 01.02.2020, 02/01/20, 01Feb2020 and Feb 2020.
+_DATE_PATTERN = re.compile(
+    r"\b\d{4}([01]\d|[-/._ ]\d)|\b\d\d?[-/.](\d{4}|\d\d?/\d)"
+    r"|(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec).*\d{4}",
+    re.IGNORECASE,
+)
 
 
 class _Kind(IntEnum):
@@ -96,7 +102,7 @@ class _Table:
         changing = [counts for counts in counters if len(counts) > 1]
         if any(isinstance(value, str | bytes) for value in self._values):
             texts = (v.decode("latin-1") if isinstance(v, bytes) else str(v) for v in self._values)
-            if any(map(_DATE_PATTERN.match, texts)) and (changing or len(self._indexes) == 1):
+            if any(map(_DATE_PATTERN.search, texts)):
                 return _Kind.DATE
             return _Kind.STEP if changing else _Kind.DIAGNOSTIC
         # Among thousands of subdomains, a few have equal diagnostics by chance.
@@ -110,10 +116,10 @@ class _Table:
 
 
 class _Evidence:
-    """The `tables` of the labels at all indexes."""
+    """The `tables` of the labels at all indexes, except in the files that `loss` has affected."""
 
-    def __init__(self, tables: Mapping[Hashable, _Table]) -> None:
-        self._tables = tables
+    def __init__(self, tables: Mapping[Hashable, _Table], loss: UnavailableError | None) -> None:
+        self._tables, self.loss = tables, loss
         self._kinds = {name: table.find_kind() for name, table in tables.items()}
 
     def may_differ(self, name: Hashable, left: Hashable, right: Hashable) -> bool:
@@ -121,7 +127,9 @@ class _Evidence:
 
         They are if labels of at least its kind always agree, and tell all indexes apart.
         """
-        if (kind := self._kinds[name]) in (_Kind.DIAGNOSTIC, _Kind.TIME):
+        # The unavailable values may show that a diagnostic is a step.
+        kind = max(self._kinds[name], _Kind.STEP if self.loss else _Kind.DIAGNOSTIC)
+        if kind in (_Kind.DIAGNOSTIC, _Kind.TIME):
             return kind == _Kind.DIAGNOSTIC
         indexes = self._tables[name].list_shared_indexes(left, right)
         # A year tells two months apart by chance.
@@ -159,7 +167,7 @@ class Labels:
         self.dimension, self._arrays = dimension, arrays
         # A coordinate of some other file does not get a new dimension.
         self._subdomains = {name: item for name, item in subdomains.items() if arrays[name].shape}
-        self._evidence: tuple[set[Hashable], _Evidence] | None = None
+        self._evidence: tuple[set[Hashable], set[str], _Evidence] | None = None
 
     def plan_check(self, urls: set[str], indexes: NDArray[np.intp]) -> "LabelCheck":
         """Returns the check of the files `urls` at those of `indexes` that they share."""
@@ -180,10 +188,13 @@ class Labels:
         return [(replace(self._arrays[p.name], tiles=[p.tile]), [p.indexes]) for p in parts]
 
     def _check_values(self, parts: Sequence[_Part], arrays: Sequence[NDArray[Any]]) -> None:
-        get_evidence = cache(partial(self._load_evidence, {part.subdomain for part in parts}))
+        get_evidence = cache(partial(self._load_evidence, parts))
         for name, table in _build_tables(parts, arrays).items():
             for left, right, index in table.iter_conflicts():
                 if left == right or not get_evidence().may_differ(name, left, right):
+                    if left != right and (loss := get_evidence().loss):
+                        self._evidence = None
+                        raise loss
                     urls = " and ".join(
                         p.tile.url
                         for p in parts
@@ -195,18 +206,43 @@ class Labels:
                         "missing files, or pass it in drop_variables if it identifies no step"
                     )
 
-    def _load_evidence(self, selected: set[Hashable]) -> _Evidence:
-        """Reads all labels of the `selected` subdomains, unless the previous call has done so."""
-        if self._evidence is None or self._evidence[0] != selected:
+    def _load_evidence(self, selected_parts: Sequence[_Part]) -> _Evidence:
+        """Reads all labels of the selected subdomains, unless the previous call has done so."""
+        selected = {part.subdomain for part in selected_parts}
+        required_urls = {part.tile.url for part in selected_parts}
+        if (
+            self._evidence is None
+            or self._evidence[0] != selected
+            or required_urls - self._evidence[1]
+        ):
             parts = [
                 _Part(name, subdomains[tile.url], tile, convert_to_array(tile.extent[0]))
                 for name, subdomains in self._subdomains.items()
                 for tile in self._arrays[name].tiles
                 if subdomains.get(tile.url) in selected and tile.extent[0]
             ]
-            arrays = load_arrays(self._arrays[parts[0].name].storage, self._build_requests(parts))
-            self._evidence = selected, _Evidence(_build_tables(parts, arrays))
-        return self._evidence[1]
+            parts, arrays, loss = self._load_available(parts, required_urls)
+            urls = {part.tile.url for part in parts}
+            self._evidence = selected, urls, _Evidence(_build_tables(parts, arrays), loss)
+        return self._evidence[2]
+
+    def _load_available(
+        self, parts: list[_Part], required_urls: set[str]
+    ) -> tuple[list[_Part], list[NDArray[Any]], UnavailableError | None]:
+        """Returns those of `parts` whose files are available, their values, and the last loss."""
+        storage, loss = self._arrays[parts[0].name].storage, None
+        while True:
+            try:
+                return parts, load_arrays(storage, self._build_requests(parts)), loss
+            except UnavailableError as error:
+                files = {PurePosixPath(entry.file) for entry in error.ranges}
+                # The URL of a Zarr group is a directory.
+                paths = files.union(*(file.parents for file in files))
+                urls = {part.tile.url for part in parts}
+                lost_urls = {url for url in urls if PurePosixPath(split_url(url)[1]) in paths}
+                if not lost_urls or lost_urls & required_urls:
+                    raise
+                parts, loss = [part for part in parts if part.tile.url not in lost_urls], error
 
 
 class LabelCheck(NamedTuple):

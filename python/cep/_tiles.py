@@ -221,6 +221,9 @@ class Block(NamedTuple):
         else:
             values = self.plan.extract_values(contents)
             contents.clear()
+            if decoded.dtype.kind in "mMO":
+                # xarray scales times in place.
+                values = np.require(values, requirements="W")
             with encoded.provide_values(self.selection, values):
                 values = mask_missing_times(decoded, values, np.asarray(decoded[key].data))
         self.result.write_block(self.tile.url, self.spans, values)

@@ -85,6 +85,7 @@ class EncodedArray(BackendArray):
         else:
             [plan] = self.plan_reads([selection])
             values = plan.extract_values(execute_reads(self.storage, plan.reads))
+            values = np.require(values, requirements="W")
         if self._recorded is not None:
             self._recorded.append(values)
         return values.reshape(shape)

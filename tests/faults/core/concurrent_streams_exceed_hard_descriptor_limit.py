@@ -2,14 +2,14 @@
 
 Trigger: plain use. 32 threads, as in dask on a 32-core host, each stream rows of a file that 140 nodes hold as columns.
 Expected: every read returns its bytes, and the program can open its own files.
-Failure: each scheduled request opens up to 64 connections of its own. Reads raise CepError, and `open` raises EMFILE.
+Failure: each scheduled request opens up to 64 connections of its own. Streams stall, and log running holders as unavailable.
 CONTROL=1 uses 4 threads.
 """
 
 import collections
+import os
 import resource
-import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import cep
 from core_harness import add_holders, publish_columns
@@ -17,7 +17,7 @@ from record_harness import IS_CONTROL
 from recorder import Cluster, enter_namespaces, generate_bytes
 
 HOLDER_COUNT, COLUMN_BYTES, READ_COUNT, THREAD_COUNT = 140, 1000, 64, 4 if IS_CONTROL else 32
-ROW_BYTES = HOLDER_COUNT * COLUMN_BYTES
+ROW_BYTES, TIMEOUT_S = HOLDER_COUNT * COLUMN_BYTES, 90
 
 enter_namespaces()
 cluster, data = Cluster(), generate_bytes(400 * ROW_BYTES)
@@ -38,7 +38,9 @@ def read_rows(index):
     return "correct" if is_correct else "wrong bytes"
 
 
-with ThreadPoolExecutor(THREAD_COUNT) as pool:
-    outcomes = collections.Counter(pool.map(read_rows, range(READ_COUNT)))
-print(dict(outcomes))
-sys.exit(int(outcomes["correct"] < READ_COUNT))
+pool = ThreadPoolExecutor(THREAD_COUNT)
+finished, _ = wait([pool.submit(read_rows, index) for index in range(READ_COUNT)], TIMEOUT_S)
+outcomes = collections.Counter(future.result() for future in finished)
+print(dict(outcomes), flush=True)
+cluster.stop_processes()
+os._exit(int(outcomes["correct"] < READ_COUNT))

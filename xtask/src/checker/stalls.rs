@@ -3,7 +3,7 @@
 use super::availability::count_held_bytes;
 use super::faults::{Interval, list_gaps, measure_longest_gap};
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::losses::{REPORT_LIMIT_S, Sources};
+use super::losses::{REPORT_LIMIT_S, Severity, Sources};
 use super::{Promise, Verdict};
 use crate::blackbox::ranges::{Ranges, count_bytes, subtract_ranges};
 use crate::blackbox::record::{Client, Effect, Line};
@@ -71,8 +71,10 @@ impl StallCheck<'_> {
             let has_direct_progress = line.direct_wire_bytes > Some(previous_wire_bytes)
                 && sources.has_slowness(&(*time_s..*time_s));
             previous_wire_bytes = line.direct_wire_bytes.unwrap_or(previous_wire_bytes);
-            if progress_bytes > Some(previous_bytes)
-                || has_direct_progress
+            let has_progress = (progress_bytes > Some(previous_bytes) || has_direct_progress)
+                && (self.attempt.client == Client::CommandLine
+                    || !self.is_report_expected(&sources, *time_s));
+            if has_progress
                 || !matches!(line.event.as_deref(), Some("progress" | "stalled"))
                 || !open_report.is_empty() && self.may_stay_open(&sources, &open_report, *time_s)
             {
@@ -81,6 +83,18 @@ impl StallCheck<'_> {
             previous_bytes = progress_bytes.unwrap_or(previous_bytes);
         }
         list_gaps(&lifetime, excluded)
+    }
+
+    /// Returns whether no holder is slow at `time_s`, and some requested bytes then have no holder
+    /// for over 30 s of the attempt.
+    fn is_report_expected(&self, sources: &Sources, time_s: f64) -> bool {
+        let (start_s, end_s) = (self.attempt.lifetime.start, self.attempt.get_answer_time());
+        let lost = sources.list_sourceless(&self.request.requested, |loss| {
+            loss.severity == Severity::Outage
+                && loss.interval.contains(&time_s)
+                && loss.interval.end.min(end_s) - loss.interval.start.max(start_s) > REPORT_LIMIT_S
+        });
+        !lost.is_empty() && !sources.has_slowness(&(time_s..time_s))
     }
 
     /// Returns whether the worker may neither withdraw `report` nor exit at `time_s`.

@@ -303,17 +303,22 @@ fn python_call_must_show_progress() {
 
 #[test]
 fn progress_of_a_python_call_replaces_no_report() {
-    let mut scenario = Scenario::new();
-    scenario
-        .add_fault(0.0, 49.0, "h1", json!("down"))
-        .start_python_read(1.0);
-    for time_s in [2, 20, 40] {
-        scenario.add_line(
-            time_s.into(),
-            json!({"event": "progress", "received_bytes": time_s}),
-        );
+    for (received_bytes, wire_bytes) in [(40, 0), (4_999_999, 0), (5_000_000, 0), (1000, 5_000_000)]
+    {
+        let mut scenario = Scenario::new();
+        scenario
+            .add_fault(0.0, 49.0, "h1", json!("down"))
+            .start_python_read(1.0);
+        for time_s in 2..49u32 {
+            let line = json!({
+                "event": "progress",
+                "received_bytes": received_bytes * time_s.min(22) / 22,
+                "direct_wire_bytes": wire_bytes,
+            });
+            scenario.add_line(time_s.into(), line);
+        }
+        scenario.complete(50.0).assert_violations(&[BoundedSilence]);
     }
-    scenario.complete(50.0).assert_violations(&[BoundedSilence]);
 }
 
 #[test]

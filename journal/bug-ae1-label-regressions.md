@@ -1,0 +1,12 @@
+# AE1 to AE3 and AE6: regressions of the rule for labels
+
+**Found by.** The model tester `check-python`.
+
+| Bug | Cause | Fix | Test in `tests/faults/python` |
+|---|---|---|---|
+| AE1: members of different days were mixed | A date counted only if it changed | It always counts | `constant_dates_of_subdomains_are_not_compared.py` |
+| AE2: `2020/02/01` was mixed beside a counter | Only ISO dates counted | Other common forms count, anywhere in a text | `dates_with_slashes_are_not_compared.py` |
+| AE3: a loss of the last month failed a read of the first | A diagnostic made the read need all files | The available files may confirm the steps | `diagnostic_requires_unselected_files.py` |
+| AE6: complete ranks are refused | A sum from 0, a file name, or an ISO wall clock beside a step number has the values of a label | Open, since accepting them would mix steps | `diagnostics_of_complete_ranks_are_refused.py`, expected to fail |
+
+**Cost.** In AE3 the first read still waits for the report of the loss, and raises it if no available label confirms the steps.

@@ -1,0 +1,9 @@
+# AE4, AE5 and AE7: times that could not be read or written
+
+**Found by.** The model tester `check-python`. The first two follow from the fix of W4.
+
+| Bug | Cause | Fix | Test in `tests/faults/python` |
+|---|---|---|---|
+| AE4: a Zarr 2 group whose time starts at 0 was refused | Its default fill value is 0 | In an index or a Zarr array, a stored 0 is the epoch | `zero_fill_value_refuses_first_time.py` |
+| AE5: `to_netcdf` raises for a missing `noleap` time | xarray can encode no missing cftime value | Open. The error is better than the epoch that it wrote before | `masked_times_cannot_be_written.py`, expected to fail |
+| AE7: fractional durations raised `ValueError` | xarray scales them in place, in a read-only buffer | Times get a writable copy | `durations_cannot_be_decoded.py` |
