@@ -140,6 +140,11 @@ impl Worker {
         }
         // Pulls may have become overdue, which frees window.
         self.may_pull |= !self.assignments.is_empty();
+        let is_idle = self.pulls.is_empty() && self.has_readable_bytes();
+        self.actions.extend(
+            self.availability
+                .take_idle_test(now, is_idle, &self.coverage),
+        );
         let plan = self.availability.plan_probes(now, &self.coverage);
         self.actions.extend(plan.actions);
         for address in plan.queried_holders {

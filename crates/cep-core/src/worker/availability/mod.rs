@@ -69,6 +69,8 @@ pub(super) struct Availability {
     /// Whether a relay has answered a pull, and whether that has caused the pings of holders.
     pub has_relay: bool,
     has_tested_paths: bool,
+    /// When a stream that stays idle next pings a holder.
+    next_idle_test_at: Duration,
     /// The end of the last period in which this process's timers were late.
     resumed_at: Duration,
     /// The time of the leader's last list of lost cells, or of the attachment.

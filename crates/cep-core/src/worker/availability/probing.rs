@@ -183,6 +183,30 @@ impl Availability {
         Some(Action::Ping(address))
     }
 
+    /// Returns a periodic ping of the next holder of a stream that `is_idle`. It sends no pull, and
+    /// would otherwise not notice a partition until its consumer reads again.
+    pub fn take_idle_test(
+        &mut self,
+        now: Duration,
+        is_idle: bool,
+        coverage: &Coverage,
+    ) -> Option<Action> {
+        if is_idle && now < self.next_idle_test_at {
+            return None;
+        }
+        self.next_idle_test_at = now + PROBE_INTERVAL;
+        let position = is_idle.then(|| coverage.find_missing(0))??.start;
+        let holders = self
+            .holders
+            .values_mut()
+            .filter(|holder| !holder.is_failing());
+        let next =
+            holders.filter_map(|holder| Some((holder.positions.find_next(position)?, holder)));
+        let (_, holder) = next.min_by_key(|&(position, _)| position)?;
+        holder.tested_at.get_or_insert(now);
+        holder.address.map(Action::Ping)
+    }
+
     fn take_query(&mut self, now: Duration) -> Option<Action> {
         (now >= self.next_query_at).then(|| {
             self.next_query_at = now + PROBE_TIMEOUT;

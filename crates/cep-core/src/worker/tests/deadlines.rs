@@ -331,3 +331,17 @@ fn heartbeats_that_arrive_after_a_crash_do_not_delay_its_report() {
     }
     assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
 }
+
+#[test]
+fn stream_with_a_blocked_consumer_reports_a_partition() {
+    for start_s in 1..10 {
+        let mut scenario = Scenario::new();
+        scenario.worker.start_stream(1 << 14);
+        scenario.worker.set_consumer_busy(true);
+        scenario.run(Duration::from_secs(start_s), &serve_all);
+        scenario.set_fault(0, Fault::Partitioned);
+        scenario.set_fault(1, Fault::Partitioned);
+        scenario.run(Duration::from_secs(29), &serve_all);
+        assert_eq!(scenario.worker.list_unavailable().len(), 2);
+    }
+}

@@ -27,7 +27,7 @@ use crate::transfer::resume_panic;
 pub(super) const SLOT_COUNT: u32 = 16;
 /// A call is *stalled* when its current system call has lasted this long.
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
-/// The further time after which a call that no thread has started is blocked: there may be none left.
+/// The time after which a call that no thread has started is answered: there may be none left.
 const THREAD_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// The limit of the own threads of one lane, those of stalled calls included. If its files are blocked,
 /// it starts one call for each further file, until the node has [`SHARED_THREAD_COUNT`] calls.
@@ -37,9 +37,13 @@ const MIN_BLOCKED_FILE_COUNT: usize = MAX_LANE_THREAD_COUNT / SLOT_COUNT as usiz
 /// The limit of the files that are listed as blocked only because their lane is.
 const MAX_REFUSED_FILE_COUNT: usize = 1 << 16;
 
-/// The file of an operation is blocked.
+/// Why an operation cannot end.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Blocked;
+pub(super) enum Blocked {
+    File,
+    /// No thread has started its call, which says nothing about its file.
+    NoThread,
+}
 
 /// A bound on the concurrent calls for one file system of a version, or for one device.
 pub(super) struct Lane {
@@ -95,11 +99,15 @@ impl Call {
         if now >= due_at && self.waiting_at < due_at {
             if self.thread.get().is_some_and(|&thread| is_runnable(thread)) {
                 self.excused_at = now;
-            } else if self.thread.get().is_some() || now >= due_at + THREAD_START_TIMEOUT {
+            } else if self.thread.get().is_some() {
                 self.waiting_at = now;
             }
         }
         self.waiting_at >= due_at
+    }
+
+    fn lacks_thread(&mut self, now: Instant) -> bool {
+        self.thread.get().is_none() && now >= self.excused_at + THREAD_START_TIMEOUT
     }
 }
 
@@ -240,6 +248,9 @@ impl Calls {
             if let Ok(result) = timeout(STALL_THRESHOLD, &mut operation).await {
                 return Ok(result);
             }
+            if self.has_call(path, Call::lacks_thread) {
+                return Err(Blocked::NoThread);
+            }
             if self.inspect_lane(lane, started_at) {
                 let refused_files = &mut self.0.lock().refused_files;
                 if refused_files.len() < MAX_REFUSED_FILE_COUNT {
@@ -248,7 +259,7 @@ impl Calls {
                 break;
             }
         }
-        Err(Blocked)
+        Err(Blocked::File)
     }
 
     /// Returns the files with a blocked call, and those that a lane has refused since its last return.
@@ -345,6 +356,18 @@ mod tests {
         assert!(!call.observe_reads(is_blocked));
     }
 
+    #[tokio::test]
+    async fn call_without_a_thread_does_not_make_its_file_blocked() {
+        let (calls, lane, path) = (Calls::default(), Arc::default(), Arc::from(Path::new("a")));
+        let _call = calls.register_call(&lane, &path, None);
+        for call in calls.0.lock().calls.values_mut() {
+            call.excused_at -= THREAD_START_TIMEOUT;
+            assert!(!call.is_blocked(Instant::now() + 2 * THREAD_START_TIMEOUT));
+        }
+        let wait = calls.wait_unless_blocked(&lane, &path, std::future::pending::<()>());
+        assert_eq!(wait.await, Err(Blocked::NoThread));
+    }
+
     #[test]
     fn late_return_restarts_the_calls_that_are_queued_behind_it() {
         let (calls, path) = (Calls::default(), Arc::from(Path::new("a")));
@@ -381,7 +404,7 @@ mod tests {
             tokio::join!(blocked_reads, calls.run_call(&lane, &healthy, || 7));
         assert_eq!(healthy_result, Ok(7));
         assert!(results.iter().all(Result::is_err));
-        assert_eq!(read_blocked().await, Err(Blocked));
+        assert_eq!(read_blocked().await, Err(Blocked::File));
         assert_eq!(started_count.load(Ordering::Relaxed), SLOT_COUNT as usize);
         assert_eq!(calls.list_blocked_files(), [blocked.clone()].into());
 

@@ -82,7 +82,7 @@ mod tests {
         let (_sender, receiver) = std::sync::mpsc::channel::<()>();
         let blocked_read = reader.try_read(&blocked, move || receiver.recv().ok());
 
-        assert_eq!(blocked_read.await, Err(Blocked));
+        assert_eq!(blocked_read.await, Err(Blocked::File));
         assert_eq!(reader.try_read(&healthy, || Some(7)).await, Ok(None));
     }
 }

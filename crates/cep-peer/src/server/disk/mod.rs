@@ -213,7 +213,7 @@ impl DiskSource {
         };
         // Its cached bytes would look like a recovery to the receiver.
         if self.calls.is_refused(&path) {
-            return Err(Blocked);
+            return Err(Blocked::File);
         }
         if pull.blocks[index].leaves.ranges().len() <= MAX_INLINE_RUN_COUNT {
             let (store, pull) = (self.store.clone(), pull.clone());
@@ -286,8 +286,12 @@ impl DiskSource {
     }
 }
 
-fn describe_blocked(_: Blocked) -> BlockResult {
-    (BlockOutcome::absent(Absence::Blocked), Vec::new())
+fn describe_blocked(blocked: Blocked) -> BlockResult {
+    let reason = match blocked {
+        Blocked::File => Absence::Blocked,
+        Blocked::NoThread => Absence::Unready,
+    };
+    (BlockOutcome::absent(reason), Vec::new())
 }
 
 /// Reads block `index` of `pull`, unless it is known to be outside the page cache.

@@ -147,7 +147,19 @@ impl Cluster {
     /// Sends `signal` to the running process `name`.
     pub fn send_signal(&self, name: &str, signal: Signal) {
         assert!(self.is_running(name), "{name} is not running");
-        kill_process(self.get_pid(name), signal).unwrap();
+        let pid = self.get_pid(name);
+        kill_process(pid, signal).unwrap();
+        // The other threads run on until the one that takes the signal gets a core.
+        if signal == Signal::STOP {
+            wait_until(&format!("stop of {name}"), || {
+                let threads =
+                    std::fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).unwrap();
+                let mut statuses = threads
+                    .flatten()
+                    .flat_map(|thread| std::fs::read_to_string(thread.path().join("status")));
+                statuses.all(|status| status.contains("State:\tT"))
+            });
+        }
     }
 
     /// Sends SIGKILL to the process `name` and waits until it has exited.

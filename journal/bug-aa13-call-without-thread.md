@@ -1,0 +1,16 @@
+# Bug AA13: a call without a thread confirmed the loss of a healthy file
+
+**Found by.** A model tester (`core`).
+
+**Symptom.** A node at its thread limit had 8 blocked files. A request for a file on a healthy disk exited with 3 after
+78 s.
+
+**Cause.** A call that no thread had started for 65 s counted as blocked, and that reply confirms a loss.
+
+**Fix.** Such a call is answered with "not ready", which is reported but confirms nothing. The tester's script expected
+the download to complete while the other disk was blocked. No read is possible without a thread, so it now requires
+completion once one is free.
+
+**Cost.** While the threads stay blocked, the report still takes over 60 s, and the request ends with 4.
+
+**Tests.** `call_without_a_thread_does_not_make_its_file_blocked`, `record/thread_limit_spreads_blocked_disk.py`.
