@@ -2,7 +2,7 @@
 
 Trigger: plain use. 32 threads, as in dask on a 32-core host, each stream rows of a file that 140 nodes hold as columns.
 Expected: every read returns its bytes, and the program can open its own files.
-Failure: each scheduled request opens up to 64 connections of its own. Streams stall, and log running holders as unavailable.
+Failure: each scheduled request opens up to 64 connections of its own. Streams raise CepError, and `open` raises EMFILE.
 CONTROL=1 uses 4 threads.
 """
 

@@ -71,6 +71,11 @@ impl Worker {
 
     /// The connection to `address` has ended. Its work goes back to the leader.
     pub fn handle_source_failure(&mut self, now: Duration, address: SocketAddr, error: PathError) {
+        if error == PathError::Local {
+            // The requests of one process would otherwise wait for each other's descriptors.
+            self.actions
+                .extend(self.sources.take_unused().map(Action::Disconnect));
+        }
         let source = self.sources.get_mut(address);
         let Some(source) = source.filter(|source| !source.is_idle()) else {
             return self.sources.remove(address);
