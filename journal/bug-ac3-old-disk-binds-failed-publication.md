@@ -11,3 +11,6 @@
 **Cost.** After a corrected publication, the root of each cut segment is computed once more.
 
 **Test.** `sealed_part_is_bound_although_an_unsealed_publication_has_replaced_it`, `tests/faults/operator/old_disk_binds_failed_publication.py`.
+
+The model tester `check-seals` then gave the failed publication the sealed content, and deleted its file (AD6). A node that has any unconfirmed publication
+of the version now binds every file with the sealed content (`tests/faults/nodes/old_disk_binds_failed_identical_copy.py`).

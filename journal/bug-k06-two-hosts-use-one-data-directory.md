@@ -32,4 +32,8 @@ runs), which missed the new file in its cached listing. A waiting process now al
 removes the file to refuse. `second_start_with_cached_listing_stops_node.py` imitates the cache; real sshfs was not run again.
 
 **A full disk.** Two processes without space for an owner file both ran. A process now renames an existing owner file instead, so the
-later one wins. If there is none, it starts only on a local file system, where the lock suffices (`two_hosts_use_one_full_directory.py`).
+later one wins (`two_hosts_use_one_full_directory.py`).
+
+The first version refused a shared directory without any owner file. The model tester `check-backlog` showed that this stopped a node after an upgrade
+(AF1, `upgrade_on_full_shared_disk_stops_node.py`), so it starts. Two such nodes can lose nothing: each change needs a new file, and once one has created its owner
+file, the other's next check fails. That tester also found that sshfs reports a full disk as EPERM (AF3), so any error now leads to the rename.

@@ -11,7 +11,7 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::publication::{PartNumber, PublicationId, Task, TaskId, TaskResult};
+use crate::publication::{LayoutHash, PartNumber, PublicationId, Task, TaskId, TaskResult};
 use crate::replication::{
     BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
 };
@@ -386,4 +386,13 @@ pub enum CatalogCommand {
     },
     /// Ends a seal that leaves its version open.
     EndSeal(SealId),
+    /// Like [`Self::AddPublication`] and [`Self::AddNumberedPublication`], which earlier logs have.
+    AddPublicationWithLayout {
+        version: VersionId,
+        node: NodeId,
+        source: String,
+        publication: PublicationId,
+        part: Option<PartNumber>,
+        layout: LayoutHash,
+    },
 }

@@ -23,12 +23,18 @@ impl fmt::Display for PublicationId {
     }
 }
 
+/// A hash of the names, file lengths and extents of a publication's parts. They decide what it replaces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LayoutHash(pub u64);
+
 /// What a node knows about a run of `cep publish`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PublicationState {
     Running,
     /// The publisher has ended without a failure, and the node has its parts.
     Confirmed,
+    /// Like [`Self::Confirmed`], and later publications have replaced all its parts.
+    Replaced,
     /// The publisher has reported an error.
     Withdrawn,
     /// The publisher was cancelled, as by SIGTERM.
@@ -110,7 +116,7 @@ pub type PartIndex = u32;
 /// Work for a node. Each variant names its output.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
-    /// Durably adds a publication to an open version: [`TaskOutput::Done`].
+    /// Durably adds a publication to an open version: [`TaskOutput::Adopted`].
     Adopt {
         version: VersionId,
         publication: PublicationId,
@@ -154,6 +160,7 @@ pub enum Task {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TaskOutput {
     Done,
+    Adopted(LayoutHash),
     /// The segments that the node serves of a replica, wholly or in part.
     Replicated(RangeSet),
     /// The version's remaining publications, and the unconfirmed ones of all versions.

@@ -28,7 +28,6 @@ const LOCK_FILE: &str = "lock";
 /// owner file a cached listing may lack.
 const REQUEST_FILE: &str = "lock.request";
 const OWNER_PREFIX: &str = "lock.owner-";
-const LOCAL_MOUNT_ID: &str = "local";
 /// A probe of the lock, or a killed process's exit, holds it briefly, so a new process retries.
 const LOCK_ATTEMPT_COUNT: u32 = 50;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -154,7 +153,6 @@ struct Claim {
     /// The device and the inode of the lock file.
     lock_file_id: (u64, u64),
     owner_path: PathBuf,
-    is_local: bool,
     /// False while a local disk is too full for an empty file. Any other process wins then.
     has_owner_file: AtomicBool,
 }
@@ -166,17 +164,16 @@ impl Claim {
             directory: directory.to_owned(),
             lock_file_id: (metadata.dev(), metadata.ino()),
             owner_path: directory.join(format!("{OWNER_PREFIX}{mount_id}")),
-            is_local: mount_id == LOCAL_MOUNT_ID,
             has_owner_file: AtomicBool::new(false),
         })
     }
 
     fn take_ownership(&self, takeover_delay: Duration) -> Result<(), LockError> {
-        let has_owner_file = self.create_owner_file()? || self.rename_owner_file()?;
-        // The file lock admits only one local process, so at most one process lacks an owner file.
-        if !has_owner_file && !self.is_local {
-            Err(io::Error::from(ErrorKind::StorageFull)).context("create", &self.owner_path)?;
-        }
+        let has_owner_file = match self.create_owner_file() {
+            Ok(true) => true,
+            // sshfs reports a full disk as EPERM.
+            result => self.rename_owner_file()? || result?,
+        };
         self.has_owner_file.store(has_owner_file, Ordering::SeqCst);
         let other_owners = self.list_other_owners()?;
         if has_owner_file && !other_owners.is_empty() {
@@ -280,7 +277,7 @@ impl Claim {
 fn get_mount_id(file: &File) -> io::Result<String> {
     // Only one kernel at a time mounts these, so a reboot or a moved disk needs no delay.
     if is_local_filesystem(file) {
-        return Ok(LOCAL_MOUNT_ID.to_owned());
+        return Ok("local".to_owned());
     }
     let device = file.metadata()?.dev();
     Ok(match &*BOOT_ID {

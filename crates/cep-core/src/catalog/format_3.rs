@@ -63,6 +63,7 @@ impl From<OpenVersionV3> for OpenVersion {
             part,
             is_adopted,
             log_index: 0,
+            layout: None,
         };
         let mut open = Self::new(stored.name, stored.revision);
         for (node, sources) in stored.runs {

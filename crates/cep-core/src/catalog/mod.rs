@@ -99,6 +99,7 @@ impl Catalog {
                     id: publication,
                     part,
                     is_adopted: false,
+                    layout: None,
                     log_index,
                 };
                 self.add_run(log_index, version, node, source, run)?;
@@ -144,6 +145,20 @@ impl Catalog {
                 part,
             } => {
                 let run = PublicationRun::new_adopted(publication, Some(part));
+                self.add_run(log_index, version, node, source, run)?;
+            }
+            CatalogCommand::AddPublicationWithLayout {
+                version,
+                node,
+                source,
+                publication,
+                part,
+                layout,
+            } => {
+                let run = PublicationRun {
+                    layout: Some(layout),
+                    ..PublicationRun::new_adopted(publication, part)
+                };
                 self.add_run(log_index, version, node, source, run)?;
             }
             CatalogCommand::StartSeal { version, seal } => self.start_seal(version, seal)?,

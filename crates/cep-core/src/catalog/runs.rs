@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cep_messages::publication::{PartNumber, PublicationId, PublicationState};
+use cep_messages::publication::{LayoutHash, PartNumber, PublicationId, PublicationState};
 use serde::{Deserialize, Serialize};
 
 /// One run of `cep publish`.
@@ -17,6 +17,8 @@ pub struct PublicationRun {
     pub is_adopted: bool,
     /// The log entry of its start or adoption, or 0 if it is from a snapshot before format 4.
     pub log_index: u64,
+    /// Set at its adoption, since format 4.
+    pub layout: Option<LayoutHash>,
 }
 
 impl PublicationRun {
@@ -26,6 +28,7 @@ impl PublicationRun {
             part,
             is_adopted: true,
             log_index: 0,
+            layout: None,
         }
     }
 }
@@ -42,8 +45,6 @@ pub struct RunSummary<'a> {
     /// The sources whose last successful publication the node may lack or cannot confirm, as with an
     /// old disk.
     pub lost_sources: Vec<&'a str>,
-    /// The sources whose parts a publication that the node lacks may have replaced.
-    pub possibly_replaced_sources: Vec<&'a str>,
     /// The sources with a run that was interrupted, killed or is running, and after which none has
     /// succeeded. Numbered parts are left out, because a seal requires their indexes anyway.
     pub unfinished_sources: Vec<&'a str>,
@@ -63,26 +64,59 @@ impl NodeRuns {
         self.iter_adopted().next().is_some()
     }
 
+    /// Returns the sources with current parts that a publication which the node lacks may have replaced.
+    pub fn list_possibly_replaced_sources(
+        &self,
+        states: &BTreeMap<PublicationId, PublicationState>,
+    ) -> Vec<&str> {
+        use PublicationState::{Confirmed, Replaced};
+        let is_stored =
+            |run: &PublicationRun| matches!(states.get(&run.id), Some(Confirmed | Replaced));
+        // A later publication with the layout of a lost one replaces the same parts.
+        let mut last_indexes = BTreeMap::new();
+        for run in self.iter_adopted().filter(|run| is_stored(run)) {
+            let last_index = last_indexes.entry(run.layout).or_insert(0);
+            *last_index = run.log_index.max(*last_index);
+        }
+        let mut last_lost_index = None;
+        for runs in self.0.values() {
+            let last_stored = runs.iter().rposition(is_stored);
+            for (position, run) in runs.iter().enumerate() {
+                let is_repeated = match run.layout {
+                    Some(_) => last_indexes.get(&run.layout) > Some(&run.log_index),
+                    // Earlier releases deleted superseded publications.
+                    None => last_stored > Some(position),
+                };
+                if run.is_adopted && !states.contains_key(&run.id) && !is_repeated {
+                    last_lost_index = last_lost_index.max(Some(run.log_index));
+                }
+            }
+        }
+        let is_affected = |run: &PublicationRun| {
+            states.get(&run.id) == Some(&Confirmed) && Some(run.log_index) <= last_lost_index
+        };
+        let sources = self
+            .0
+            .iter()
+            .filter(|(_, runs)| runs.iter().any(is_affected));
+        sources.map(|(source, _)| source.as_str()).collect()
+    }
+
     /// Combines the runs with the `states` that their node reports.
     pub fn summarize_runs(
         &self,
         states: &BTreeMap<PublicationId, PublicationState>,
     ) -> RunSummary<'_> {
         let mut summary = RunSummary::default();
-        let (mut confirmed, mut last_lost_index) = (Vec::new(), None);
         for (source, runs) in &self.0 {
             for run in runs.iter().rev() {
                 match states.get(&run.id) {
-                    Some(PublicationState::Confirmed) => {
+                    Some(PublicationState::Confirmed | PublicationState::Replaced) => {
                         summary.parts.extend(run.part);
-                        confirmed.push((source.as_str(), run.log_index));
                         break;
                     }
                     None | Some(PublicationState::Undecided) if run.is_adopted => {
                         summary.lost_sources.push(source);
-                        if !states.contains_key(&run.id) {
-                            last_lost_index = last_lost_index.max(Some(run.log_index));
-                        }
                         break;
                     }
                     Some(PublicationState::Withdrawn) => {}
@@ -92,9 +126,6 @@ impl NodeRuns {
             }
         }
         summary.unfinished_sources.dedup();
-        confirmed.retain(|&(_, log_index)| Some(log_index) <= last_lost_index);
-        summary.possibly_replaced_sources =
-            confirmed.into_iter().map(|(source, _)| source).collect();
         summary
     }
 }
@@ -107,18 +138,32 @@ mod tests {
 
     #[test]
     fn lost_run_may_have_replaced_only_the_earlier_ones() {
-        let runs = (1..)
-            .zip(["earlier", "lost", "later"])
-            .map(|(log_index, source)| {
-                let run = PublicationRun::new_adopted(PublicationId(log_index), None);
-                (source.to_owned(), vec![PublicationRun { log_index, ..run }])
-            });
-        let runs = NodeRuns(runs.collect());
-        let states = [1, 3].map(|id| (PublicationId(id), Confirmed)).into();
-        assert_eq!(
-            runs.summarize_runs(&states).possibly_replaced_sources,
-            ["earlier"]
-        );
+        for (first_state, last_source, last_layout, expected) in [
+            (Confirmed, "later", 3, vec!["earlier"]),
+            (Confirmed, "lost", 3, vec!["earlier"]),
+            (Confirmed, "lost", 2, vec![]),
+            (Replaced, "later", 3, vec![]),
+        ] {
+            let mut runs = NodeRuns::default();
+            for (log_index, (source, layout)) in
+                (1..).zip([("earlier", 1), ("lost", 2), (last_source, last_layout)])
+            {
+                runs.0
+                    .entry(source.into())
+                    .or_default()
+                    .push(PublicationRun {
+                        log_index,
+                        layout: Some(LayoutHash(layout)),
+                        ..PublicationRun::new_adopted(PublicationId(log_index), None)
+                    });
+            }
+            let states = [
+                (PublicationId(1), first_state),
+                (PublicationId(3), Confirmed),
+            ]
+            .into();
+            assert_eq!(runs.list_possibly_replaced_sources(&states), expected);
+        }
     }
 
     #[test]
@@ -149,6 +194,7 @@ mod tests {
                     part,
                     is_adopted,
                     log_index: index,
+                    layout: None,
                 });
                 states.extend(state.map(|state| (id, state)));
             }

@@ -96,11 +96,13 @@ impl CatalogService {
                      the node was down; publish it again"
                 ));
             }
-            let replaced_sources = summary.possibly_replaced_sources.iter();
-            for source in replaced_sources.filter(|_| options.ignore_lost_parts) {
+            // Publishing a lost source again usually suffices.
+            let is_loss_final = options.ignore_lost_parts || summary.lost_sources.is_empty();
+            let replaced_sources = open.runs[node].list_possibly_replaced_sources(states);
+            for source in replaced_sources.iter().filter(|_| is_loss_final) {
                 error.add_problem(format_args!(
                     "{label} has lost a publication that may have replaced parts of {source}; if \
-                     those parts are current, publish them again"
+                     those parts are current, publish them again, and otherwise start over with `cep rm`"
                 ));
             }
             for source in summary.unfinished_sources.iter().filter(|_| !checks_totals) {

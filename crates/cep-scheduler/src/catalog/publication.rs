@@ -130,21 +130,18 @@ impl CatalogService {
                 },
             )
             .await;
-        adoption.map_err(|error| self.convert_task_error(node, error))?;
-        self.propose(match part {
-            None => CatalogCommand::AddPublication {
-                version,
-                node,
-                source,
-                publication,
-            },
-            Some(part) => CatalogCommand::AddNumberedPublication {
-                version,
-                node,
-                source,
-                publication,
-                part,
-            },
+        let result = adoption.and_then(|output| match output {
+            TaskOutput::Adopted(layout) => Ok(layout),
+            _ => Err(TaskError::unexpected_output()),
+        });
+        let layout = result.map_err(|error| self.convert_task_error(node, error))?;
+        self.propose(CatalogCommand::AddPublicationWithLayout {
+            version,
+            node,
+            source,
+            publication,
+            part,
+            layout,
         })
         .await
     }

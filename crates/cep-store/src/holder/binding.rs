@@ -158,6 +158,15 @@ impl SealedRecords<'_> {
             let entries = find_window_parts(entries, name, &segment.extent).iter();
             entries.filter(|entry| entry.part.summary.extent.covers(&segment.extent))
         };
+        if table.has_unconfirmed_parts {
+            let entries =
+                iter_covering(&table.entries).chain(iter_covering(&table.replaced_entries));
+            let matching =
+                select_distinct_files(entries.filter(|entry| has_content(entry, segment)));
+            if !matching.is_empty() {
+                return matching;
+            }
+        }
         let current = select_distinct_files(iter_covering(&table.entries));
         let replaced = iter_covering(&table.replaced_entries).filter(|entry| {
             let root = entry.part.summary.root;

@@ -68,6 +68,8 @@ pub(super) struct PartTable {
     /// The parts that no later publication has replaced.
     pub entries: Vec<PartEntry>,
     pub replaced_entries: Vec<PartEntry>,
+    /// Whether the seal may have discarded some of `entries`, as in an old copy of the directory.
+    pub has_unconfirmed_parts: bool,
 }
 
 impl PartTable {
@@ -114,7 +116,7 @@ impl PartTable {
         Ok(Self {
             publications: vec![(id, path.to_owned())],
             entries: create_entries(parts, path).collect(),
-            replaced_entries: Vec::new(),
+            ..Self::default()
         })
     }
 }

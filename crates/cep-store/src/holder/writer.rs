@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
-use cep_messages::publication::{PartIndex, PartPage, PublicationId, PublicationState};
+use cep_messages::publication::{LayoutHash, PartIndex, PartPage, PublicationId, PublicationState};
 use rayon::prelude::*;
 
 use self::index_check::CheckedBindings;
@@ -22,8 +22,8 @@ use super::file_sync::sync_changed_file;
 use super::fragment::FetchBlock;
 use super::part_tree::PartTree;
 use super::parts::{
-    PartEntry, PartTable, adopt_publication, discard_publications, has_publications,
-    remove_publications,
+    HASHES_EXTENSION, PartEntry, PartTable, adopt_publication, discard_publications,
+    has_publications, remove_publications,
 };
 use super::pinned::StagedCopies;
 use super::progress::record_progress;
@@ -95,6 +95,47 @@ impl HolderWriter {
             states.entry(*id).or_insert(PublicationState::Confirmed);
         }
         Ok(states)
+    }
+
+    /// Changes the `states` of the confirmed publications that have no current part.
+    pub fn mark_replaced_publications(
+        &mut self,
+        version: VersionId,
+        states: &mut BTreeMap<PublicationId, PublicationState>,
+    ) -> Result<(), HolderError> {
+        let table = self.get_table(version)?;
+        let paths = BTreeSet::from_iter(
+            table
+                .entries
+                .iter()
+                .map(|entry| entry.hashes_path.as_os_str()),
+        );
+        let current = (table.publications.iter())
+            .filter(|(_, path)| paths.contains(path.with_extension(HASHES_EXTENSION).as_os_str()));
+        let current = BTreeSet::from_iter(current.map(|(id, _)| id));
+        for (id, state) in states {
+            if *state == PublicationState::Confirmed && !current.contains(id) {
+                *state = PublicationState::Replaced;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn hash_staged_layout(
+        &self,
+        publication: PublicationId,
+    ) -> Result<LayoutHash, HolderError> {
+        let (mut hasher, mut bytes) = (blake3::Hasher::new(), [0; 8]);
+        for entry in self.load_staged(publication)?.entries {
+            let part = entry.part.summary;
+            hasher.update(&cep_messages::encode(&(
+                part.name,
+                part.file_length,
+                part.extent,
+            )));
+        }
+        hasher.finalize_xof().fill(&mut bytes);
+        Ok(LayoutHash(u64::from_le_bytes(bytes)))
     }
 
     /// Returns the publications whose markers record a failure.
@@ -223,7 +264,17 @@ impl HolderWriter {
     fn add_part_bindings(&mut self, records: &SealedRecords) -> Result<(), HolderError> {
         let version = records.version.id;
         self.get_table(version)?;
-        let table = self.tables.remove(&version).unwrap_or_default();
+        let mut table = self.tables.remove(&version).unwrap_or_default();
+        table.has_unconfirmed_parts =
+            self.store
+                .markers
+                .list_unconfirmed()
+                .map_or(true, |states| {
+                    table
+                        .publications
+                        .iter()
+                        .any(|(id, _)| states.contains_key(id))
+                });
         for assignments in run_on_all_cores(|| Ok(records.assign_segments(&table)))? {
             self.add_binding(&assignments, records, |_, _| Ok(()))?;
         }

@@ -213,9 +213,13 @@ impl TaskRunner {
                 publication,
             } => {
                 self.release_version_id(version, None).await?;
-                self.write(move |writer| writer.adopt_publication(version, publication))
-                    .await?;
-                Ok(TaskOutput::Done)
+                let layout = self.write(move |writer| {
+                    let layout = writer.hash_staged_layout(publication)?;
+                    writer
+                        .adopt_publication(version, publication)
+                        .map(|()| layout)
+                });
+                layout.await.map(TaskOutput::Adopted)
             }
             Task::Replicate {
                 version,
@@ -225,7 +229,11 @@ impl TaskRunner {
                 .await
                 .map(TaskOutput::Replicated),
             Task::RetainPublications { version, recorded } => self
-                .write(move |writer| writer.retain_publications(version, &recorded))
+                .write(move |writer| {
+                    let mut states = writer.retain_publications(version, &recorded)?;
+                    writer.mark_replaced_publications(version, &mut states)?;
+                    Ok(states)
+                })
                 .await
                 .map(TaskOutput::Publications),
             Task::ListParts { version, start } => {
