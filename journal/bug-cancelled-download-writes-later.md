@@ -21,4 +21,4 @@ next one fails at the stall timeout, and no longer after a second.
 
 **Test.** `crates/cep-store/tests/worker/cancellation.rs`, and the unchanged cluster test. That passed 150 of 150 runs
 with delayed `mkdir` (before: 44 of 50), and 96 of 96 with 12 copies on two cores. After 140 `KeyboardInterrupt`s, no output
-changed late and no state directory returned. Some logged a false warning, because the drop woke the task before it aborted it.
+changed late and no state directory returned.

@@ -12,6 +12,8 @@ column (`in KiB`, `offset_blocks`, `(4 KiB pages)`), and not as a quantity or an
 unknown word and `end` are column names only if they are separated as the fields of a row are. The change only accepts
 more comments, and each comment that a script or test requires to be refused still is.
 
+**Failed attempt.** The first version skipped too many: see [AG1](bug-ag1-qualified-unit-is-skipped.md).
+
 **Alternative.** A rule without vocabulary, such as "as many fields as the row", contradicts the scripts: it would refuse
 `# Azores High`, and skip `# start and end offsets of the 12 basins` with wrong bytes. `# year end` and `# pos end`
 differ in nothing but a word.

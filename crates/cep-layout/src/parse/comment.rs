@@ -26,30 +26,30 @@ pub(super) fn has_other_unit(comment: &str) -> bool {
             || find_column(word) == Some(Column::Offset)
     };
     let qualifies_column = |(index, &unit): (usize, &&str)| {
-        if !is_size_unit(unit) && !UNITS.contains(&unit) {
-            return false;
-        }
-        // The factor of `512-byte sectors` or `4 KiB`.
-        let is_factor = |token: &&&str| is_digits(token) || **token == "byte";
-        let factor_length = tokens[..index].iter().rev().take_while(is_factor).count();
-        let (before, factor) = tokens[..index].split_at(index - factor_length);
-        match (before, factor) {
-            (_, [.., "byte"])
-            | ([.., "k"], [])
-            | (
-                [.., "in" | "as" | "x" | "(" | "unit" | "units"]
-                | [
-                    ..,
-                    "unit" | "units" | "multiples" | "number",
-                    "of" | "is" | "are",
-                ],
-                _,
-            ) => true,
-            ([.., name], []) if find_column(name).is_some() || ["are", "is"].contains(name) => true,
-            _ => factor.is_empty() && is_size_unit(unit),
-        }
+        (is_size_unit(unit) || UNITS.contains(&unit))
+            && !is_quantity_or_object(&tokens[..index], unit)
     };
     tokens.iter().any(|token| is_subject(token)) && tokens.iter().enumerate().any(qualifies_column)
+}
+
+/// Returns whether `unit`, which follows `before`, is used as in `total 3 KB` or `of the blocks`.
+fn is_quantity_or_object(before: &[&str], unit: &str) -> bool {
+    let starts_phrase = |token: &&str| ["in", "as", "of", "for", "(", "bytes"].contains(token);
+    let phrase_start = before
+        .iter()
+        .rposition(starts_phrase)
+        .map_or(0, |index| index + 1);
+    let (lead, phrase) = before.split_at(phrase_start);
+    match (lead, phrase) {
+        ([.., "in" | "as"] | [.., "unit" | "units" | "multiples" | "number", "of"], _)
+        | ([.., "("], [_])
+        | (_, [.., "x" | "unit" | "units" | "is" | "are", _] | [.., "byte" | "b" | "k" | "bit"]) => {
+            false
+        }
+        (_, [.., previous]) if is_digits(previous) => true,
+        (_, [.., previous]) if is_size_unit(previous) || find_column(previous).is_some() => false,
+        _ => !is_size_unit(unit) && matches!(lead, [.., "of" | "for"]),
+    }
 }
 
 /// Returns whether `word` is a multiple of the byte, such as `kib` or `megabytes`.
@@ -71,14 +71,20 @@ fn is_any_of(word: &str, names: &[&str]) -> bool {
 /// Returns whether `tokens` name both a start and an end, other than in `first and last month`.
 fn has_start_and_end(tokens: &[String]) -> bool {
     let is_end = |(index, token): (usize, &String)| match tokens.get(index + 1) {
-        Some(next) if token == "last" => {
+        Some(next)
+            if token == "last"
+                && !tokens[..index]
+                    .last()
+                    .is_some_and(|word| is_any_of(word, &START_WORDS)) =>
+        {
             is_digits(next)
+                || ["inclu", "exclu"].iter().any(|stem| next.starts_with(stem))
                 || find_column(next).is_some()
-                || is_any_of(next, &POSITION_WORDS)
-                || is_any_of(
-                    next,
-                    &["(", "of", "in", "for", "per", "are", "both", "inclusive"],
-                )
+                || tokens[index..]
+                    .iter()
+                    .take_while(|word| *word != "(")
+                    .any(|word| is_any_of(word, &POSITION_WORDS))
+                || is_any_of(next, &["(", "of", "in", "for", "per", "are", "both"])
         }
         _ => is_any_of(token, &["end", "stop", "last"]),
     };

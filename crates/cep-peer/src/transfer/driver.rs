@@ -623,7 +623,12 @@ impl Driver {
             WorkerStore::sync
         };
         let waited = self.start_last_step(save).await;
-        match self.end_last_step(waited).and_then(|saved| Ok(saved?)) {
+        let saved = self.end_last_step(waited);
+        // The caller has dropped the transfer, and this task is about to be aborted.
+        if matches!(saved, Ok(Err(StoreError::Cancelled))) {
+            return;
+        }
+        match saved.and_then(|saved| Ok(saved?)) {
             Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
             Err(error) if is_partial => self.summary.error = Some(error),
             Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),

@@ -60,7 +60,7 @@ impl HeldSegments {
     }
 }
 
-pub(super) fn read_file(output: &Path) -> Option<Vec<u8>> {
+fn read_file(output: &Path) -> Option<Vec<u8>> {
     std::fs::read(get_state_directory(output).ok()?.join(FILE_NAME)).ok()
 }
 

@@ -9,7 +9,7 @@ use cep_layout::{
     VersionName,
 };
 use cep_messages::catalog::{PathEntry, RecordPage};
-use cep_store::worker::{OutputForm, read_request_key};
+use cep_store::worker::{OutputForm, read_request};
 use serde::Serialize;
 
 use super::{Holders, StreamOptions};
@@ -117,7 +117,7 @@ impl Query {
     /// Returns whether an earlier run of this query and `titles`, in the cluster of `client`, has stored the state
     /// of `output`. Blocks on disk I/O.
     pub fn has_state(&self, client: &SchedulerClient, titles: &[String], output: &Path) -> bool {
-        read_request_key(output) == Some(self.compute_key(client, titles))
+        read_request(output).is_some_and(|stored| stored.key == self.compute_key(client, titles))
     }
 
     /// Like [`Self::has_state`], but only if a leader has acknowledged a run.
@@ -127,7 +127,11 @@ impl Query {
         titles: &[String],
         output: &Path,
     ) -> bool {
-        self.has_state(client, titles, output) && super::holders::read_file(output).is_some()
+        read_request(output).is_some_and(|stored| {
+            stored.key == self.compute_key(client, titles)
+                && stored.owner == client.endpoint().identity().name
+                && Holders::load(output, stored.id).is_some()
+        })
     }
 
     /// Returns the key of its stored request. Only within one cluster does a version's name determine

@@ -34,6 +34,7 @@ impl WorkerStore {
     /// Makes every block written so far durable, and returns the number of durable requested bytes.
     pub fn sync(&self) -> Result<u64, StoreError> {
         let mut durability = self.durability.lock();
+        self.check_active()?;
         let (generation, held_bytes) = {
             let index = self.index.lock();
             (index.generation(), index.held_bytes())

@@ -60,9 +60,7 @@ pub use self::cancellation::Cancellation;
 pub use self::error::{StoreError, StoreErrorKind, WriteError};
 pub use self::open::{VerifiedOutput, verify_output};
 pub use self::reverify::Reverified;
-pub use self::state::{
-    OutputForm, OutputLock, StoredRequest, get_state_directory, read_request_key,
-};
+pub use self::state::{OutputForm, OutputLock, StoredRequest, get_state_directory, read_request};
 
 use self::block_index::BlockIndex;
 use self::finish::Durability;

@@ -31,7 +31,6 @@ impl WorkerStore {
         let output = self.get_output()?;
         // The copy and its index must describe the same bytes.
         let _gate = self.write_gate.write();
-        self.check_active()?;
         self.sync()?;
         let copy_path = output.get_copy_path();
         remove_path(&copy_path)?;

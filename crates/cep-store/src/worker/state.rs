@@ -176,10 +176,10 @@ pub fn get_state_directory(output: &Path) -> Result<PathBuf, StoreError> {
     Ok(StatePaths::new(output)?.directory)
 }
 
-/// Returns the key of the request that the state of `output` belongs to, if that is readable.
-pub fn read_request_key(output: &Path) -> Option<Hash> {
+/// Returns the request that the state of `output` belongs to, if that is readable.
+pub fn read_request(output: &Path) -> Option<StoredRequest> {
     let path = StatePaths::new(output).ok()?.request;
-    Some(StoredRequest::load(&path).ok()??.key)
+    StoredRequest::load(&path).ok()?
 }
 
 /// The exclusive right to write one output.

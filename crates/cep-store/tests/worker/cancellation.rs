@@ -70,6 +70,7 @@ fn cancelled_overwrite_changes_no_file() {
         assert_is_cancelled(store.write_state_file("holders", b""));
         assert_is_cancelled(store.finish_partial());
         assert_is_cancelled(store.finish());
+        assert_is_cancelled(store.sync());
 
         assert!(read_all_files(&output) == expected);
         verify_output(&output.path).unwrap();
