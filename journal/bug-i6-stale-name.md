@@ -18,3 +18,9 @@ workers remember earlier addresses.
 fail for as long as that name resolves to an address that they cannot reach.
 
 **Tests.** `nodes/stale_name_counts_as_translated.py`, `nodes/name_is_translated_after_the_start.py`, and the scripts of T5 and M3.
+
+The model tester `check-outputs` showed that a node returned to the address of its start without a ping (AG2). It now keeps a translated
+address that the leader reaches (`nodes/second_dns_outage_restores_private_address.py`).
+
+**Open.** It still leaves a local address while its name has the foreign address of its start again. With a leader behind the same NAT, a name that
+recovers from an outage gives the same pings, and staying would then fail until a restart. `nodes/stale_name_returns.py` is expected to fail.

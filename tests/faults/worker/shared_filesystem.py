@@ -2,6 +2,7 @@
 
 Reads of a file fail with EIO while `NAME.eio` exists at the root of the directory. While `cache-listings` exists
 there, a mount keeps each listing for 20 s, as sshfs does. While `no-inodes` exists there, no file can be created.
+Its content may name the error.
 """
 
 import atexit
@@ -29,7 +30,8 @@ class Passthrough(Operations):
 
     def create(self, path, mode):
         if os.path.exists(f"{self.root}/no-inodes"):
-            raise FuseOSError(errno.ENOSPC)
+            with open(f"{self.root}/no-inodes") as file:
+                raise FuseOSError(getattr(errno, file.read() or "ENOSPC"))
         return os.open(path, os.O_RDWR | os.O_CREAT, mode)
 
     def read(self, path, length, offset, handle):

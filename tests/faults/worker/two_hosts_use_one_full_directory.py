@@ -3,13 +3,13 @@
 Trigger: the disk is full, the node restarts on a second mount, and another node starts on a third.
 Expected: one of the two exits with 1.
 Failure: both serve, with one identity.
-CONTROL=1 leaves space.
+CONTROL=1 leaves space. ERROR=EPERM reports the full disk as sshfs does.
 """
 
 import subprocess
 import time
 
-from recorder import wait_until
+from recorder import get_parameter, wait_until
 from shared_filesystem import mount_view
 from worker_harness import IS_CONTROL, exit_with_verdict, start_cluster
 
@@ -19,7 +19,7 @@ for mount_name in ("holder", "second", "third"):
 cluster.add_holder("holder", "--listen", "127.0.0.1:7500")
 cluster.kill_server("holder")
 if not IS_CONTROL:
-    (cluster.directory / "shared/no-inodes").touch()
+    (cluster.directory / "shared/no-inodes").write_text(get_parameter("ERROR", "ENOSPC"))
 
 
 def start_node(name, address):

@@ -55,11 +55,13 @@ pub async fn wait_for_new_ip(
         )
     };
     let is_replacement = async |new_ip: IpAddr| {
+        let is_initial = Some(new_ip) == configured_ip;
         Ok::<_, Error>(if is_local_ip(ip) {
-            !is_local_ip(new_ip) && is_reachable(new_ip).await?
+            // A leader behind the same translation may never reach the initial address.
+            is_initial || !is_local_ip(new_ip) && is_reachable(new_ip).await?
         } else {
             // A configured interface that briefly lacks its address still has that of the other family.
-            (new_ip.is_ipv4() == ip.is_ipv4() || configured_ip.is_none())
+            (new_ip.is_ipv4() == ip.is_ipv4() || is_initial || configured_ip.is_none())
                 && (was_local || !is_reachable(ip).await?)
         })
     };
@@ -79,8 +81,8 @@ pub async fn wait_for_new_ip(
         if let Ok(Some((current, is_still_named))) = tokio::task::spawn_blocking(resolve).await
             && let Ok(new_ip) = find_advertised_ip(client, &current).await
             && new_ip != ip
-            && (Some(new_ip) == configured_ip
-                || !is_still_named && is_replacement(new_ip).await.unwrap_or(false))
+            && (Some(new_ip) == configured_ip || !is_still_named)
+            && is_replacement(new_ip).await.unwrap_or(false)
         {
             return match options.listen {
                 Some(listen) if current.listen != options.listen => {
