@@ -49,4 +49,8 @@ the cluster has lost the first and the second comes from another copy of the key
 **Cost.** `issue` waits up to 5 s for replicas that do not answer, plus name resolution. Older releases cannot issue a name that this one has revoked.
 
 **Tests.** `copies_of_the_authority_key_need_no_common_clock_or_record`, `issue_without_schedulers_follows_the_record_unless_that_is_incomplete`,
-`unrecorded_credential_survives_revocation.py`. The control of `read_only_issue_writes_revoked_credential.py` now passes by a refusal too.
+`unrecorded_credential_survives_revocation.py`. `offline_issue_without_record_is_revoked.py` shows the case that cannot be fixed, and is expected to fail.
+
+**Review.** The model tester `check-seals` saw that a failed `revoke` reset a damaged record to 0, which an offline `issue` then trusted
+(`failed_revocation_does_not_hide_a_damaged_record`). It also judged two changed tests weaker. The unit test of a late reply now checks the times of real credentials.
+The control of `read_only_issue_writes_revoked_credential.py` now keeps the record, and requires a new credential.

@@ -46,17 +46,26 @@ impl CredentialClock {
         time.map_err(|_| ConfigError::DamagedClock(self.path.clone()))
     }
 
-    /// Records `time` unless a later one is recorded, and returns the result. Replaces a damaged record.
+    /// Records `time` unless a later one is recorded, and returns the result.
+    /// A damaged record stays damaged if `time` is 0, which is that of no revocation.
     pub fn record_time(&self, time: UnixMilliseconds) -> Result<UnixMilliseconds, ConfigError> {
         let _lock = (self.lock_directory()).map_err(|cause| self.create_error(cause))?;
-        let time = match self.read_time() {
-            Err(ConfigError::DamagedClock(_)) => time,
-            recorded => time.max(recorded?),
+        let (time, content) = match self.read_time().map(|recorded| time.max(recorded)) {
+            Ok(time) => (time, format!("{time}\n")),
+            Err(ConfigError::DamagedClock(_)) if time == 0 => (time, String::new()),
+            Err(ConfigError::DamagedClock(_)) => (time, format!("{time}\n")),
+            Err(error) => return Err(error),
         };
-        match write_private_file(&self.path, &format!("{time}\n")) {
+        match write_private_file(&self.path, &content) {
             Err(ConfigError::Io { cause, .. }) => Err(self.create_error(cause)),
             result => result.map(|()| time),
         }
+    }
+
+    /// Returns the earliest time of a revocation that covers every credential issued by this record.
+    /// Fails unless the result of that revocation can be recorded.
+    pub fn prepare_revocation(&self) -> Result<UnixMilliseconds, ConfigError> {
+        Ok(self.record_time(0)?.saturating_add(1))
     }
 
     fn create_error(&self, cause: io::Error) -> ConfigError {
@@ -77,20 +86,33 @@ impl CredentialClock {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use cep_messages::revocation::REVOCATION_TIME_OFFSET;
 
-    fn create_clock(directory: &Path) -> CredentialClock {
-        fs::write(directory.join(AUTHORITY_KEY_FILE), "").unwrap();
-        CredentialClock::new(&directory.join("scheduler.toml"), "alice").unwrap()
-    }
+    use super::*;
+    use crate::Role;
+    use crate::credentials::{
+        DEFAULT_VALIDITY, get_config_path, init_cluster, issue_credential_after,
+    };
 
     #[test]
     fn late_reply_to_a_revocation_does_not_erase_the_time_of_a_later_issue() {
         let directory = tempfile::tempdir().unwrap();
-        let clock = create_clock(directory.path());
-        for (time, expected) in [(5, 5), (9, 9), (5, 9)] {
-            assert_eq!(clock.record_time(time).unwrap(), expected);
-            assert_eq!(clock.read_time().unwrap(), expected);
+        init_cluster(directory.path(), &["a=host:1".parse().unwrap()]).unwrap();
+        let path = get_config_path(directory.path(), Role::Scheduler);
+        let clock = CredentialClock::new(&path, "alice").unwrap();
+        let get_issue_time = || {
+            let time = clock.read_time().unwrap();
+            let issued =
+                issue_credential_after(&path, Role::Reader, "alice", DEFAULT_VALIDITY, time);
+            issued.unwrap().get_identity().unwrap().issued_at
+        };
+        let [earlier, later] = [1, 3_600_000].map(|time| REVOCATION_TIME_OFFSET + time);
+        clock.record_time(later).unwrap();
+        let first_issue_time = get_issue_time();
+        clock.record_time(earlier).unwrap();
+        for issue_time in [first_issue_time, get_issue_time()] {
+            assert!(issue_time > later);
+            assert!(clock.prepare_revocation().unwrap() >= issue_time);
         }
     }
 }

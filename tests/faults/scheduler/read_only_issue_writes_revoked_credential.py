@@ -1,7 +1,8 @@
 """`cep credential issue` in a read-only directory exits with 0, and replaces a valid credential by a revoked one.
 
 Trigger: the name was revoked once, and `authority.times/` lacks that revocation, as after an upgrade. The credential is renewed
-from a read-only mount while no scheduler is reachable. CONTROL=1 mounts the directory writable.
+from a read-only mount while no scheduler is reachable.
+CONTROL=1 keeps the record, mounts it writable, and requires a new credential.
 Expected: the credential in the file works afterwards.
 """
 
@@ -19,9 +20,11 @@ issue = ["credential", "issue", "--role=reader", "--name=alice", "--overwrite", 
 for arguments in (["credential", "revoke", "alice"], issue):
     assert cluster.run_operator_command(*arguments).returncode == 0
 subprocess.run([BINARY, "--config", reader_path, "ls"], check=True)
-shutil.rmtree(cluster.config.with_name("authority.times"), ignore_errors=True)
+if not IS_CONTROL:
+    shutil.rmtree(cluster.config.with_name("authority.times"), ignore_errors=True)
 mount_filesystem(cluster.config.parent, mount_point, "-o", "bind" if IS_CONTROL else "bind,ro")
 # The issuer has no network.
 issue_status = subprocess.run(["unshare", "--net", BINARY, "--config", mount_point / "scheduler.toml", *issue]).returncode
 status = subprocess.run([BINARY, "--config", reader_path, "ls"]).returncode
-exit_with_verdict(status != 0, f"status {issue_status} of the issue, and {status} with its credential")
+has_failed = status != 0 or (IS_CONTROL and issue_status != 0)
+exit_with_verdict(has_failed, f"status {issue_status} of the issue, and {status} with its credential")

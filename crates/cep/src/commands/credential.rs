@@ -72,8 +72,7 @@ async fn revoke_credentials(
     let time = if is_permanent {
         CredentialClock::MAX_TIME
     } else {
-        // The write shows that the result can be recorded.
-        open_clock()?.record_time(0)?.saturating_add(1)
+        open_clock()?.prepare_revocation()?
     };
     let call = AdminCall::RevokeCredentials {
         name: name.clone(),

@@ -240,6 +240,18 @@ fn issue_without_schedulers_follows_the_record_unless_that_is_incomplete() {
 }
 
 #[test]
+fn failed_revocation_does_not_hide_a_damaged_record() {
+    let cluster = Cluster::start(0);
+    revoke_name(&cluster, "leaver");
+    std::fs::write(cluster.get_path("cluster/authority.times/leaver"), "x").unwrap();
+    (cluster.cep("credential revoke leaver"))
+        .expect_failure(1, &["requires a scheduler credential"]);
+    cluster.cep("cluster down cluster").expect_success();
+    (cluster.cep("credential issue --role reader --name leaver"))
+        .expect_failure(2, &["is damaged"]);
+}
+
+#[test]
 fn revocation_without_the_authority_key_must_be_permanent() {
     let cluster = Cluster::start(0);
     let config_path = cluster.get_path("cluster/scheduler.toml");
