@@ -285,7 +285,7 @@ impl Stages {
         });
         masks.truncate(MAX_REGION_COUNT);
         let holder = (!masks.is_empty())
-            .then(|| self.select_route(state, key))
+            .then(|| self.select_route(state, key, &masks))
             .flatten();
         let Some(holder) = holder else {
             return (!carried.is_empty()).then_some(WorkerCommand::Rerouting);
@@ -316,7 +316,7 @@ impl Stages {
 
     /// Returns the node for the next stage of the worker `key`. A stream needs one per window, so a
     /// node that has not failed it is kept. A full node precedes those that have ever failed it.
-    fn select_route(&self, state: &State, key: PeerKey) -> Option<PeerKey> {
+    fn select_route(&self, state: &State, key: PeerKey, masks: &Masks) -> Option<PeerKey> {
         let (history, holders) = (&state.histories[key], state.peers.list_holders());
         let last = holders
             .iter()
@@ -333,6 +333,7 @@ impl Stages {
             .filter(|&&holder| {
                 is_reachable(state, key, holder) && !history.is_route_excluded(state.now, holder)
             })
+            .filter(|&&holder| !self.is_cut_off(state, holder, state.index[key].version, masks))
             .take(16)
             .map(|&holder| {
                 (
@@ -349,6 +350,33 @@ impl Stages {
                 )
             })
             .map(|(holder, _)| holder)
+    }
+
+    /// Returns whether a stage of `node` is failing to reach the holders of all `masks`, and each of its
+    /// others has yet to receive a cell. Every worker would otherwise wait for its turn to find that out.
+    fn is_cut_off(&self, state: &State, node: PeerKey, version: VersionId, masks: &Masks) -> bool {
+        let mut has_failed_stage = false;
+        for stage in self
+            .iter_stages(node)
+            .filter(|stage| stage.version == version)
+        {
+            let Some((peer, request)) = stage
+                .peer
+                .and_then(|peer| Some((peer, state.index.get(peer)?)))
+            else {
+                continue;
+            };
+            if masks
+                .iter()
+                .all(|&(region, cells)| select_unreachable(state, peer, region, cells) == cells)
+            {
+                has_failed_stage = true;
+            } else if request.has_snapshot && request.missing_cell_count < count_cells(&stage.cells)
+            {
+                return false;
+            }
+        }
+        has_failed_stage
     }
 
     fn start_stage(&mut self, state: &mut State, key: PeerKey, version: VersionId, masks: Masks) {

@@ -121,7 +121,7 @@ pub struct Worker {
     /// The start of the last session, or the end of the last wait for a busy node. Routes need their
     /// own time after each.
     route_search_at: Duration,
-    /// Whether any leader has routed its cells through another node.
+    /// Whether any leader has routed its cells through another node, or has made it wait for one.
     was_rerouted: bool,
     checked_at: Duration,
     /// The moving average of the time by which the periodic check is late.
@@ -257,7 +257,7 @@ impl Worker {
             WorkerCommand::Rerouting => self.wait_for_route(now, REROUTING_TIMEOUT),
             WorkerCommand::RelayBusy => {
                 self.route_search_at = now;
-                self.availability.handle_rerouting(now);
+                self.wait_for_route(now, REROUTING_TIMEOUT);
             }
             WorkerCommand::RoutesChecked(nodes) => self.availability.handle_checked_routes(nodes),
             WorkerCommand::Assign {

@@ -21,8 +21,10 @@ use crate::{Error, SchedulerClient};
 
 /// The CPU time in one heartbeat interval that idle timers do not reach, and a starved server does.
 const MIN_BUSY_CPU_TIME: Duration = Duration::from_millis(1);
-/// A server is lagging for [`PROBE_INTERVAL`] after its timer was this late.
+/// A server is lagging for [`LAG_DURATION`] after its timer was this late.
 const MIN_LAG: Duration = Duration::from_millis(250);
+/// It exceeds the interval of a worker's queries.
+const LAG_DURATION: Duration = Duration::from_secs(4);
 
 /// Notices from the heartbeat thread that the others run, however long their task queues are.
 struct CpuMonitor {
@@ -109,7 +111,7 @@ pub(super) fn start_heartbeats(
             sleep(NODE_HEARTBEAT_INTERVAL).await;
             let busy_ms = server.get_upload_load().busy_ms.saturating_sub(previous_ms);
             if is_overdue(sender.borrow().0) {
-                lagging_until = Instant::now() + PROBE_INTERVAL;
+                lagging_until = Instant::now() + LAG_DURATION;
             }
             let sample = create_sample(
                 u128::from(2 * busy_ms) >= NODE_HEARTBEAT_INTERVAL.as_millis(),

@@ -107,3 +107,14 @@ fn route_that_failed_in_an_earlier_partition_is_tried_again() {
     report_unreachable(&mut cluster, workers[1], &[0], &[]);
     complete_through_routes(&mut cluster, &workers);
 }
+
+#[test]
+fn workers_do_not_wait_for_a_node_that_cannot_reach_the_holder() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0]; 48]);
+    let workers = add_partitioned_workers(&mut cluster, 48);
+    cluster
+        .blocked_pairs
+        .extend((100..1000).map(|id| (PeerId(id), HOLDER)));
+    exhaust_routes(&mut cluster, &workers);
+    assert!(cluster.now < Duration::from_secs(5), "{:?}", cluster.now);
+}

@@ -171,13 +171,15 @@ impl Holder {
         }
         if self.path == PathState::Open {
             let sent_at = query_at.saturating_sub(ages.sent);
-            if is_lagging {
-                self.unanswered_since = self.unanswered_since.map(|time| time.max(sent_at));
-            }
             match self.unanswered_since {
                 // The kernel would have reported a failed path by now, but not a forwarder that has stopped.
-                Some(time) if now >= time + CONFIRMATION_DELAY => {
-                    self.evidence_at = self.evidence_at.min(time);
+                Some(time)
+                    if !is_lagging
+                        && sent_at >= time + PROBE_INTERVAL
+                        && now >= time + CONFIRMATION_DELAY =>
+                {
+                    (self.path, self.evidence_at) =
+                        (PathState::Suspect, self.evidence_at.min(time));
                 }
                 _ => self.add_evidence(now, sent_at),
             }

@@ -250,3 +250,18 @@ fn probes_that_failed_long_ago_cause_no_report() {
     });
     assert_eq!(count_reports(&scenario), report_count);
 }
+
+#[test]
+fn worker_that_waits_for_a_busy_node_gives_a_new_leader_time() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.assign(1, SECOND_CELLS, &[1]);
+    scenario.run(2 * REROUTING_TIMEOUT, &serve_all);
+    scenario
+        .worker
+        .handle_command(scenario.now, WorkerCommand::RelayBusy);
+    scenario.run(Duration::from_secs(6), &serve_all);
+    scenario.worker.handle_attached();
+    scenario.run(Duration::from_secs(7), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
+}

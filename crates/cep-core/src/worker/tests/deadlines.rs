@@ -245,6 +245,9 @@ fn holder_behind_a_paused_forwarder_is_reported_until_it_answers() {
     for mut scenario in list_scenarios().filter(|scenario| scenario.lost_cells.is_some()) {
         scenario.set_fault(1, Fault::PausedForwarder);
         scenario.wait_for_report(&serve_all);
+        scenario.set_fault(1, Fault::Slow(Duration::from_secs(100)));
+        scenario.run(Duration::from_secs(6), &serve_all);
+        scenario.set_fault(1, Fault::PausedForwarder);
         scenario.run(Duration::from_secs(60), &serve_all);
         assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
         assert_eq!(count_reports(&scenario), 1);

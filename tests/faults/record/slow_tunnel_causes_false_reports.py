@@ -1,0 +1,86 @@
+"""A healthy holder behind a slow multiplexing tunnel is reported as unreachable.
+
+Trigger: the only holder advertises a forwarder that sends the responses of all connections through one FIFO queue
+of BYTES_PER_S, as `ssh -R` does. It drops nothing and never pauses. 64 workers request disjoint ranges.
+MODE=python runs `Client.read` in 64 processes.
+Expected: no report, and every request completes: "Slowness alone never ends a request".
+CONTROL=1 gives the tunnel 5 MB/s.
+"""
+
+import collections
+import subprocess
+import sys
+
+from core_harness import add_holders
+from record_harness import IS_CONTROL, PYTHON, describe_run
+from recorder import Cluster, Host, check_runs, enter_namespaces, generate_bytes, get_parameter, pin_to_cores, wait_for_runs
+
+WORKER_COUNT, RANGE_BYTES = get_parameter("WORKER_COUNT", 64), get_parameter("RANGE_BYTES", 128 << 10)
+BYTES_PER_S = 5_000_000 if IS_CONTROL else get_parameter("BYTES_PER_S", 50_000)
+TUNNEL = """
+import asyncio, contextlib, sys
+
+async def send_responses(queue):
+    while True:
+        writer, block = await queue.get()
+        await asyncio.sleep(len(block) / int(sys.argv[2]))
+        writer.write(block) if block else writer.close()
+
+async def copy_requests(reader, writer):
+    with contextlib.suppress(OSError):
+        while block := await reader.read(16384):
+            writer.write(block)
+    writer.close()
+
+async def queue_responses(reader, writer, queue):
+    with contextlib.suppress(OSError):
+        while block := await reader.read(16384):
+            queue.put_nowait((writer, block))
+    queue.put_nowait((writer, b""))
+
+async def run_server():
+    queue = asyncio.Queue()
+    async def forward_connection(reader, writer):
+        target_reader, target_writer = await asyncio.open_connection(sys.argv[1], 7500)
+        await asyncio.gather(copy_requests(reader, target_writer), queue_responses(target_reader, writer, queue))
+    async with await asyncio.start_server(forward_connection, "0.0.0.0", 7500, backlog=4096):
+        await send_responses(queue)
+
+asyncio.run(run_server())
+"""
+READER = """
+import cep, sys
+try:
+    cep.Client(sys.argv[1]).read("cep://data@v1/a", int(sys.argv[2]), int(sys.argv[3]))
+    print("complete")
+except cep.CepError as error:
+    print(type(error).__name__, error, sep="\\n")
+"""
+
+enter_namespaces()
+cluster, data, holder_host, tunnel_host = Cluster(), generate_bytes(WORKER_COUNT * RANGE_BYTES), Host(), Host()
+command = [*tunnel_host.prefix, sys.executable, "-c", TUNNEL, holder_host.address, str(BYTES_PER_S)]
+tunnel = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+add_holders(cluster, ["holder"], "--listen=0.0.0.0:7500", f"--advertise={tunnel_host.address}:7500", prefix=holder_host.prefix)
+cluster.publish_parts("data@v1", data, [("holder", 0, len(data))])
+offsets, prefix = range(0, len(data), RANGE_BYTES), pin_to_cores(-1, -2, -3)
+if get_parameter("MODE", "get") == "python":
+    command = [*prefix, PYTHON, "-c", READER, cluster.config]
+    readers = [
+        subprocess.Popen([*command, str(x), str(x + RANGE_BYTES)], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+        for x in offsets
+    ]
+    results = [reader.communicate(timeout=400)[0].splitlines() for reader in readers]
+    print(dict(collections.Counter(lines[0] for lines in results)), min(results))
+    has_violation = any(lines != ["complete"] for lines in results)
+else:
+    runs = [
+        cluster.start_get("data@v1", f"output-{x}", data[x : x + RANGE_BYTES], f"--range={x}:{RANGE_BYTES}", prefix=prefix)
+        for x in offsets
+    ]
+    wait_for_runs(runs, 300)
+    has_violation = bool(check_runs("slow tunnel", cluster, runs))
+    for run in [run for run in runs if run.list_reports()][:2]:
+        print(describe_run(run, run.started_at))
+assert tunnel.poll() is None, "the tunnel has exited"
+sys.exit(int(has_violation))
