@@ -18,8 +18,4 @@ blocked, and a read that a FUSE server has received cannot be cancelled. `io_uri
 attempt is either reported, which is false if it is healthy, or not, which breaks the 30 s if it is blocked. The node
 reports it, and indeed cannot serve it.
 
-The model tester `core` showed the same for a node at `ulimit -u` (AA13): 8 blocked files took all its threads, and a file on
-another disk was reported after 78 s. A reply that never confirms a loss would instead hang the requests for files that are
-blocked. `core/thread_limit_spreads_blocked_disk.py` is expected to fail.
-
 **Tests.** `record/blocked_files_hide_healthy_file.py` passes. `record/blocked_files_exceed_thread_limit.py` is expected to fail.
