@@ -6,7 +6,8 @@
 
 **Fix.** A node whose sync of a published file fails evicts that file, also during a scrub. The next publication then hashes what the disk has.
 
-The tester then had a publisher for another node of that host consume the error (`VARIANT=node`). A publisher now copies the record of a failed sync to
-`/dev/shm`, where all publishers look too. An error that another program has received remains invisible.
+The tester then had a publisher for another node of that host consume the error (`VARIANT=node`). A publisher now copies its record to
+`/dev/shm`, where all publishers look too. It does so before the sync, since the model tester `check-raft` killed one during it (AI1,
+`killed_publisher_hides_writeback_error.py`). An error that another program has received remains invisible.
 
 **Test.** `tests/faults/operator/seal_consumes_writeback_error.py`.

@@ -12,6 +12,7 @@ from recorder import get_parameter, run_shell
 cluster = start_cluster("holder", "other", scheduler_count=1)
 pool, mount_point = cluster.directory / "pool", cluster.directory / "disk"
 image, filler, path = pool / "image", pool / "filler", mount_point / "a"
+run_shell("mount -t tmpfs tmpfs /dev/shm")
 data = generate_bytes(40 * MIB)
 run_shell(f"mkdir {pool} {mount_point}; mount -t tmpfs -o size=330m tmpfs {pool}; truncate -s 320M {image}")
 run_shell(f"mkfs.ext4 -q -b 4096 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 {image}")

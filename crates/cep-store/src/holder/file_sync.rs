@@ -34,7 +34,7 @@ const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;
 
 /// Ten bytes for each file of the largest version.
 const MAX_RECORD_BYTES: u64 = 10 << 24;
-/// Gets a copy of the record of a failed sync, for the publishers of this host's other nodes.
+/// Gets a copy of each record, for the publishers of this host's other nodes.
 const HOST_RECORD_DIRECTORY: &str = "/dev/shm";
 
 static RECORD_EXTENSION: LazyLock<String> =
@@ -50,19 +50,28 @@ pub(super) fn sync_with_record(
         .iter()
         .map(|file| file.source.fingerprint.inode)
         .collect();
-    let mut file = File::create(&path).context("create", &path)?;
+    let content = cep_messages::encode(&inodes);
+    let file = create_record(&path, &content).context("write", &path)?;
+    let host_name = format!("cep-{:016x}.{}", rand::random::<u64>(), *RECORD_EXTENSION);
+    let host_path = Path::new(HOST_RECORD_DIRECTORY).join(host_name);
+    let host_file = create_record(&host_path, &content);
+    sync_files(files)?;
+    let _ = host_file.and_then(|file| remove_record(&file, &host_path));
+    Ok(remove_record(&file, &path).context("remove", &path)?)
+}
+
+/// Creates a record, which is locked until the result is dropped.
+fn create_record(path: &Path, content: &[u8]) -> io::Result<File> {
+    let mut file = File::create_new(path)?;
     lock_file(&file, LockMode::Exclusive)
-        .and_then(|()| file.write_all(&cep_messages::encode(&inodes)))
-        .context("write", &path)?;
-    sync_files(files).inspect_err(|_| {
-        let content = cep_messages::encode(&inodes);
-        let name = format!("cep-{}.{}", blake3::hash(&content), *RECORD_EXTENSION);
-        let copy = File::create_new(Path::new(HOST_RECORD_DIRECTORY).join(name));
-        let _ = copy.and_then(|mut copy| copy.write_all(&content));
-    })?;
+        .and_then(|()| file.write_all(content))
+        .inspect_err(|_| drop(fs::remove_file(path)))?;
+    Ok(file)
+}
+
+fn remove_record(file: &File, path: &Path) -> io::Result<()> {
     // Another publisher may have opened the record already.
-    let result = file.set_len(0).and_then(|()| fs::remove_file(&path));
-    Ok(result.context("remove", &path)?)
+    file.set_len(0).and_then(|()| fs::remove_file(path))
 }
 
 /// Returns whether `path` names a record that was created since the last boot.
