@@ -11,7 +11,7 @@
 | D6 | A relay with a blocked disk cost 60 s, not 15 (regression of K28) | The answer to a cancellation made it look responsive | A cancelled pull is answered only once it has been read | `blocked_relay_stalls_repeatedly.py` |
 | D7 | Z4 with 40 files of 3 MB: reports after 35 to 48 s | Reads from the page cache looked like a recovery | A refused file stays refused until its lane recovers, and small uncached reads have a lane of their own | `cached_read_withdraws_report.py` |
 
-A remainder of D7 is open. In 1 of 19 runs, the last 1.1 of 79 MB were reported after 34.5 s; before the fix, 7 of 16 runs failed. Files in progress are mostly cached, so their samples succeed, and the windows let direct pulls find only a few per 5 s. Sampling up to 18 leaves of such a file did not help (3 of 24 runs failed), and was dropped. Two of those runs also withdrew part of a report, probably because cached blocks that had waited beside a blocked one counted as a recovery. Ignoring old responses would also ignore the recoveries of a slow disk, which risks a false status 3.
+A remainder of D7 is open. In 1 of 19 runs, the last 1.1 of 79 MB were reported after 34.5 s; before the fix, 7 of 16 runs failed. Later, 1 of 10 runs reported its last 131 kB after 30.5 s. Files in progress are mostly cached, so their samples succeed, and the windows let direct pulls find only a few per 5 s. Sampling up to 18 leaves of such a file did not help (3 of 24 runs failed), and was dropped. Two of those runs also withdrew part of a report, probably because cached blocks that had waited beside a blocked one counted as a recovery. Ignoring old responses would also ignore the recoveries of a slow disk, which risks a false status 3.
 
 The tester's leads also showed that the count of blocked segments was never reset, and that a skipped probe lengthened every later round trip (`probe_that_was_never_sent_does_not_lengthen_later_round_trips`). Both are fixed.
 

@@ -24,3 +24,11 @@ K25 may be no defect: a call that receives any byte logs no stall, and the check
 | 270109, 270110 | A blocked disk was reported after 33.3 and 34.7 s | The checker counts from the fault, and the record lacks the first read. The first run predates the fix of Z4 |
 | 270110 | A starved rerun reported only part of a loss | Not traced. The rest may have been resumed bytes that it was still verifying |
 | 270110 | Python calls raised after 39 to 46 s | In the three that were read, the report was logged after 13 to 17 s, and the exception waited for a leader (bug A2). The checker times only the exception |
+
+## Seed 8101 again
+
+We reran K21's seed on bdf552b for 9 minutes with Python, but with 6 clusters, not 28, on a busy machine. 5,057 faults and 12,755 requests gave one violation, a report after 34.5 s, so K21 stays open. Seed 8102 on 2656bc8 had none in 1,683 faults.
+
+The holder restarted with an empty disk at 0 s, and the schedulers had no quorum from 3 to 12 s. The worker, which was receiving other bytes, was itself cut off at 14 s, and reported 20.6 s after that. It had probably not yet asked for those bytes, so the second fault started a new wait. The record has no pulls to confirm that. `loss_before_a_partition_is_expected_to_be_reported_late` shows such a sequence.
+
+In the scenarios of the open case, a holder that returns behind a path that drops large packets is reported up to 43 s after its outage began, and one with a blocked disk up to 34 s after. Dating back cannot close it: after an outage of 20 s, the kernel alone needs 10 more. Only a report of every returned holder until its first response could, which was bug K10.

@@ -29,11 +29,12 @@ healthy_names = [f"{BLOCKED_COUNT - index * SPACING:05}-{index}.healthy" for ind
 names = [*healthy_names, *(f"{index:05}.blocked" for index in range(BLOCKED_COUNT))]
 files = {name: generate_bytes(FILE_BYTES, index) for index, name in enumerate(names)}
 disk, unblocked = FuseDisk(cluster.directory / "disk", files, uses_page_cache=False), threading.Event()
-link_directory = cluster.directory / "links"
-link_directory.mkdir()
-for name in names:
-    (link_directory / name).symlink_to(disk.mount_point / name)
-cluster.publish_path("data@v1", link_directory, "holder-0", "--follow-external-links")
+for start in range(0, len(names), 100):
+    link_directory = cluster.directory / f"links-{start}"
+    link_directory.mkdir()
+    for name in names[start : start + 100]:
+        (link_directory / name).symlink_to(disk.mount_point / name)
+    cluster.publish_path("data@v1", link_directory, "holder-0", "--follow-external-links")
 cluster.run_command("seal", "data@v1")
 try:
     disk.read_hook = block_read

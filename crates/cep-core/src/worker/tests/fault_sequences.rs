@@ -65,3 +65,22 @@ fn holder_whose_fault_changes_is_reported_in_time() {
 fn holder_that_returns_with_a_hidden_fault_is_expected_to_be_reported_late() {
     assert_timely_reports(|_, _, pull_s| pull_s);
 }
+
+/// Neither leader lasts until it calls the cells lost, so the partition precedes any negative reply.
+#[test]
+#[should_panic = "no report"]
+fn loss_before_a_partition_is_expected_to_be_reported_late() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Unready);
+    scenario.run(Duration::from_secs(4), &serve_all);
+    (scenario.lost_cells, scenario.replica_round_trip) = (None, None);
+    scenario.run(Duration::from_secs(7), &serve_all);
+    (scenario.lost_cells, scenario.replica_round_trip) =
+        (Some(RangeSet::new()), Some(Duration::ZERO));
+    scenario.run(Duration::from_secs(3), &serve_all);
+    (scenario.lost_cells, scenario.replica_round_trip) = (None, None);
+    scenario.set_fault(0, Fault::Partitioned);
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.run(Duration::from_secs(REPORT_LIMIT_S - 14), &serve_all);
+    assert!(!scenario.worker.list_unavailable().is_empty(), "no report");
+}
