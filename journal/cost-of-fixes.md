@@ -21,7 +21,7 @@ python bench/testbed/run.py mixed.json --adapter cep
 All outputs were correct. The probable cause of the workers' CPU time is that output writes and relay reads now run on
 another thread (bug 51).
 
-7ae4301 and 4773915 were compared in the same way, with seed 9202. Later fixes were not timed.
+7ae4301 and 4773915 were compared in the same way, with seed 9202.
 
 | Case | 7ae4301: median (range) | 4773915 |
 |---|---|---|
@@ -33,3 +33,17 @@ another thread (bug 51).
 | 1 kB | 16.8 ms (15.3 to 17.1) | 17.2 ms (16.8 to 17.6) |
 
 All outputs were correct. The probable cause of the longer downloads is the hash of each output before its rename (K55).
+
+e2b03d5 and 13c6647 were compared in the same way, with seed 9303. The last four rows are commands on a local cluster with two
+nodes, for one file of 1 GiB and 20,480 of 1 KiB. Later fixes were not timed.
+
+| Case | e2b03d5: median (range) | 13c6647 |
+|---|---|---|
+| `hotspot`, makespan | 13.71 s (13.68 to 13.80) | 13.55 s (13.54 to 13.58) |
+| `basins`, makespan | 15.18 s (15.14 to 15.29) | 15.84 s (15.33 to 16.65) |
+| `publish` | 219 ms (217 to 244) | 302 ms (295 to 362) |
+| `seal` | 205 ms (203 to 219) | 215 ms (213 to 250) |
+| `scrub` | 1,792 ms (1,544 to 1,889) | 1,916 ms (1,748 to 2,015) |
+| `drain` | 1,411 ms (1,403 to 1,437) | 1,602 ms (1,596 to 1,801) |
+
+All outputs were correct.
