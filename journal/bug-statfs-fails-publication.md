@@ -1,4 +1,4 @@
-# Many files cannot be published without `statfs` (open)
+# Many files could not be published without `statfs`
 
 **Found by.** A model developer, while porting a fault script. e2b03d5 has it too.
 
@@ -7,6 +7,6 @@ files succeed.
 
 **Cause.** From reading: above 256 files, `sync_filesystem` asks for the type of the file system, and returns the error.
 
-**Fix.** None yet. That error should mean an unknown type, whose files are synced one by one.
+**Fix.** That error now means an unknown type, whose files are synced one by one.
 
-**Tests.** `record/many_files_without_statfs_fail_to_publish.py`, expected to fail.
+**Tests.** `record/many_files_without_statfs_fail_to_publish.py`.

@@ -95,7 +95,7 @@ pub(crate) fn write_slices_at(file: &File, mut offset: u64, slices: &[&[u8]]) ->
 pub fn sync_filesystem(directory: &File) -> io::Result<bool> {
     rustix::fs::syncfs(directory)?;
     let is_known_type = matches!(
-        rustix::fs::fstatfs(directory)?.f_type,
+        rustix::fs::fstatfs(directory).map_or(0, |status| status.f_type),
         libc::EXT4_SUPER_MAGIC
             | libc::XFS_SUPER_MAGIC
             | libc::BTRFS_SUPER_MAGIC
