@@ -9,8 +9,8 @@ relays whose outputs were deleted made a download of 2 s take 71 s (AA9).
 
 **Fix.** Every assignment from a relay that ends with a shortfall and no byte counts. The downloads take 2.8 and 1.8 s.
 
-**Cost.** A receiver whose relays are twice in a row not ready uses an idle holder. Its effect on speed was not
-measured.
+**Cost.** A receiver whose relays are twice in a row not ready uses an idle holder. In the link model, `hotspot`, `basins`
+and `mixed` have the same ratios and holder bytes with and without it (scale `small`, seeds 1 to 3). Real runs were not timed.
 
 **Tests.** `holder_replaces_relays_that_answer_without_bytes`, `record/relays_with_own_address_hang_download.py`,
 `record/relays_without_output_stall_download.py`.
