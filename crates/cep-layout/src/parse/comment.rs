@@ -18,7 +18,8 @@ const UNITS: [&str; 8] = [
 
 /// Returns whether `comment` gives offsets or lengths another unit than the byte.
 pub(super) fn has_other_unit(comment: &str) -> bool {
-    let tokens = split_tokens(comment);
+    // These start a phrase, as a bracket does.
+    let tokens = split_tokens(&comment.replace([',', ':', '='], "("));
     let tokens = Vec::from_iter(tokens.iter().map(String::as_str));
     let is_subject = |word: &str| {
         word.starts_with("unit")
@@ -43,6 +44,7 @@ fn is_quantity_or_object(before: &[&str], unit: &str) -> bool {
     match (lead, phrase) {
         ([.., "in" | "as"] | [.., "unit" | "units" | "multiples" | "number", "of"], _)
         | ([.., "("], [_])
+        | (_, [.., "unit" | "units" | "is" | "are"])
         | (_, [.., "x" | "unit" | "units" | "is" | "are", _] | [.., "byte" | "b" | "k" | "bit"]) => {
             false
         }
