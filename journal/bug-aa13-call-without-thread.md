@@ -11,6 +11,7 @@
 the download to complete while the other disk was blocked. No read is possible without a thread, so it now requires
 completion once one is free.
 
-**Cost.** While the threads stay blocked, the report still takes over 60 s, and the request ends with 4.
+**Open.** While the threads stay blocked, the report still takes over 60 s, and the request ends with 4.
 
 **Tests.** `call_without_a_thread_does_not_make_its_file_blocked`, `record/thread_limit_spreads_blocked_disk.py`.
+`record/thread_limit_delays_report.py` is expected to fail.

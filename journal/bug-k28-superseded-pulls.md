@@ -36,4 +36,4 @@ Real TCP fills any queue, so the model's limit is undone. Both bugs occur on rea
 
 **Cost.** One more wire message. On a path with a round trip of seconds, a partition is noticed up to 8 s later. If a holder dies under congestion, status 3 comes up to 40 s after its last ping reply.
 
-**Tests.** Expected to fail: `record/slow_holder_link_delays_cache_removal.py`, `record/probes_fill_slow_holder_link.py`, `workers_progress_behind_a_very_slow_holder_link` and `removal_passes_the_queue_of_a_very_slow_holder_link`. The last two replace the ignored test of 200 seeds. Passing: `superseded_pulls_do_not_fill_a_slow_holder_link`, now without seed 5,000,193 and without the removal's deadline for the two seeds of K12, `source_with_slow_replies_gets_one_probe_per_interval`, and `lack_of_heartbeats_confirms_nothing_while_slow_pings_are_answered`.
+**Tests.** Expected to fail: `record/slow_holder_link_delays_cache_removal.py`, `record/probes_fill_slow_holder_link.py`, `workers_progress_behind_a_very_slow_holder_link` and `removal_passes_the_queue_of_a_very_slow_holder_link`. The last two replace the ignored test of 200 seeds. Passing: `superseded_pulls_do_not_fill_a_slow_holder_link`, whose seed 5,000,145 is now a test that is expected to fail (5,000,193 happens to pass again), `source_with_slow_replies_gets_one_probe_per_interval`, and `lack_of_heartbeats_confirms_nothing_while_slow_pings_are_answered`.

@@ -23,8 +23,9 @@ const MAX_STAGE_COUNT: usize = 8;
 const MAX_REGION_COUNT: usize = 256;
 /// The time without demand, or without a registration, after which a stage is stopped.
 const UNUSED_TIMEOUT_S: f64 = 3.0;
-/// The time for which a stage must have been no worker's route before a route may replace it.
-const ROUTE_LEASE_S: f64 = 6.0;
+/// The time for which a stage must have been no worker's route before a route may replace it. Only
+/// a failed route that remains can recover, so this exceeds the time in which its worker confirms a loss.
+const ROUTE_LEASE_S: f64 = 30.0;
 
 type Masks = Vec<(RegionId, CellMask)>;
 

@@ -174,9 +174,13 @@ fn seeds_with_rare_faults_keep_every_promise() {
 
 #[test]
 fn superseded_pulls_do_not_fill_a_slow_holder_link() {
-    run_holder_link_seeds([5_000_061, 5_000_164], None);
-    // The removal after their last request can be late, which is a known issue.
-    run_holder_link_seeds([5_000_145, 5_000_174], Some(Promise::CacheRemoval));
+    run_holder_link_seeds([5_000_061, 5_000_164, 5_000_174, 5_000_193]);
+}
+
+#[test]
+#[should_panic = "CacheRemoval"]
+fn removal_passes_the_queue_of_a_slow_holder_link() {
+    run_holder_link_seeds([5_000_145]);
 }
 
 #[test]
@@ -201,21 +205,21 @@ fn assert_kept_behind_holder_link(promise: Promise, bytes_per_s: f64, first_seed
             ..Options::default()
         };
         if let Err(violation) = run_simulation(options) {
-            assert!(violation.promise != promise, "{violation}");
+            // Each of these two has its own test.
+            let is_known = matches!(violation.promise, Promise::Liveness | Promise::CacheRemoval);
+            assert!(is_known && violation.promise != promise, "{violation}");
         }
     }
 }
 
-fn run_holder_link_seeds(seeds: [u64; 2], known_violation: Option<Promise>) {
+fn run_holder_link_seeds(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
         let options = Options {
             seed,
             overload: Some(Overload::HolderLink),
             ..Options::default()
         };
-        if let Err(violation) = run_simulation(options) {
-            assert!(Some(violation.promise) == known_violation, "{violation}");
-        }
+        run_simulation(options).unwrap_or_else(|violation| panic!("{violation}"));
     }
 }
 
