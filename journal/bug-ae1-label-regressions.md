@@ -10,3 +10,6 @@
 | AE6: complete ranks are refused | A sum from 0, a file name, or an ISO wall clock beside a step number has the values of a label | Open, since accepting them would mix steps | `diagnostics_of_complete_ranks_are_refused.py`, expected to fail |
 
 **Cost.** In AE3 the first read still waits for the report of the loss, and raises it if no available label confirms the steps.
+
+The first fix of AE2 took `frame 000001` and `juno0001` for dates, which mixed or refused ranks (AJ1 and AJ2 of the model tester `check-repairs`).
+The pattern now needs a valid month. The tests are `text_counter_counts_as_date.py` and `host_name_counts_as_date.py`.

@@ -26,4 +26,5 @@ would bound those, and the detector takes the errors and the activity of a conne
 **Test.** `core/concurrent_reads_exhaust_descriptors.py` and `core/concurrent_reads_exceed_hard_descriptor_limit.py`, of whose 64 reads 53 had failed.
 `core/concurrent_streams_exceed_hard_descriptor_limit.py` is expected to fail. Its 32 streams were still stalled after 70 s, and had logged running holders as unavailable.
 A worker now closes its unused connections after such an error (`lack_of_descriptors_closes_only_unused_connections`). In one run, 58 of 64 calls then
-succeeded, 6 raised an error that names the cause, and none logged a report.
+succeeded, 6 raised an error that names the cause, and none logged a report. The model tester `check-routes` showed that this is partial (AK4): 64 streams
+from 60 holders completed, but took 48 s and logged 23 false reports.

@@ -20,3 +20,14 @@ of a Python call now does not count during an outage of over 30 s, unless a hold
 **Test.** `test_download_logs_its_ranges_and_counts_its_bytes`, `smaller_report_with_other_bytes_is_not_covered`, and in the checker
 `python_call_must_show_progress`, which replaces `in_memory_read_is_silent_only_while_a_holder_is_slow`, and
 `progress_of_a_python_call_replaces_no_report`.
+
+## Runs with the changed checker
+
+| Seed | Faults | Violations |
+|---|---|---|
+| 301 | 707 | 5 of `cep get` within one minute, in both clusters, on a disk shared with builds. The 2 examined had received bytes that stayed unsynced or received none for 25 s |
+| 302 | 3,010 | 2 false resends: two Python readers shared one interface. Each now has its own host |
+| 303, 304 | 8,936 | None, with `--data-directory` on tmpfs |
+
+All preceded the review's stricter rule. In the tester's seed 4411, a stream of `cep get` with a blocked consumer was cut from its holders and relays for 41 s
+without a report. That may be K46, and the check stays strict. Seven runs of such a partition, with 1 to 6 holders and no relay, each reported within 22 s, so it has no test.

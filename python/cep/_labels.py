@@ -26,8 +26,10 @@ from cep.errors import InvalidRequestError, UnavailableError
 
 # Finds 20200201, 2020-02, 2020/2/1, 01.02.2020, 02/01/20, 01Feb2020 and Feb 2020.
 _DATE_PATTERN = re.compile(
-    r"\b\d{4}([01]\d|[-/._ ]\d)|\b\d\d?[-/.](\d{4}|\d\d?/\d)"
-    r"|(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec).*\d{4}",
+    r"\b(?!0000)\d{4}(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])|^(19|20)\d\d(0[1-9]|1[0-2])$"
+    r"|\b\d{4}[-/._ ](0?[1-9]|1[0-2])(?!\d)|\b\d\d?[-/.]((19|20)\d\d(?!\d)|\d\d?/\d)"
+    r"|(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
+    r"(uary|ruary|ch|il|e|y|ust|tember|ober|ember)?\W*(\d\d?\W[\d: ]*)?\d{4}(?!\d)",
     re.IGNORECASE,
 )
 

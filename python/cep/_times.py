@@ -22,10 +22,7 @@ def decode_dataset(url: str, encoded: EncodedDataset, options: Mapping[str, Any]
         dataset = xr.decode_cf(encoded, **options)
     for name in dataset.xindexes:
         variable = dataset.variables[name]
-        # A stored 0 is the epoch, even if it equals the fill value.
-        if variable.dtype == object and any(
-            (_find_missing(variable, stored) & (stored != 0)).any() for stored in reads[name]
-        ):
+        if variable.dtype == object and any(_find_missing(variable, v).any() for v in reads[name]):
             raise InvalidRequestError(
                 f"coordinate {name!r} of {url} has a missing time, which an index of cftime "
                 "values cannot represent; pass decode_times=False"
@@ -47,9 +44,9 @@ def _find_missing(variable: xr.Variable, stored: NDArray[Any]) -> NDArray[np.boo
     if stored.dtype.kind not in "iuf" or "since" not in str(encoding.get("units")):
         return np.array(False)
     is_missing = np.isnan(stored)
+    is_zarr_2 = "compressors" in encoding and "serializer" not in encoding
     for key in encoding.keys() & {"_FillValue", "missing_value"}:
-        is_missing = is_missing | np.isin(stored, encoding[key])
-    if "compressors" in encoding:
         # An array of Zarr 2 has the fill value 0 by default.
-        is_missing = is_missing & (stored != 0)
+        if not (is_zarr_2 and key == "_FillValue" and encoding[key] == 0):
+            is_missing = is_missing | np.isin(stored, encoding[key])
     return np.asarray(is_missing)
