@@ -15,3 +15,4 @@ The model tester `check-seals` found that this rule missed a lost publication wh
 and demanded a draft that an intact publication had replaced (AD2). The rule now concerns every lost run, also without the option, and only
 publications that have current parts. The log has a hash of each run's names and extents, so publishing the same files again still suffices.
 `lost_superseded_index_revives_part.py` and `replaced_draft_prevents_ignoring_loss.py` in `tests/faults/nodes` show both.
+That hash at first lacked the spellings of the path, which supersede too (AJ5, by the model tester `check-repairs`, `equal_layout_revives_superseded_files.py`).

@@ -23,7 +23,7 @@ impl fmt::Display for PublicationId {
     }
 }
 
-/// A hash of the names, file lengths and extents of a publication's parts. They decide what it replaces.
+/// A hash of a publication's description, names, file lengths and extents. They decide what it replaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayoutHash(pub u64);
 

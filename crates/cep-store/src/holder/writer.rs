@@ -20,9 +20,10 @@ use super::binding::{Assignments, Binding, EDGES_EXTENSION, SealedRecords, check
 use super::error::HolderError;
 use super::file_sync::sync_changed_file;
 use super::fragment::FetchBlock;
+use super::index_file::read_index;
 use super::part_tree::PartTree;
 use super::parts::{
-    HASHES_EXTENSION, PartEntry, PartTable, adopt_publication, discard_publications,
+    HASHES_EXTENSION, PartEntry, PartTable, Publication, adopt_publication, discard_publications,
     has_publications, remove_publications,
 };
 use super::pinned::StagedCopies;
@@ -126,8 +127,9 @@ impl HolderWriter {
         publication: PublicationId,
     ) -> Result<LayoutHash, HolderError> {
         let (mut hasher, mut bytes) = (blake3::Hasher::new(), [0; 8]);
-        for entry in self.load_staged(publication)?.entries {
-            let part = entry.part.summary;
+        let staged: Publication = read_index(&self.store.directory.get_incoming_path(publication))?;
+        hasher.update(&cep_messages::encode(&staged.description));
+        for part in staged.parts.into_iter().map(|part| part.summary) {
             hasher.update(&cep_messages::encode(&(
                 part.name,
                 part.file_length,

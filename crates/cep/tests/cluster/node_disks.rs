@@ -138,7 +138,12 @@ fn zeroed_hashes_are_rebuilt_from_intact_data() {
 fn restarted_node_reads_no_published_byte_and_excludes_a_second_process() {
     const LARGE_FILE_BYTES: usize = 20_000_000;
     let content = generate_bytes(6, LARGE_FILE_BYTES);
-    let cluster = Cluster::start_with_replicas(1, &content);
+    let cluster = Cluster::start(1);
+    cluster.write_file("content", &content);
+    // The child of another test may briefly inherit a descriptor. A file with a writer is hashed again.
+    let script = "cp content a && cep publish ocean@v1 a --node cluster/node-0";
+    cluster.build_script(script).expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
     restart_node_after(&cluster, "true");
 
     cluster
