@@ -11,6 +11,8 @@ left that could recover.
 **Fix.** A failed stage stays for 30 s, by which its worker has normally recovered or ended. All 16 complete in 4 of 4
 runs.
 
+The tester also saw 2 of 8 workers fail on 48b1ed0 with `LINK=route`, which has no replacement of stages.
+
 **Cost.** A worker can wait 30 s for the place of a stage that has failed, or has hot data.
 
 **Tests.** `record/short_route_outage_ends_requests.py`.

@@ -187,7 +187,12 @@ impl Worker {
     /// Returns whether the consumer is waiting for a reported byte. It first waits for relays, which
     /// the leader assigns only once the window has reached their cells.
     pub(super) fn is_waiting_for_report(&self, stream: &Stream) -> bool {
-        self.checked_at >= stream.consumed_at + PROBE_TIMEOUT
+        // A route also starts only then, and gets as much time as after a new partition.
+        let delay = match self.availability.needs_route(self.checked_at) {
+            true => super::UNAVAILABLE_THRESHOLD,
+            false => PROBE_TIMEOUT,
+        };
+        self.checked_at >= stream.consumed_at + delay
             && !self.has_readable_bytes()
             && find_first_missing(&self.coverage)
                 .is_some_and(|byte| self.report.contains(byte.position))

@@ -141,6 +141,11 @@ impl Availability {
         })
     }
 
+    /// Returns whether unsupported positions have a holder that may be running.
+    pub fn needs_route(&self, now: Duration) -> bool {
+        self.iter_unreachable(now).next().is_some()
+    }
+
     /// Returns the holders whose paths have failed, unless the leader has had that list.
     pub fn take_unreachable_nodes(&mut self, now: Duration) -> Option<UnreachableNodes> {
         let current = Vec::from_iter(self.iter_unreachable(now).map(|(&node, _)| node));
