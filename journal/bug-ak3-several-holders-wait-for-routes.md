@@ -5,6 +5,8 @@
 **Symptom.** No node reached 12 holders. 96 workers reported in time, but got status 3 after 103 to 203 s. On 48b1ed0,
 most got it after 24 s.
 
+After the fix of AK1, 95 were still running when the script ended at 150 s.
+
 **Cause.** A node counts as cut off only while it has a stage for the same holder. Otherwise each worker waits for its
 turn to try it.
 
