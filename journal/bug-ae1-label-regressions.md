@@ -6,10 +6,11 @@
 |---|---|---|---|
 | AE1: members of different days were mixed | A date counted only if it changed | It always counts | `constant_dates_of_subdomains_are_not_compared.py` |
 | AE2: `2020/02/01` was mixed beside a counter | Only ISO dates counted | Other common forms count, anywhere in a text | `dates_with_slashes_are_not_compared.py` |
-| AE3: a loss of the last month failed a read of the first | A diagnostic made the read need all files | The available files may confirm the steps | `diagnostic_requires_unselected_files.py` |
+| AE3: a loss of the last month failed a read of the first | A diagnostic made the read need all files | Open | `diagnostic_requires_unselected_files.py`, expected to fail |
 | AE6: complete ranks are refused | A sum from 0, a file name, or an ISO wall clock beside a step number has the values of a label | Open, since accepting them would mix steps | `diagnostics_of_complete_ranks_are_refused.py`, expected to fail |
 
-**Cost.** In AE3 the first read still waits for the report of the loss, and raises it if no available label confirms the steps.
+**Failed attempt.** For AE3, the available files could confirm the steps. A month then told the remaining indexes apart, so a loss turned an error into
+mixed days (AJ8 of the model tester `check-repairs`, `loss_lets_coarse_date_confirm_steps.py`). Any subset of the files allows that, so it was undone.
 
 The first fix of AE2 took `frame 000001` and `juno0001` for dates, which mixed or refused ranks (AJ1 and AJ2 of the model tester `check-repairs`).
 The pattern now needs a valid month. The tests are `text_counter_counts_as_date.py` and `host_name_counts_as_date.py`.

@@ -11,18 +11,16 @@ from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from enum import IntEnum
 from functools import cache, partial
-from pathlib import PurePosixPath
 from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from cep._arguments import split_url
 from cep._concatenation import Concatenation, list_stacked_names
 from cep._indexes import convert_to_array
 from cep._tiles import ArrayRequest, Tile, TiledArray, load_arrays
-from cep.errors import InvalidRequestError, UnavailableError
+from cep.errors import InvalidRequestError
 
 # Finds 20200201, 2020-02, 2020/2/1, 01.02.2020, 02/01/20, 01Feb2020 and Feb 2020.
 _DATE_PATTERN = re.compile(
@@ -118,10 +116,10 @@ class _Table:
 
 
 class _Evidence:
-    """The `tables` of the labels at all indexes, except in the files that `loss` has affected."""
+    """The `tables` of the labels at all indexes."""
 
-    def __init__(self, tables: Mapping[Hashable, _Table], loss: UnavailableError | None) -> None:
-        self._tables, self.loss = tables, loss
+    def __init__(self, tables: Mapping[Hashable, _Table]) -> None:
+        self._tables = tables
         self._kinds = {name: table.find_kind() for name, table in tables.items()}
 
     def may_differ(self, name: Hashable, left: Hashable, right: Hashable) -> bool:
@@ -129,9 +127,7 @@ class _Evidence:
 
         They are if labels of at least its kind always agree, and tell all indexes apart.
         """
-        # The unavailable values may show that a diagnostic is a step.
-        kind = max(self._kinds[name], _Kind.STEP if self.loss else _Kind.DIAGNOSTIC)
-        if kind in (_Kind.DIAGNOSTIC, _Kind.TIME):
+        if (kind := self._kinds[name]) in (_Kind.DIAGNOSTIC, _Kind.TIME):
             return kind == _Kind.DIAGNOSTIC
         indexes = self._tables[name].list_shared_indexes(left, right)
         # A year tells two months apart by chance.
@@ -169,7 +165,7 @@ class Labels:
         self.dimension, self._arrays = dimension, arrays
         # A coordinate of some other file does not get a new dimension.
         self._subdomains = {name: item for name, item in subdomains.items() if arrays[name].shape}
-        self._evidence: tuple[set[Hashable], set[str], _Evidence] | None = None
+        self._evidence: tuple[set[Hashable], _Evidence] | None = None
 
     def plan_check(self, urls: set[str], indexes: NDArray[np.intp]) -> "LabelCheck":
         """Returns the check of the files `urls` at those of `indexes` that they share."""
@@ -190,13 +186,10 @@ class Labels:
         return [(replace(self._arrays[p.name], tiles=[p.tile]), [p.indexes]) for p in parts]
 
     def _check_values(self, parts: Sequence[_Part], arrays: Sequence[NDArray[Any]]) -> None:
-        get_evidence = cache(partial(self._load_evidence, parts))
+        get_evidence = cache(partial(self._load_evidence, {part.subdomain for part in parts}))
         for name, table in _build_tables(parts, arrays).items():
             for left, right, index in table.iter_conflicts():
                 if left == right or not get_evidence().may_differ(name, left, right):
-                    if left != right and (loss := get_evidence().loss):
-                        self._evidence = None
-                        raise loss
                     urls = " and ".join(
                         p.tile.url
                         for p in parts
@@ -208,43 +201,18 @@ class Labels:
                         "missing files, or pass it in drop_variables if it identifies no step"
                     )
 
-    def _load_evidence(self, selected_parts: Sequence[_Part]) -> _Evidence:
-        """Reads all labels of the selected subdomains, unless the previous call has done so."""
-        selected = {part.subdomain for part in selected_parts}
-        required_urls = {part.tile.url for part in selected_parts}
-        if (
-            self._evidence is None
-            or self._evidence[0] != selected
-            or required_urls - self._evidence[1]
-        ):
+    def _load_evidence(self, selected: set[Hashable]) -> _Evidence:
+        """Reads all labels of the `selected` subdomains, unless the previous call has done so."""
+        if self._evidence is None or self._evidence[0] != selected:
             parts = [
                 _Part(name, subdomains[tile.url], tile, convert_to_array(tile.extent[0]))
                 for name, subdomains in self._subdomains.items()
                 for tile in self._arrays[name].tiles
                 if subdomains.get(tile.url) in selected and tile.extent[0]
             ]
-            parts, arrays, loss = self._load_available(parts, required_urls)
-            urls = {part.tile.url for part in parts}
-            self._evidence = selected, urls, _Evidence(_build_tables(parts, arrays), loss)
-        return self._evidence[2]
-
-    def _load_available(
-        self, parts: list[_Part], required_urls: set[str]
-    ) -> tuple[list[_Part], list[NDArray[Any]], UnavailableError | None]:
-        """Returns those of `parts` whose files are available, their values, and the last loss."""
-        storage, loss = self._arrays[parts[0].name].storage, None
-        while True:
-            try:
-                return parts, load_arrays(storage, self._build_requests(parts)), loss
-            except UnavailableError as error:
-                files = {PurePosixPath(entry.file) for entry in error.ranges}
-                # The URL of a Zarr group is a directory.
-                paths = files.union(*(file.parents for file in files))
-                urls = {part.tile.url for part in parts}
-                lost_urls = {url for url in urls if PurePosixPath(split_url(url)[1]) in paths}
-                if not lost_urls or lost_urls & required_urls:
-                    raise
-                parts, loss = [part for part in parts if part.tile.url not in lost_urls], error
+            arrays = load_arrays(self._arrays[parts[0].name].storage, self._build_requests(parts))
+            self._evidence = selected, _Evidence(_build_tables(parts, arrays))
+        return self._evidence[1]
 
 
 class LabelCheck(NamedTuple):
