@@ -171,7 +171,6 @@ impl Claim {
     fn take_ownership(&self, takeover_delay: Duration) -> Result<(), LockError> {
         let has_owner_file = match self.create_owner_file() {
             Ok(true) => true,
-            // sshfs reports a full disk as EPERM.
             result => self.rename_owner_file()? || result?,
         };
         self.has_owner_file.store(has_owner_file, Ordering::SeqCst);
@@ -243,6 +242,8 @@ impl Claim {
     fn create_owner_file(&self) -> Result<bool, IoError> {
         let full_disk_errors = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded];
         match File::create(&self.owner_path) {
+            // sshfs reports a full disk as EPERM.
+            Err(error) if error.raw_os_error() == Some(libc::EPERM) => Ok(false),
             Err(error) if full_disk_errors.contains(&error.kind()) => Ok(false),
             result => result.map(|_| true).context("create", &self.owner_path),
         }

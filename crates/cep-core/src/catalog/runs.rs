@@ -85,7 +85,12 @@ impl NodeRuns {
                 let is_repeated = match run.layout {
                     Some(_) => last_indexes.get(&run.layout) > Some(&run.log_index),
                     // Earlier releases deleted superseded publications.
-                    None => last_stored > Some(position),
+                    None => {
+                        last_stored > Some(position)
+                            && runs[position + 1..]
+                                .iter()
+                                .any(|later| later.is_adopted && later.layout.is_none())
+                    }
                 };
                 if run.is_adopted && !states.contains_key(&run.id) && !is_repeated {
                     last_lost_index = last_lost_index.max(Some(run.log_index));
