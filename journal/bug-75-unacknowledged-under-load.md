@@ -16,6 +16,9 @@ was a first call without an answer within 20 s, mostly without a finished handsh
 temporarily (0 before, and 19 in the release run above), and the last run had not ended after 260 s. A client cannot tell such a scheduler from a paused one, for which status 4 after
 20 s is promised. I made no run on an idle machine.
 
+Two later runs of the release build, on a busy machine, had 367 and 385 such exits. In the first 25 s of one, the leader's only connection thread ran for 0.38 s and
+waited for the core for 24 s. In a debug build with 200 s in place of the 20 s of calls, 487 workers exited at the registration's own limit of 22 s. I did not try raising both.
+
 K21, K22, K25 and K26 left no records to trace. They concern reports of acknowledged requests, and I found no cause in the sessions by reading.
 
 **Tests.** `short_silence_ends_slow_registration.py`. `record/cpu_overload.py` may fail.

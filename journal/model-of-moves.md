@@ -44,8 +44,6 @@ cover it. Reports that expire despite a bound caused no violation in 3,200 seeds
 
 - A rebuild loses the survivor's entries if the survivor is unreachable, its own predecessor runs, and the others have backups of that predecessor's time.
   They cannot tell that from a restore with outdated configurations, so no fix is possible. `docs/recovery.md` now says to keep former machines stopped.
-- While tracing `ConfirmMove`, I saw that a successor that was already running counted towards the majority that must store a move, although the replaced machine
-  needs no reply from it. It no longer counts. So a repeated `replace-scheduler` needs the same replicas as the first.
 - In 2 of 20,000 seeds, a machine was replaced again before it had applied its own return. Its disk equals a backup from after a move, so it may return once more,
   under the other conditions of a rebuild. The model now counts it as such a backup.
 - All other violations were errors of the model or its checks, such as a replica that counted as caught up before it had applied its log.

@@ -54,12 +54,7 @@ pub(super) async fn confirm_move(
         requests_commit: false,
     });
     let confirmations = FuturesUnordered::new();
-    // The replaced machine needs no reply from its successor.
-    for peer in context
-        .peers
-        .values()
-        .filter(|peer| peer.target().name != replacement)
-    {
+    for peer in context.peers.values() {
         confirmations.push(async move {
             while !matches!(peer.call(request, CONFIRMATION_TIMEOUT).await,
                 Ok(Response::Probe(_, stored, _)) if stored.count_addresses(replacement) >= address_count)

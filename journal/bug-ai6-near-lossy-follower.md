@@ -1,0 +1,9 @@
+# Bug AI6: a near, lossy follower won every tunnel
+
+**Found by.** The model tester `check-raft`.
+
+**Symptom.** With 250 ms more round trip to the healthy follower, every command of a partitioned client exited with 4.
+
+**Cause.** A silent follower was delayed by only 0.2 s.
+
+**Open.** `tunnel_prefers_near_lossy_follower.py` is expected to fail.

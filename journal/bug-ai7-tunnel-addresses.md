@@ -1,0 +1,9 @@
+# Bug AI7: tunnels ignored announced addresses
+
+**Found by.** The model tester `check-raft`.
+
+**Symptom.** After both followers had moved, a node that was cut off from the leader counted as dead.
+
+**Cause.** Tunnels used only the configured addresses.
+
+**Open.** `tunnel_ignores_announced_address.py` is expected to fail.
