@@ -6,4 +6,6 @@
 
 **Cause.** The fix of X1 let every report expire, and pooled connections do not repeat one.
 
-**Open.** `expired_addresses_are_never_reported_again.py` is expected to fail.
+**Fix.** A report expires only if it retires a machine that is running. So this can still occur while a replaced machine keeps connecting.
+
+**Test.** `expired_addresses_are_never_reported_again.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** The fix of X1 let the report of its return expire, which left only the stored move.
 
-**Open.** `expired_report_ends_current_replica.py` is expected to fail.
+**Fix.** That of AI2: the report retires no running machine, so it stays.
+
+**Test.** `expired_report_ends_current_replica.py`.

@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod model;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cep_core::recovery::History;
 use cep_transport::SchedulerAddress;
@@ -27,8 +27,8 @@ pub(super) struct ReportedMoves {
     /// The latest moves of each machine by its address, so that a replaced one cannot retract those
     /// of its successor.
     reports: BTreeMap<String, (ClusterMetadata, History)>,
-    /// The addresses that have reported since the last [`Self::drop_stale_reports`].
-    recent_reporters: BTreeSet<String>,
+    /// The machines, by address, that have reported since the last [`Self::drop_stale_reports`].
+    recent_reporters: BTreeMap<String, SchedulerAddress>,
 }
 
 impl ReportedMoves {
@@ -41,7 +41,8 @@ impl ReportedMoves {
         history: &History,
         own_history: &History,
     ) {
-        self.recent_reporters.insert(peer.address.clone());
+        self.recent_reporters
+            .insert(peer.address.clone(), peer.clone());
         self.histories.insert(peer.name.clone(), history.clone());
         self.reports
             .insert(peer.address.clone(), (metadata, history.clone()));
@@ -53,16 +54,19 @@ impl ReportedMoves {
         });
     }
 
-    /// Drops the reports that were not repeated since the last call, and returns whether there were any.
+    /// Drops each report that was not repeated since the last call and retires a running machine: a
+    /// recent reporter, or this one at `own_address`. Returns whether there were any.
     ///
     /// A stopped machine cannot retract its report. To forget it is as safe as a restart, provided that
     /// the replica discards the replies that it has counted towards a recovery bound.
-    pub fn drop_stale_reports(&mut self) -> bool {
-        let (recent, count) = (
-            std::mem::take(&mut self.recent_reporters),
-            self.reports.len(),
-        );
-        self.reports.retain(|address, _| recent.contains(address));
+    pub fn drop_stale_reports(&mut self, own_address: &SchedulerAddress) -> bool {
+        let recent = std::mem::take(&mut self.recent_reporters);
+        let count = self.reports.len();
+        self.reports.retain(|address, (reported, _)| {
+            let mut running = recent.values().chain([own_address]);
+            recent.contains_key(address)
+                || running.all(|machine| reported.find_successor(machine).is_none())
+        });
         self.reports.len() < count
     }
 

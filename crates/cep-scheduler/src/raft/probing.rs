@@ -42,12 +42,17 @@ pub(super) async fn probe_until_caught_up(context: &ReplicaContext) -> io::Resul
     }
 }
 
-/// Forgets the moves that only stopped machines have reported.
+/// Forgets the moves that only stopped machines have reported, if they retire a running one.
 async fn expire_reports(context: &ReplicaContext) -> Infallible {
     loop {
         tokio::time::sleep(REPORT_TIMEOUT).await;
         context.recovery.send_modify(|recovery| {
-            if context.storage.reported_moves.lock().drop_stale_reports() {
+            if context
+                .storage
+                .reported_moves
+                .lock()
+                .drop_stale_reports(&context.own_address)
+            {
                 recovery.discard_replies();
             }
         });

@@ -137,12 +137,13 @@ impl Model {
     }
 
     pub(super) fn expire_reports(&mut self, index: usize) {
+        let address = self.machines[index].get_address().clone();
         if !self.is_broken(Rule::ExpireReports)
             && self.machines[index].process.recovery.get_probe().is_some()
             && self.machines[index]
                 .process
                 .reported_moves
-                .drop_stale_reports()
+                .drop_stale_reports(&address)
             && !self.is_broken(Rule::DiscardRepliesAtExpiry)
         {
             self.machines[index].process.recovery.discard_replies();
