@@ -6,4 +6,6 @@
 
 **Cause.** A silent follower was delayed by only 0.2 s.
 
-**Open.** `tunnel_prefers_near_lossy_follower.py` is expected to fail.
+**Fix.** The others get 1.5 s of the 2 s limit. That is also the cost if they are unreachable.
+
+**Test.** `tunnel_prefers_near_lossy_follower.py`.

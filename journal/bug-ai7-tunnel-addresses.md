@@ -6,4 +6,6 @@
 
 **Cause.** Tunnels used only the configured addresses.
 
-**Open.** `tunnel_ignores_announced_address.py` is expected to fail.
+**Fix.** They try the same addresses as direct connections.
+
+**Test.** `tunnel_ignores_announced_address.py`.

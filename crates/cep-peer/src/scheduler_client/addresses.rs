@@ -26,6 +26,8 @@ use super::link::start_session_tls;
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(200);
 /// A leader is unreachable for this long before a tunnel is tried. Followers replace a dead one sooner.
 const TUNNEL_DELAY: Duration = Duration::from_secs(2);
+/// How long the other followers are tried before one whose tunnel was silent. They may be farther away.
+const SILENT_FOLLOWER_DELAY: Duration = Duration::from_millis(1500);
 /// The limit for opening a tunnel, without TLS.
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -168,22 +170,37 @@ impl ReplicaAddresses {
         self.connect_tunnel(index).await
     }
 
+    /// Returns each replica that names `index` as its leader, with an address and the delay of the attempt.
+    fn list_tunnel_routes(&self, index: usize) -> Vec<(usize, String, Duration)> {
+        let (announcements, silent_followers) =
+            (self.announcements.borrow(), self.silent_followers.lock());
+        let mut routes = Vec::new();
+        for (follower, replica) in self.configured.iter().enumerate() {
+            if follower != index
+                && announcements[follower].leader.as_ref() == Some(&self.configured[index].name)
+            {
+                let rank = silent_followers.iter().position(|&other| other == follower);
+                let mut delay = rank.map_or(Duration::ZERO, |rank| {
+                    SILENT_FOLLOWER_DELAY + NEXT_ADDRESS_DELAY * rank as u32
+                });
+                for address in list_addresses(replica, &announcements) {
+                    routes.push((follower, address, delay));
+                    delay += NEXT_ADDRESS_DELAY;
+                }
+            }
+        }
+        let min_delay = routes.iter().map(|route| route.2).min().unwrap_or_default();
+        routes.iter_mut().for_each(|route| route.2 -= min_delay);
+        routes
+    }
+
     /// Tries the replicas that name `index` as their leader.
     async fn connect_tunnel(&self, index: usize) -> Option<ReplicaConnection> {
         let name = &self.configured[index].name;
-        let attempts: Vec<_> = (self.configured.iter().zip(&*self.announcements.borrow()))
-            .enumerate()
-            .filter(|(follower, (_, known))| {
-                *follower != index && known.leader.as_ref() == Some(name)
-            })
-            .map(|(follower, (replica, _))| async move {
-                let rank = self
-                    .silent_followers
-                    .lock()
-                    .iter()
-                    .position(|&other| other == follower);
-                sleep(NEXT_ADDRESS_DELAY * rank.map_or(0, |rank| rank as u32 + 1)).await;
-                let socket = open_tunnel(&replica.address, name).await;
+        let attempts: Vec<_> = (self.list_tunnel_routes(index).into_iter())
+            .map(|(follower, address, delay)| async move {
+                sleep(delay).await;
+                let socket = open_tunnel(&address, name).await;
                 socket.map(|socket| (socket, follower))
             })
             .map(FutureExt::boxed)
