@@ -9,9 +9,9 @@ address. Three replicas run without a leader. Nothing is lost.
 
 **Failed attempt.** One report per name passes this case, but loses a committed entry (`bug-j7-moves-outlive-their-log.md`).
 
-**Fix.** Until a replica has caught up, it forgets a report that its machine has not repeated for 5 to 10 s. Reports are only in memory, so that is as
+**Fix.** A replica forgets a report that its machine has not repeated for 5 to 10 s. Reports are only in memory, so that is as
 safe as a restart, provided that it also discards the replies that it has counted towards a bound. The model refutes the variant that keeps them.
-At first only a replica without a bound did so. The model found no need for that condition, and it left the hang for a replica that had its bound from the successor.
+It does so only while it has no bound, and only if the report retires a running machine (AI2, AI3, `model-of-moves.md`). With a bound, it still needs a restart.
 
 **Cost.** Such a rebuild waits up to 10 s.
 

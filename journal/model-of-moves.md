@@ -38,7 +38,7 @@
 
 The check `EvictedSuccessor` restates the documented conditions of a rebuild, so for the rules on consent it shows only that each is needed to enforce them.
 I expected two more rules to matter for safety. Without `IgnoreDivergedReply` there were only hangs, probably because the rules on contested replies and diverged leaders
-cover it. Reports that expire despite a bound caused no violation in 3,200 seeds, and the product now lets them expire.
+cover it. Reports that expire despite a bound caused no violation in 3,200 seeds, and I wrongly took that as proof; see below.
 
 **What it found.**
 
@@ -46,6 +46,16 @@ cover it. Reports that expire despite a bound caused no violation in 3,200 seeds
   They cannot tell that from a restore with outdated configurations, so no fix is possible. `docs/recovery.md` now says to keep former machines stopped.
 - In 2 of 20,000 seeds, a machine was replaced again before it had applied its own return. Its disk equals a backup from after a move, so it may return once more,
   under the other conditions of a rebuild. The model now counts it as such a backup.
-- All other violations were errors of the model or its checks, such as a replica that counted as caught up before it had applied its log.
+- The other violations of those seeds were errors of the model or its checks, such as a replica that counted as caught up before it had applied its log.
+
+**Open.** Seeds 20,000 to 51,999 then had three violations. None was tried with processes.
+
+| Seed | Run | State |
+|---|---|---|
+| 51091 | A move was committed but not confirmed, and both machines were started. They led in turn, and an entry was lost | The docs rule that out. `two_machines_of_an_unconfirmed_move_lose_no_entry` is expected to fail |
+| 20247 | An emptied former machine returned while its successor ran. One replica knew that only by a report, later voted for the successor, and an entry was lost | Probably the report had expired after the bound, so reports are kept again once there is one. The cause is not confirmed |
+| 41998 | After such a return, the only other replica that had stored it went back to an old disk, and the running successor got a low bound | No fix was tried. Unlike a move, a return does not wait until a majority has stored it |
+
+Since the fix of AI2, the last two seeds pass, also with expiry after a bound. That may only mean that they are other runs now, so neither has a test.
 
 **Limits.** It has no snapshots, Raft's requests are atomic, and the drivers are modelled. The rules inside `History` have only their unit tests.

@@ -58,7 +58,7 @@ impl ReportedMoves {
     /// recent reporter, or this one at `own_address`. Returns whether there were any.
     ///
     /// A stopped machine cannot retract its report. To forget it is as safe as a restart, provided that
-    /// the replica discards the replies that it has counted towards a recovery bound.
+    /// the replica has no recovery bound, and discards the replies that it has counted.
     pub fn drop_stale_reports(&mut self, own_address: &SchedulerAddress) -> bool {
         let recent = std::mem::take(&mut self.recent_reporters);
         let count = self.reports.len();

@@ -43,15 +43,18 @@ pub(super) async fn probe_until_caught_up(context: &ReplicaContext) -> io::Resul
 }
 
 /// Forgets the moves that only stopped machines have reported, if they retire a running one.
+///
+/// A replica with a bound keeps them, since it could otherwise vote for both machines of one name.
 async fn expire_reports(context: &ReplicaContext) -> Infallible {
     loop {
         tokio::time::sleep(REPORT_TIMEOUT).await;
         context.recovery.send_modify(|recovery| {
-            if context
-                .storage
-                .reported_moves
-                .lock()
-                .drop_stale_reports(&context.own_address)
+            if recovery.get_bound().is_none()
+                && context
+                    .storage
+                    .reported_moves
+                    .lock()
+                    .drop_stale_reports(&context.own_address)
             {
                 recovery.discard_replies();
             }

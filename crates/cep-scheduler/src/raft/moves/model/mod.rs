@@ -289,3 +289,10 @@ fn rebuild_after_an_interrupted_move_elects_a_leader() {
         assert_eq!(model.violation, expected, "{:?}", model.trace);
     }
 }
+
+/// A known issue: after a failed `replace-scheduler`, both machines of one name are started.
+#[test]
+#[should_panic(expected = "LostEntry")]
+fn two_machines_of_an_unconfirmed_move_lose_no_entry() {
+    check_seed(51091);
+}

@@ -139,7 +139,7 @@ impl Model {
     pub(super) fn expire_reports(&mut self, index: usize) {
         let address = self.machines[index].get_address().clone();
         if !self.is_broken(Rule::ExpireReports)
-            && self.machines[index].process.recovery.get_probe().is_some()
+            && !self.machines[index].has_bound()
             && self.machines[index]
                 .process
                 .reported_moves
