@@ -11,7 +11,8 @@ address. Three replicas run without a leader. Nothing is lost.
 
 **Fix.** A replica forgets a report that its machine has not repeated for 5 to 10 s. Reports are only in memory, so that is as
 safe as a restart, provided that it also discards the replies that it has counted towards a bound. The model refutes the variant that keeps them.
-It does so only while it has no bound, and only if the report retires a running machine (AI2, AI3, `model-of-moves.md`). With a bound, it still needs a restart.
+It does so only while it has no bound, and only if the report retires a running machine (AI2, AI3, `model-of-moves.md`). With a bound, it still needs a restart:
+`scheduler/bound_keeps_report_of_lost_successor.py`, by the model tester `check-moves`, is expected to fail.
 
 **Cost.** Such a rebuild waits up to 10 s.
 
