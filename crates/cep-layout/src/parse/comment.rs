@@ -27,23 +27,37 @@ pub(super) fn has_other_unit(comment: &str) -> bool {
             || find_column(word) == Some(Column::Offset)
     };
     let qualifies_column = |(index, &unit): (usize, &&str)| {
-        (is_size_unit(unit) || UNITS.contains(&unit))
-            && !is_quantity_or_object(&tokens[..index], unit)
+        let before = &tokens[..index];
+        // Any plural can be a unit, as in `in chunks`.
+        let is_unlisted_unit = before.ends_with(&["in"])
+            && unit.ends_with('s')
+            && !["bytes", "octets", "this", "its"].contains(&unit);
+        (is_size_unit(unit) || UNITS.contains(&unit) || is_unlisted_unit)
+            && !is_quantity_or_object(before, unit)
     };
     tokens.iter().any(|token| is_subject(token)) && tokens.iter().enumerate().any(qualifies_column)
 }
 
 /// Returns whether `unit`, which follows `before`, is used as in `total 3 KB` or `of the blocks`.
 fn is_quantity_or_object(before: &[&str], unit: &str) -> bool {
-    let starts_phrase = |token: &&str| ["in", "as", "of", "for", "(", "bytes"].contains(token);
+    // Whatever follows may define that unit, as in `in chunks, each 4 KiB`.
+    let introduces_unit = |pair: &[&str]| {
+        matches!(pair, ["in" | "as", word] if *word != "bytes")
+            || matches!(pair, ["unit" | "units" | "multiples" | "number", "of"])
+    };
+    if [before, &[unit]].concat().windows(2).any(introduces_unit)
+        || (is_size_unit(unit) && !before.contains(&"total"))
+    {
+        return false;
+    }
+    let starts_phrase = |token: &&str| ["of", "for", "(", "bytes"].contains(token);
     let phrase_start = before
         .iter()
         .rposition(starts_phrase)
         .map_or(0, |index| index + 1);
     let (lead, phrase) = before.split_at(phrase_start);
     match (lead, phrase) {
-        ([.., "in" | "as"] | [.., "unit" | "units" | "multiples" | "number", "of"], _)
-        | ([.., "("], [_])
+        ([.., "("], [_])
         | (_, [.., "unit" | "units" | "is" | "are"])
         | (_, [.., "x" | "unit" | "units" | "is" | "are", _] | [.., "byte" | "b" | "k" | "bit"]) => {
             false
