@@ -12,5 +12,9 @@
 **Failed attempt.** For AE3, the available files could confirm the steps. A month then told the remaining indexes apart, so a loss turned an error into
 mixed days (AJ8 of the model tester `check-repairs`, `loss_lets_coarse_date_confirm_steps.py`). Any subset of the files allows that, so it was undone.
 
+Two more fixes of AE3 were rejected on paper. Trusting the model time of the selected index alone would mix members or forecasts with equal times.
+Reading all times while opening would make every such dataset wait for bytes that its reads may never need.
+[AM1](bug-am1-common-dates.md) has replaced the classification of labels, which widens AE6 to every diagnostic of ranks without a model time.
+
 The first fix of AE2 took `frame 000001` and `juno0001` for dates, which mixed or refused ranks (AJ1 and AJ2 of the model tester `check-repairs`).
 The pattern now needs a valid month. The tests are `text_counter_counts_as_date.py` and `host_name_counts_as_date.py`.

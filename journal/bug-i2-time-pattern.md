@@ -24,4 +24,6 @@ A first version raised `TypeError` for a variable-length type, which a review fo
 agrees looks like a wall clock beside a step number. Both are accepted. Attributes are not compared: most files have the wall clock in one, and `drop_variables`
 could not exclude it. All three have a test that is expected to fail.
 
+[AM1](bug-am1-common-dates.md) has replaced this rule.
+
 **Tests.** `python/tests/test_labels.py`, `python/texts_of_ranks_match_time_pattern.py` and `python/numeric_steps_are_not_compared.py`.

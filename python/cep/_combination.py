@@ -15,7 +15,7 @@ from cep._concatenation import File, Placement, plan_concatenation
 from cep._coordinates import DimensionIndexes, find_indexes
 from cep._formats import open_encoded_dataset
 from cep._indexes import Indexes, convert_to_indexer
-from cep._labels import LabelCheck, Labels, find_label_subdomains
+from cep._labels import LabelCheck, Labels
 from cep._order_check import find_unconfirmed_files
 from cep._storage import Storage
 from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype, list_selected_tiles
@@ -230,11 +230,17 @@ def open_combined_dataset(
             files.append(File(url, dataset, encoded.arrays, {}))
             if len(urls) > 1:
                 encoded.release_handle()
-        yield _combine_files(storage, files, concat_dim, stored_format)
+        dropped = decode_options.get("drop_variables")
+        dropped_names = {dropped} if isinstance(dropped, str | None) else set(dropped)
+        yield _combine_files(storage, files, concat_dim, stored_format, dropped_names)
 
 
 def _combine_files(
-    storage: Storage, files: list[File], concat_dim: str | None, stored_format: int | None
+    storage: Storage,
+    files: list[File],
+    concat_dim: str | None,
+    stored_format: int | None,
+    dropped_names: Container[Hashable],
 ) -> CombinedDataset:
     compares_copies, is_checked = stored_format != 1, stored_format is None
     attributes = files[0].dataset.attrs
@@ -242,7 +248,7 @@ def _combine_files(
     if len(files) > 1 and (sizes := _place_subdomains(files)):
         attributes = {k: v for k, v in attributes.items() if not k.startswith(_SUBDOMAIN_PREFIX)}
     placement_errors = _find_unplaced_subdomains(files, sizes) if is_checked else {}
-    label_subdomains = {}
+    labels = None
     variables: dict[Hashable, xr.Variable] = {}
     for dimension in dict.fromkeys(name for file in files for name in file.dataset.sizes):
         if dimension != concat_dim and dimension not in sizes:
@@ -256,11 +262,12 @@ def _combine_files(
         conflict_remedy = f"pass concat_dim, {conflict_remedy}"
     else:
         concatenation = plan_concatenation(files, concat_dim, compares_copies)
-        if is_checked and not concatenation.is_labeled:
+        if checks_order := is_checked and not concatenation.is_labeled:
             for url, message in find_unconfirmed_files(concatenation).items():
                 placement_errors[url, concat_dim] = message
-            label_subdomains = find_label_subdomains(concatenation)
         concatenation.place_files()
+        if checks_order:
+            labels = Labels(storage, concatenation.files, concat_dim, dropped_names)
         sizes[concat_dim] = concatenation.length
         gap_cause = next(iter(concatenation.ambiguities.values()), "")
 
@@ -291,9 +298,6 @@ def _combine_files(
     if concat_dim is not None and is_new_dimension:
         # NetCDF-3 allows only the first dimension of a variable to be unlimited.
         dataset.encoding.pop("unlimited_dims", None)
-    labels = (
-        Labels(concat_dim, label_subdomains, arrays) if concat_dim and label_subdomains else None
-    )
     return CombinedDataset(dataset, arrays, compares_copies, placement_errors, labels)
 
 

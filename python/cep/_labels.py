@@ -1,218 +1,133 @@
 """Checks that the files at one index of `concat_dim` belong to one step.
 
-A *label* is a data variable with one value for each index, such as WRF's `Times`. Files of one
-subdomain must agree on each. Between subdomains it may instead be a diagnostic, such as a local
-maximum, which only its values tell. They are read at all indexes once the selected ones differ.
+A *label* has one value for each index or file, such as WRF's `Times`. Files that share an index
+must agree on it. Its values cannot distinguish a step number from a diagnostic of each rank, so
+subdomains may disagree only if its name is that of a process, or a model time confirms their steps.
 """
 
 import re
-from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
-from dataclasses import replace
-from enum import IntEnum
-from functools import cache, partial
+from collections import defaultdict
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Sequence
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
+import xarray as xr
 from numpy.typing import NDArray
 
-from cep._concatenation import Concatenation, list_stacked_names
+from cep._concatenation import File, list_stacked_names
+from cep._formats import EncodedArray
 from cep._indexes import convert_to_array
+from cep._storage import Storage
 from cep._tiles import ArrayRequest, Tile, TiledArray, load_arrays
 from cep.errors import InvalidRequestError
 
-# Finds 20200201, 2020-02, 2020/2/1, 01.02.2020, 02/01/20, 01Feb2020 and Feb 2020.
-_DATE_PATTERN = re.compile(
-    r"\b(?!0000)\d{4}(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])|^(19|20)\d\d(0[1-9]|1[0-2])$"
-    r"|\b\d{4}[-/._ ](0?[1-9]|1[0-2])(?!\d)|\b\d\d?[-/.]((19|20)\d\d(?!\d)|\d\d?/\d)"
-    r"|(?<![a-z])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)"
-    r"(uary|ruary|ch|il|e|y|ust|tember|ober|ember)?\W*(\d\d?\W[\d: ]*)?\d{4}(?!\d)",
-    re.IGNORECASE,
+# A match of these patterns permits a difference. An omission can only cause an error.
+_PROCESS_NAME_PATTERN = re.compile(r"host(_?name)?|(mpi_?)?rank|pid", re.IGNORECASE)
+_MODEL_TIME_NAME_PATTERN = re.compile(r"x?times?|(valid|model|ocean)_time", re.IGNORECASE)
+_TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d[T_ ]\d\d:\d\d:\d\d(\.\d+)?Z?\s*")
+_PROVENANCE_ATTRIBUTE_PATTERN = re.compile(
+    "history|stamp|creat|writ|modif|produc|process|generat|wall", re.IGNORECASE
 )
 
 
-class _Kind(IntEnum):
-    """How surely a label identifies a step."""
+class _Source(NamedTuple):
+    """A label in one file. `fields` are that file's variables that are divided into subdomains."""
 
-    DIAGNOSTIC = 0
-    STEP = 1
-    """A text that changes, or a number of which the subdomains have values in common."""
-    DATE = 2
-    """A text with a date, which may be that of the wall clock."""
-    TIME = 3
-    """A number with the units of a time."""
+    subdomain: Hashable
+    fields: frozenset[Hashable]
+    tile: Tile
 
 
 class _Part(NamedTuple):
-    """Some `indexes` of the label `name` in one file."""
+    """Some `indexes` of `source`."""
 
-    name: Hashable
-    subdomain: Hashable
-    tile: Tile
+    source: _Source
     indexes: NDArray[np.intp]
 
 
-class _Table:
-    """One label, with a row for each subdomain. Equal values have equal codes, and -1 is none."""
+class _Label(NamedTuple):
+    name: Hashable
+    is_attribute: bool
+    sources: list[_Source]
 
-    def __init__(self, parts: Sequence[_Part], arrays: Sequence[NDArray[Any]]) -> None:
-        self._parts = parts
-        self.subdomains = list(dict.fromkeys(part.subdomain for part in parts))
-        self.rows = {subdomain: row for row, subdomain in enumerate(self.subdomains)}
-        values = np.concatenate(arrays)
+    def plan_parts(self, urls: set[str], indexes: NDArray[np.intp]) -> list[_Part]:
+        """Returns the parts of the files `urls` at the sorted `indexes` that they share."""
+        sources = [source for source in self.sources if source.tile.url in urls]
+        extents = (source.tile.extent[0] for source in sources)
+        spans = [slice(*np.searchsorted(indexes, (item.start, item.stop))) for item in extents]
+        counts = np.zeros(len(indexes), np.int32)
+        for span in spans:
+            counts[span] += 1
+        parts = map(_Part, sources, (indexes[span][counts[span] > 1] for span in spans))
+        return [part for part in parts if len(part.indexes)]
+
+    def build_requests(self, storage: Storage, parts: Sequence[_Part]) -> list[ArrayRequest]:
+        """Requests a scalar only once, although it applies to each index of its file."""
+        requests: list[ArrayRequest] = []
+        for (_, _, tile), indexes in parts:
+            shape, dtype = (tile.extent[0].stop,), tile.decoded.dtype
+            array = TiledArray(storage, str(self.name), shape, dtype, [tile], "", "")
+            requests.append((array, [indexes if tile.decoded.ndim else indexes[:1]]))
+        return requests
+
+    def has_model_time_name(self) -> bool:
+        standard_name = str(self.sources[0].tile.decoded.attrs.get("standard_name"))
+        has_name = _MODEL_TIME_NAME_PATTERN.fullmatch(str(self.name)) is not None
+        return not self.is_attribute and (has_name or standard_name == "time")
+
+    def has_time_units(self) -> bool:
+        variable = self.sources[0].tile.decoded
+        units = str((variable.encoding | variable.attrs).get("units"))
+        return " since " in units or variable.dtype.kind == "M"
+
+    def is_timestamp(self, value: object) -> bool:
+        """Returns whether `value` of this label has both a date and a time of day."""
+        if self.has_time_units():
+            return not pd.isna(value)
+        text = value.decode("latin-1") if isinstance(value, bytes) else str(value)
+        return _TIMESTAMP_PATTERN.fullmatch(text) is not None
+
+
+class _Table:
+    """The values of one label, with a row for each index of each part."""
+
+    def __init__(self, parts: Sequence[_Part], arrays: Iterable[NDArray[Any]]) -> None:
+        self._sources = [part.source for part in parts]
+        self._source_numbers = np.repeat(range(len(parts)), [len(part.indexes) for part in parts])
+        self.indexes = np.concatenate([part.indexes for part in parts])
+        self.values = np.concatenate(
+            [np.broadcast_to(a, part.indexes.shape) for part, a in zip(parts, arrays, strict=True)]
+        )
+
+    @cached_property
+    def codes(self) -> NDArray[np.intp]:
+        """Consecutive numbers from 0, which are equal for rows with equal values."""
+        values = self.values
         if values.dtype.kind in "OV":
             values = np.fromiter(map(_convert_to_hashable, values), object)
-        codes, self._values = pd.factorize(values, use_na_sentinel=False)
-        all_indexes = np.concatenate([part.indexes for part in parts])
-        self._indexes, columns = np.unique(all_indexes, return_inverse=True)
-        rows = np.repeat([self.rows[part.subdomain] for part in parts], list(map(len, arrays)))
-        self.codes = np.full((len(self.rows), len(self._indexes)), -1)
-        self.codes[rows, columns] = codes
-        is_replaced = self.codes[rows, columns] != codes
-        self._inner_conflicts = rows[is_replaced], columns[is_replaced]
+        return np.asarray(pd.factorize(values, use_na_sentinel=False)[0])
 
-    def iter_conflicts(self) -> Iterator[tuple[Hashable, Hashable, int]]:
-        """Yields two subdomains, which may be the same, and an index at which they disagree."""
-        for row, column in zip(*self._inner_conflicts, strict=True):
-            yield self.subdomains[row], self.subdomains[row], self._indexes[column]
-        first_rows = (self.codes >= 0).argmax(0)
-        first_codes = self.codes[first_rows, np.arange(len(first_rows))]
-        for subdomain, codes in zip(self.subdomains, self.codes, strict=True):
-            columns = np.flatnonzero((codes >= 0) & (codes != first_codes))
-            for column in columns[np.unique(first_rows[columns], return_index=True)[1]]:
-                yield self.subdomains[first_rows[column]], subdomain, self._indexes[column]
+    def find_conflicts(self, within_subdomains: bool = False) -> NDArray[np.intp]:
+        """Returns pairs of rows: the first of an index, and a later one with another value."""
+        groups = self.indexes
+        if within_subdomains:
+            subdomains = np.fromiter((source.subdomain for source in self._sources), object)
+            groups = groups + pd.factorize(subdomains)[0][self._source_numbers] * (groups.max() + 1)
+        _, first_rows, inverse = np.unique(groups, return_index=True, return_inverse=True)
+        rows = np.flatnonzero(self.codes != self.codes[first_rows[inverse]])
+        return np.column_stack([first_rows[inverse[rows]], rows])
 
-    def list_shared_indexes(self, left: Hashable, right: Hashable) -> NDArray[np.intp]:
-        """Returns the indexes at which both subdomains have a value."""
-        is_shared = self.codes[[self.rows[left], self.rows[right]]].min(0) >= 0
-        return np.asarray(self._indexes[is_shared])
+    def list_sources(self, indexes: NDArray[np.intp]) -> list[_Source]:
+        """Returns the sources that have any of `indexes`."""
+        numbers = np.unique(self._source_numbers[np.isin(self.indexes, indexes)])
+        return [self._sources[number] for number in numbers]
 
-    def get_codes(self, subdomain: Hashable, indexes: NDArray[np.intp]) -> NDArray[np.intp]:
-        columns = np.searchsorted(self._indexes, indexes).clip(max=len(self._indexes) - 1)
-        codes = self.codes[self.rows[subdomain], columns]
-        return np.where(self._indexes[columns] == indexes, codes, -1)
-
-    def find_kind(self) -> _Kind:
-        variable = self._parts[0].tile.decoded
-        units = str((variable.encoding | variable.attrs).get("units"))
-        if " since " in units or variable.dtype.kind == "M":
-            return _Kind.TIME
-        counters = (Counter(codes[codes >= 0].tolist()) for codes in self.codes)
-        changing = [counts for counts in counters if len(counts) > 1]
-        if any(isinstance(value, str | bytes) for value in self._values):
-            texts = (v.decode("latin-1") if isinstance(v, bytes) else str(v) for v in self._values)
-            if any(map(_DATE_PATTERN.search, texts)):
-                return _Kind.DATE
-            return _Kind.STEP if changing else _Kind.DIAGNOSTIC
-        # Among thousands of subdomains, a few have equal diagnostics by chance.
-        threshold = max(2, len(self.rows) / 2)
-        all_codes = Counter(code for counts in changing for code in counts)
-        unique_codes = Counter(code for counts in changing for code in counts if counts[code] == 1)
-        common = [code for code, count in all_codes.items() if count >= threshold]
-        # A single common value that repeats is a limit, such as no sea ice in summer.
-        is_step = len(common) > 1 or any(unique_codes[code] >= threshold for code in common)
-        return _Kind.STEP if is_step else _Kind.DIAGNOSTIC
-
-
-class _Evidence:
-    """The `tables` of the labels at all indexes."""
-
-    def __init__(self, tables: Mapping[Hashable, _Table]) -> None:
-        self._tables = tables
-        self._kinds = {name: table.find_kind() for name, table in tables.items()}
-
-    def may_differ(self, name: Hashable, left: Hashable, right: Hashable) -> bool:
-        """Returns whether two subdomains are aligned, although they disagree on `name`.
-
-        They are if labels of at least its kind always agree, and tell all indexes apart.
-        """
-        if (kind := self._kinds[name]) in (_Kind.DIAGNOSTIC, _Kind.TIME):
-            return kind == _Kind.DIAGNOSTIC
-        indexes = self._tables[name].list_shared_indexes(left, right)
-        # A year tells two months apart by chance.
-        agreeing, min_index_count = [], 3
-        for other_name, table in self._tables.items():
-            if self._kinds[other_name] >= kind and {left, right} <= table.rows.keys():
-                codes = table.get_codes(left, indexes)
-                if codes.min() >= 0 and np.array_equal(codes, table.get_codes(right, indexes)):
-                    agreeing.append(codes.tolist())
-                    if self._kinds[other_name] >= _Kind.DATE:
-                        min_index_count = 2
-        return min_index_count <= len(indexes) == len(set(zip(*agreeing, strict=True)))
-
-
-def find_label_subdomains(concatenation: Concatenation) -> dict[Hashable, dict[str, Hashable]]:
-    """Returns the subdomain of each file of each label. Call it before `place_files`."""
-    dimension = concatenation.dimension
-    subdomains: dict[Hashable, dict[str, Hashable]] = defaultdict(dict)
-    for file in concatenation.files:
-        for name in sorted(list_stacked_names(file, dimension), key=str):
-            if file.dataset.variables[name].dims in ((), (dimension,)):
-                subdomains[name][file.url] = frozenset(file.placements.items())
-    return subdomains
-
-
-class Labels:
-    """The labels along `dimension`. `subdomains` is the result of `find_label_subdomains`."""
-
-    def __init__(
-        self,
-        dimension: str,
-        subdomains: Mapping[Hashable, Mapping[str, Hashable]],
-        arrays: Mapping[Hashable, TiledArray],
-    ) -> None:
-        self.dimension, self._arrays = dimension, arrays
-        # A coordinate of some other file does not get a new dimension.
-        self._subdomains = {name: item for name, item in subdomains.items() if arrays[name].shape}
-        self._evidence: tuple[set[Hashable], _Evidence] | None = None
-
-    def plan_check(self, urls: set[str], indexes: NDArray[np.intp]) -> "LabelCheck":
-        """Returns the check of the files `urls` at those of `indexes` that they share."""
-        parts, indexes = [], np.unique(indexes)
-        for name, subdomains in self._subdomains.items():
-            tiles = [t for t in self._arrays[name].tiles if t.url in urls and t.url in subdomains]
-            bounds = [(tile.extent[0].start, tile.extent[0].stop) for tile in tiles]
-            spans = [slice(*np.searchsorted(indexes, pair)) for pair in bounds]
-            counts = np.zeros(len(indexes), np.int32)
-            for span in spans:
-                counts[span] += 1
-            for tile, span in zip(tiles, spans, strict=True):
-                if len(shared := indexes[span][counts[span] > 1]):
-                    parts.append(_Part(name, subdomains[tile.url], tile, shared))
-        return LabelCheck(self._build_requests(parts), partial(self._check_values, parts))
-
-    def _build_requests(self, parts: Sequence[_Part]) -> list[ArrayRequest]:
-        return [(replace(self._arrays[p.name], tiles=[p.tile]), [p.indexes]) for p in parts]
-
-    def _check_values(self, parts: Sequence[_Part], arrays: Sequence[NDArray[Any]]) -> None:
-        get_evidence = cache(partial(self._load_evidence, {part.subdomain for part in parts}))
-        for name, table in _build_tables(parts, arrays).items():
-            for left, right, index in table.iter_conflicts():
-                if left == right or not get_evidence().may_differ(name, left, right):
-                    urls = " and ".join(
-                        p.tile.url
-                        for p in parts
-                        if p.name == name and p.subdomain in (left, right) and index in p.indexes
-                    )
-                    raise InvalidRequestError(
-                        f"variable {name!r} of {urls} differs at index {index} of "
-                        f"{self.dimension!r}, so they may belong to different steps; add the "
-                        "missing files, or pass it in drop_variables if it identifies no step"
-                    )
-
-    def _load_evidence(self, selected: set[Hashable]) -> _Evidence:
-        """Reads all labels of the `selected` subdomains, unless the previous call has done so."""
-        if self._evidence is None or self._evidence[0] != selected:
-            parts = [
-                _Part(name, subdomains[tile.url], tile, convert_to_array(tile.extent[0]))
-                for name, subdomains in self._subdomains.items()
-                for tile in self._arrays[name].tiles
-                if subdomains.get(tile.url) in selected and tile.extent[0]
-            ]
-            arrays = load_arrays(self._arrays[parts[0].name].storage, self._build_requests(parts))
-            self._evidence = selected, _Evidence(_build_tables(parts, arrays))
-        return self._evidence[1]
+    def format_conflict(self, rows: NDArray[np.intp], dimension: str) -> str:
+        urls = " and ".join(self._sources[number].tile.url for number in self._source_numbers[rows])
+        values = " and ".join(f"{value!s:.60}" for value in self.values[rows])
+        return f"of {urls} differs at index {self.indexes[rows[0]]} of {dimension!r} ({values})"
 
 
 class LabelCheck(NamedTuple):
@@ -222,13 +137,157 @@ class LabelCheck(NamedTuple):
     check_values: Callable[[Sequence[NDArray[Any]]], None] = lambda _: None
 
 
+class Labels:
+    """The labels of `files`, which have been placed along `dimension`."""
+
+    def __init__(
+        self,
+        storage: Storage,
+        files: Sequence[File],
+        dimension: str,
+        dropped_names: Container[Hashable],
+    ) -> None:
+        self._storage, self.dimension = storage, dimension
+        # An error describes the first label that differs.
+        self._labels = sorted(
+            _iter_labels(files, dimension, dropped_names),
+            key=lambda label: (not label.has_model_time_name(), str(label.name)),
+        )
+        # For each position in `_labels`, the URLs and the result of its last `_identifies_steps`.
+        self._time_checks: dict[int, tuple[list[str], bool]] = {}
+
+    def plan_check(self, urls: set[str], indexes: NDArray[np.intp]) -> LabelCheck:
+        """Returns the check of the files `urls` at those of `indexes` that they share."""
+        indexes = np.unique(indexes)
+        plans = [
+            (item, parts) for item in self._labels if (parts := item.plan_parts(urls, indexes))
+        ]
+        requests = [r for label, parts in plans for r in label.build_requests(self._storage, parts)]
+        return LabelCheck(requests, partial(self._check_values, plans))
+
+    def _check_values(
+        self, plans: Sequence[tuple[_Label, list[_Part]]], arrays: Sequence[NDArray[Any]]
+    ) -> None:
+        remaining_arrays, causes = iter(arrays), {}
+        for label, parts in plans:
+            table = _Table(parts, [next(remaining_arrays) for _ in parts])
+            conflicts = table.find_conflicts()
+            if len(conflicts) and self._may_subdomains_differ(label, table, conflicts):
+                conflicts = table.find_conflicts(within_subdomains=True)
+            if len(conflicts):
+                kind = "attribute" if label.is_attribute else "variable"
+                conflict = table.format_conflict(conflicts[0], self.dimension)
+                causes[label.name] = f"{kind} {label.name!r} {conflict}"
+        if causes:
+            raise InvalidRequestError(
+                f"{next(iter(causes.values()))}, so they may belong to different steps; add the "
+                f"missing files, or pass drop_variables={list(causes)} if none of these names "
+                "identifies a step"
+            )
+
+    def _may_subdomains_differ(
+        self, label: _Label, table: _Table, conflicts: NDArray[np.intp]
+    ) -> bool:
+        if label.has_time_units() or label.has_model_time_name():
+            return False
+        if _PROCESS_NAME_PATTERN.fullmatch(str(label.name)):
+            return True
+        sources = {item.tile.url: item for item in table.list_sources(table.indexes[conflicts])}
+        subdomains = {source.subdomain for source in sources.values()}
+        fields = {name for source in sources.values() for name in source.fields}
+        for position, time in enumerate(self._labels):
+            if time.has_model_time_name():
+                series = [
+                    s for s in time.sources if s.subdomain in subdomains and s.fields & fields
+                ]
+                has_all_files = sources.keys() <= {source.tile.url for source in series}
+                if has_all_files and self._identifies_steps(position, series):
+                    return True
+        return False
+
+    def _identifies_steps(self, position: int, sources: Sequence[_Source]) -> bool:
+        """Returns whether `sources` agree on a distinct timestamp for each of their indexes.
+
+        It reads all indexes, because any subset may hide that a timestamp repeats.
+        """
+        label, urls = self._labels[position], [source.tile.url for source in sources]
+        checked_urls, result = self._time_checks.get(position, ([], False))
+        if checked_urls != urls:
+            parts = [_Part(source, convert_to_array(source.tile.extent[0])) for source in sources]
+            requests = label.build_requests(self._storage, parts)
+            table = _Table(parts, load_arrays(self._storage, requests))
+            rows = np.unique(table.codes, return_index=True)[1]
+            result = (
+                not len(table.find_conflicts())
+                and 1 < len(rows) == len(np.unique(table.indexes))
+                and all(map(label.is_timestamp, table.values[rows]))
+            )
+            self._time_checks[position] = urls, result
+        return result
+
+
+def _iter_labels(
+    files: Sequence[File], dimension: str, dropped_names: Container[Hashable]
+) -> Iterator[_Label]:
+    files_by_fields, sources = defaultdict(list), defaultdict(list)
+    for file in files:
+        if not file.placements[dimension].extent:
+            continue
+        names, variables = list_stacked_names(file, dimension), file.dataset.variables
+        divided_dimensions = file.placements.keys() - {dimension}
+        fields = frozenset(n for n in names if divided_dimensions.intersection(variables[n].dims))
+        files_by_fields[fields].append(file)
+        for name, variable in variables.items():
+            is_per_index = variable.dims == (dimension,) or (not variable.dims and name in names)
+            if is_per_index or (fields and not variable.dims and name in file.dataset.data_vars):
+                encoded = None if isinstance(variable, xr.IndexVariable) else file.arrays[name]
+                source = _build_source(file, dimension, fields, variable, encoded)
+                # Files for different variables may differ in a scalar, such as their height.
+                sources[name, None if is_per_index else fields].append(source)
+    for (name, _), items in sources.items():
+        yield _Label(name, False, items)
+    for fields, members in files_by_fields.items():
+        names = frozenset(name for file in members for name in file.dataset.attrs if fields)
+        for name in names:
+            texts = [
+                (file, str(file.dataset.attrs[name]))
+                for file in members
+                if name in file.dataset.attrs
+            ]
+            if name not in dropped_names and _is_step_attribute(str(name), texts, dimension):
+                items = [_build_source(f, dimension, fields, xr.Variable((), t)) for f, t in texts]
+                yield _Label(name, True, items)
+
+
+def _is_step_attribute(name: str, texts: Sequence[tuple[File, str]], dimension: str) -> bool:
+    """Returns whether an attribute changes with each file, and subdomains have a value in common.
+
+    Unlike variables, most attributes that differ describe their file or subdomain, as a UUID does.
+    """
+    if _PROVENANCE_ATTRIBUTE_PATTERN.search(name) or not 1 < len({t for _, t in texts}) < len(
+        texts
+    ):
+        return False
+    pairs = {(_get_subdomain(file, dimension), text) for file, text in texts}
+    return len({subdomain for subdomain, _ in pairs}) < len(pairs) == len(texts)
+
+
+def _get_subdomain(file: File, dimension: str) -> Hashable:
+    return frozenset(item for item in file.placements.items() if item[0] != dimension)
+
+
+def _build_source(
+    file: File,
+    dimension: str,
+    fields: frozenset[Hashable],
+    variable: xr.Variable,
+    encoded: EncodedArray | None = None,
+) -> _Source:
+    origin, extent = file.placements[dimension]
+    tile = Tile(file.url, variable.to_base_variable(), encoded, (origin,), (extent,))
+    return _Source(_get_subdomain(file, dimension), fields, tile)
+
+
 def _convert_to_hashable(value: object) -> object:
     """Converts a value of a compound or variable-length type, so that its NaN equals itself."""
     return (repr(value.tolist()),) if isinstance(value, np.ndarray | np.void) else value
-
-
-def _build_tables(parts: Sequence[_Part], arrays: Sequence[NDArray[Any]]) -> dict[Hashable, _Table]:
-    members = defaultdict(list)
-    for part, values in zip(parts, arrays, strict=True):
-        members[part.name].append((part, values))
-    return {name: _Table(*zip(*items, strict=True)) for name, items in members.items()}
