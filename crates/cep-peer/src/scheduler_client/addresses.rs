@@ -28,7 +28,7 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(200);
 const TUNNEL_DELAY: Duration = Duration::from_secs(2);
 /// How long the other followers are tried before one whose tunnel was silent. They may be farther away.
 const SILENT_FOLLOWER_DELAY: Duration = Duration::from_millis(1500);
-/// The limit for opening a tunnel, without TLS.
+/// The limit for each attempt to open a tunnel, without its delay and TLS.
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A tunnel closes after this much silence. The leader's heartbeats are more frequent, and a lease is longer.
@@ -200,7 +200,7 @@ impl ReplicaAddresses {
         let attempts: Vec<_> = (self.list_tunnel_routes(index).into_iter())
             .map(|(follower, address, delay)| async move {
                 sleep(delay).await;
-                let socket = open_tunnel(&address, name).await;
+                let socket = timeout(TUNNEL_TIMEOUT, open_tunnel(&address, name)).await?;
                 socket.map(|socket| (socket, follower))
             })
             .map(FutureExt::boxed)
@@ -208,10 +208,7 @@ impl ReplicaAddresses {
         if attempts.is_empty() {
             return None;
         }
-        let ((socket, follower), _) = timeout(TUNNEL_TIMEOUT, select_ok(attempts))
-            .await
-            .ok()?
-            .ok()?;
+        let ((socket, follower), _) = select_ok(attempts).await.ok()?;
         // A handshake that stalls may be cancelled before it fails.
         self.set_follower_silent(follower, true);
         let connection = start_session_tls(&self.endpoint, socket).await.ok()?;
