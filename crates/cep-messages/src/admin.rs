@@ -108,6 +108,14 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// Returns whether the replica has caught up and knows a leader.
+    pub fn is_ready(&self) -> bool {
+        matches!(
+            (self.state, &self.leader),
+            (ReplicaState::Leader, _) | (ReplicaState::Follower, Some(_))
+        )
+    }
+
     /// Returns what a recovering replica waits for.
     pub fn describe_wait(&self) -> String {
         let (awaited, diverged) = (&self.awaited_replicas, &self.diverged_replicas);
@@ -178,6 +186,11 @@ pub struct Overview {
 }
 
 impl Overview {
+    /// Returns false for the default value, which a replica reports until it has caught up.
+    pub fn is_known(&self) -> bool {
+        !self.request_counts.is_empty()
+    }
+
     /// Iterates in order over at most [`MAX_OVERVIEW_VERSIONS`] versions, for a reply or a page.
     /// Those with unavailable bytes are left out last.
     pub fn iter_listed_versions(&self) -> impl Iterator<Item = &VersionStatus> {

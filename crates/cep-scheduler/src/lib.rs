@@ -64,6 +64,7 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
     tokio::select! {
         error = sessions.wait_for_failure() => Err(Error::LeaderThread(error)),
         never = sessions.enforce_revocations() => match never {},
+        never = sessions.monitor_readiness() => match never {},
         Err(error) = serve_http(options.http_address, node.get_handle(), sessions.clone()) => Err(error),
         error = node.run(options.snapshot_threshold_bytes) => Err(error),
         never = listener::accept_connections(listener, endpoint, node.get_acceptor(), sessions.clone()) => match never {},

@@ -23,7 +23,7 @@ arguments = ["ocean@v1", "a", "-o", output, "--allow-partial"]
 assert run_get(cluster, *arguments)[0] == 3 and output.stat().st_size == len(expected) // 2
 (cluster.directory / "output.cep/payload").unlink()
 cluster.start_server("holder-1")
-wait_until(lambda: all(node["is_alive"] for node in cluster.get_status()["nodes"]), "registration")
+wait_until(lambda: {node["is_alive"] for node in cluster.get_status()["nodes"] or []} == {True}, "registration")
 cluster.kill_server("holder-0")
 status, summary = run_get(cluster, *arguments)
 description = f"status {status}, resumed {summary['resumed_bytes']}: {summary.get('error')}"

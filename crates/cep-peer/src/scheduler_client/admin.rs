@@ -28,7 +28,8 @@ pub struct ClusterStatus {
     /// at its connection limit, by that of a follower.
     pub leader: Option<String>,
     pub replicas: Vec<ReplicaEntry>,
-    /// From the leader, or else from the most up-to-date replica that answered.
+    /// From the leader, or else from the most up-to-date replica that answered. `None` if that
+    /// replica has not caught up with a leader since its start.
     pub overview: Option<Overview>,
 }
 
@@ -65,6 +66,7 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
         (
             is_leader(status).then_some(status.replica.term),
             status.replica.applied_index,
+            status.overview.is_known(),
         )
     });
     let mut errors = results.iter().filter_map(|result| result.as_ref().err());
@@ -91,7 +93,9 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
             is_leader(status).then(|| replica.name.clone()).or(followed)
         }),
         replicas: replicas.collect(),
-        overview: best.map(|status| status.overview.clone()),
+        overview: best
+            .map(|status| status.overview.clone())
+            .filter(Overview::is_known),
     })
 }
 

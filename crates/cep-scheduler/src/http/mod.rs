@@ -100,15 +100,12 @@ fn respond_with_metrics(status: &SchedulerStatus) -> Response {
         .into_response()
 }
 
-/// A replica is ready when it has caught up and knows a leader. Only then is it safe to restart
-/// the next replica.
+/// Only when a replica is ready is it safe to restart the next one.
 fn respond_with_readiness(status: &SchedulerStatus) -> Response {
     let replica = &status.replica;
-    let reason = match (replica.state, &replica.leader) {
-        (ReplicaState::Leader, _) | (ReplicaState::Follower, Some(_)) => {
-            return "ready\n".into_response();
-        }
-        (ReplicaState::Recovering, _) => {
+    let reason = match replica.state {
+        _ if replica.is_ready() => return "ready\n".into_response(),
+        ReplicaState::Recovering => {
             format!("recovering; waiting for {}\n", replica.describe_wait())
         }
         _ => "no leader\n".to_owned(),

@@ -31,17 +31,21 @@ pub fn render_page(status: &SchedulerStatus) -> Markup {
                 section #cluster data-refresh {
                     (render_banner(status))
                     @if let Some(total) = overview.total_progress { (render_total_progress(total)) }
-                    h2 { "Versions" }
-                    @for version in overview.iter_listed_versions() { (render_version(version)) }
-                    @if overview.versions.is_empty() { p.note { "No version is sealed." } }
-                    (render_nodes(overview))
+                    @if overview.is_known() {
+                        h2 { "Versions" }
+                        @for version in overview.iter_listed_versions() { (render_version(version)) }
+                        @if overview.versions.is_empty() { p.note { "No version is sealed." } }
+                        (render_nodes(overview))
+                    } @else {
+                        p.note { "Versions, nodes and requests are unknown until this replica has caught up with a leader." }
+                    }
                 }
                 form {
                     h2 { "Requests" }
                     input type="search" name="search" aria-label="Search requests"
                         placeholder="ID, owner, host, job, version or state";
                 }
-                section #requests data-refresh { (render_requests(overview)) }
+                section #requests data-refresh { @if overview.is_known() { (render_requests(overview)) } }
             }
         }
     }

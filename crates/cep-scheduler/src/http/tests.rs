@@ -2,7 +2,8 @@
 
 use cep_layout::{NodeId, VersionId};
 use cep_messages::admin::{
-    Availability, FileRange, MapSlice, NodeStatus, Overview, ReplicaStatus, VersionStatus,
+    Availability, FileRange, MapSlice, NodeStatus, Overview, ReplicaStatus, RequestState,
+    VersionStatus,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -58,6 +59,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
         overview: Overview {
             nodes: vec![node],
             versions: vec![version],
+            request_counts: RequestState::ALL.map(|state| (state, 0)).to_vec(),
             ..Overview::default()
         },
     }
@@ -86,6 +88,15 @@ async fn page_escapes_names() {
         4,
         "{response}"
     );
+}
+
+#[test]
+fn page_does_not_show_an_unknown_overview_as_empty() {
+    let mut status = build_status(ReplicaState::Recovering);
+    status.overview = Overview::default();
+    let page = page::render_page(&status).into_string();
+    assert!(page.contains("are unknown"), "{page}");
+    assert!(!page.contains("No version is sealed"), "{page}");
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The operator's calls.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
@@ -8,7 +10,7 @@ use cep_core::status::{OverviewDraft, list_lost_cells};
 use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, NodeStatus,
-    RequestState, RequestStatus, SchedulerStatus,
+    Overview, ReplicaStatus, RequestState, RequestStatus, SchedulerStatus,
 };
 use cep_messages::liveness::LivenessQuery;
 use cep_messages::log::{Command, RequestCommand};
@@ -21,13 +23,32 @@ use super::{Sessions, propose_request_command};
 
 /// The status omits the leader's knowledge if its thread is busy for this long.
 const OBSERVATION_TIMEOUT: Duration = Duration::from_millis(600);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Sessions {
+    /// Records the first readiness of this replica, even if no status is requested at that time.
+    pub async fn monitor_readiness(&self) -> Infallible {
+        while !self.record_readiness(&self.0.raft.get_status()) {
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Returns whether `replica`, or any earlier status of this process, is ready.
+    fn record_readiness(&self, replica: &ReplicaStatus) -> bool {
+        let is_ready = replica.is_ready();
+        self.0.was_ready.fetch_or(is_ready, Ordering::Relaxed) || is_ready
+    }
+
     /// Returns this replica's status, with the requests that match `search`. It needs no quorum.
     pub async fn get_status(&self, search: &str) -> SchedulerStatus {
         let _guard = self.0.status_lock.lock().await;
         // First, so that a replica that is elected meanwhile does not pass a follower's view as a leader's.
         let replica = self.0.raft.get_status();
+        if !self.record_readiness(&replica) {
+            let overview = Overview::default();
+            return SchedulerStatus { replica, overview };
+        }
         let create_draft = |state: &_| OverviewDraft::new(state, &self.0.origins.lock(), search);
         let mut draft = self.0.raft.read(create_draft);
         let leader_age = self.0.raft.get_role_duration();

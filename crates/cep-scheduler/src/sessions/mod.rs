@@ -16,7 +16,7 @@ mod table;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::SystemTime;
 
 use cep_core::status::OriginTable;
@@ -43,6 +43,8 @@ struct Shared {
     origins: parking_lot::Mutex<OriginTable>,
     /// One status is computed at a time.
     status_lock: tokio::sync::Mutex<()>,
+    /// Whether the replica has been ready since its start. Until then its state may be a snapshot.
+    was_ready: AtomicBool,
 }
 
 impl Sessions {
@@ -61,6 +63,7 @@ impl Sessions {
             next_session_id: AtomicU64::new(0),
             origins: parking_lot::Mutex::default(),
             status_lock: tokio::sync::Mutex::new(()),
+            was_ready: AtomicBool::new(false),
         })))
     }
 

@@ -74,15 +74,16 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
         .request_counts
         .iter()
         .map(|(state, count)| (state.to_string(), *count));
+    let is_known = status.overview.is_some();
     json!({
         "leader": status.leader,
         "schedulers": Value::from_iter(schedulers),
-        "nodes": Value::from_iter(nodes),
-        "versions": Value::from_iter(versions),
-        "request_counts": Value::from_iter(request_counts),
+        "nodes": is_known.then(|| Value::from_iter(nodes)),
+        "versions": is_known.then(|| Value::from_iter(versions)),
+        "request_counts": is_known.then(|| Value::from_iter(request_counts)),
         "total_progress": overview.total_progress,
-        "ended_requests": Value::from_iter(overview.ended_requests.iter().map(requests::convert_to_json)),
-        "oldest_requests": Value::from_iter(overview.oldest_requests.iter().map(requests::convert_to_json)),
+        "ended_requests": is_known.then(|| Value::from_iter(overview.ended_requests.iter().map(requests::convert_to_json))),
+        "oldest_requests": is_known.then(|| Value::from_iter(overview.oldest_requests.iter().map(requests::convert_to_json))),
     })
 }
 
@@ -111,6 +112,8 @@ fn format_status(status: &ClusterStatus) -> String {
             overview.versions.iter().map(format_version),
         ));
         sections.push(format_request_section(overview));
+    } else {
+        sections.push("Nodes, versions and requests: unknown".to_owned());
     }
     sections.join("\n\n")
 }

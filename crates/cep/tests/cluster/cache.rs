@@ -127,8 +127,8 @@ impl Fixture {
         let status = self.cluster.get_status();
         status["nodes"]
             .as_array()
-            .unwrap()
-            .iter()
+            .into_iter()
+            .flatten()
             .filter(is_full)
             .count()
     }

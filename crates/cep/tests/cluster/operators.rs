@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, Worker, fetch_page, generate_bytes, wait_for};
+use crate::scheduler_recovery::{list_replicas, start_cluster, start_replica};
 
 const FILE_BYTES: usize = 20_000_000;
 
@@ -53,6 +54,37 @@ fn status_and_metrics_report_dead_nodes_endangered_bytes_and_slow_requests() {
         metrics.contains("cep_checksum_failures_total 0\n"),
         "{metrics}"
     );
+}
+
+#[test]
+fn status_without_a_leader_has_no_overview_after_a_restart() {
+    let cluster = start_cluster(3);
+    let [leader, followers @ ..] = list_replicas::<3>(&cluster);
+    let wait_for_leaderless_status = || {
+        wait_for("an answer without a leader", || {
+            let status = cluster.get_status();
+            let mut replicas = status["schedulers"].as_array()?.iter();
+            let has_answer = replicas.any(|replica| replica["state"] != "unreachable");
+            (has_answer && status["leader"].is_null()).then_some(status)
+        })
+    };
+    followers.iter().for_each(|name| cluster.kill(name));
+    let status = wait_for_leaderless_status();
+    assert_eq!(status["versions"][0]["name"], "ocean@v1", "{status}");
+
+    cluster.kill(&leader);
+    let _replica = start_replica(&cluster, &leader, "");
+
+    let status = wait_for_leaderless_status();
+    for key in [
+        "nodes",
+        "versions",
+        "request_counts",
+        "oldest_requests",
+        "ended_requests",
+    ] {
+        assert!(status[key].is_null(), "{status}");
+    }
 }
 
 #[test]
