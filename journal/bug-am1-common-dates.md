@@ -11,7 +11,7 @@ classification therefore returned wrong data.
 **Fix.** `_labels.py` refuses every difference, with two exceptions: a few names of processes, and files whose model time agrees and
 is distinct at each index. A model time needs both a conventional name and the form of a timestamp, and must be in the files that differ.
 A gap in these patterns now causes an error. Auxiliary coordinates can be the model time, and scalars of files that have
-`concat_dim` are compared too.
+`concat_dim` are compared too, as are vectors such as a date's components. Longer ones, such as profiles, would cost too many bytes.
 
 **Attributes (partly open).** The same rule would refuse NEMO's `uuid` and every attribute that describes a subdomain. An attribute is
 therefore compared only if it changes with each file, subdomains have a value in common, and its name does not suggest the wall clock.

@@ -23,6 +23,8 @@ from cep._storage import Storage
 from cep._tiles import ArrayRequest, Tile, TiledArray, load_arrays
 from cep.errors import InvalidRequestError
 
+# The components of a date, or the bounds of a time.
+_MAX_VECTOR_LENGTH = 8
 # A match of these patterns permits a difference. An omission can only cause an error.
 _PROCESS_NAME_PATTERN = re.compile(r"host(_?name)?|(mpi_?)?rank|pid", re.IGNORECASE)
 _MODEL_TIME_NAME_PATTERN = re.compile(r"x?times?|(valid|model|ocean)_time", re.IGNORECASE)
@@ -67,9 +69,11 @@ class _Label(NamedTuple):
         """Requests a scalar only once, although it applies to each index of its file."""
         requests: list[ArrayRequest] = []
         for (_, _, tile), indexes in parts:
-            shape, dtype = (tile.extent[0].stop,), tile.decoded.dtype
+            shape, dtype = tuple(extent.stop for extent in tile.extent), tile.decoded.dtype
             array = TiledArray(storage, str(self.name), shape, dtype, [tile], "", "")
-            requests.append((array, [indexes if tile.decoded.ndim else indexes[:1]]))
+            requests.append(
+                (array, [indexes if tile.decoded.ndim else indexes[:1], *tile.extent[1:]])
+            )
         return requests
 
     def has_model_time_name(self) -> bool:
@@ -85,7 +89,7 @@ class _Label(NamedTuple):
     def is_timestamp(self, value: object) -> bool:
         """Returns whether `value` of this label has both a date and a time of day."""
         if self.has_time_units():
-            return not pd.isna(value)
+            return not np.any(pd.isna(value))
         text = value.decode("latin-1") if isinstance(value, bytes) else str(value)
         return _TIMESTAMP_PATTERN.fullmatch(text) is not None
 
@@ -97,6 +101,7 @@ class _Table:
         self._sources = [part.source for part in parts]
         self._source_numbers = np.repeat(range(len(parts)), [len(part.indexes) for part in parts])
         self.indexes = np.concatenate([part.indexes for part in parts])
+        arrays = (np.fromiter(array, object) if array.ndim > 1 else array for array in arrays)
         self.values = np.concatenate(
             [np.broadcast_to(a, part.indexes.shape) for part, a in zip(parts, arrays, strict=True)]
         )
@@ -239,7 +244,7 @@ def _iter_labels(
         files_by_fields[fields].append(file)
         for name, variable in variables.items():
             is_per_index = variable.dims == (dimension,) or (not variable.dims and name in names)
-            if is_per_index or (fields and not variable.dims and name in file.dataset.data_vars):
+            if is_per_index or (fields and _is_scalar_or_vector(file, name, dimension)):
                 encoded = None if isinstance(variable, xr.IndexVariable) else file.arrays[name]
                 source = _build_source(file, dimension, fields, variable, encoded)
                 # Files for different variables may differ in a scalar, such as their height.
@@ -257,6 +262,17 @@ def _iter_labels(
             if name not in dropped_names and _is_step_attribute(str(name), texts, dimension):
                 items = [_build_source(f, dimension, fields, xr.Variable((), t)) for f, t in texts]
                 yield _Label(name, True, items)
+
+
+def _is_scalar_or_vector(file: File, name: Hashable, dimension: str) -> bool:
+    """Returns whether `name` is a data variable with one value, or a few for each index."""
+    variable = file.dataset.variables[name]
+    is_vector = (
+        variable.dims[:-1] == (dimension,)
+        and variable.dims[-1] not in file.placements
+        and (variable.shape[-1] <= _MAX_VECTOR_LENGTH or variable.dtype == "S1")
+    )
+    return name in file.dataset.data_vars and (is_vector or not variable.dims)
 
 
 def _is_step_attribute(name: str, texts: Sequence[tuple[File, str]], dimension: str) -> bool:
@@ -283,8 +299,9 @@ def _build_source(
     variable: xr.Variable,
     encoded: EncodedArray | None = None,
 ) -> _Source:
-    origin, extent = file.placements[dimension]
-    tile = Tile(file.url, variable.to_base_variable(), encoded, (origin,), (extent,))
+    extents = file.placements[dimension].extent, *map(range, variable.shape[1:])
+    origin = tuple(extent.start for extent in extents)
+    tile = Tile(file.url, variable.to_base_variable(), encoded, origin, extents)
     return _Source(_get_subdomain(file, dimension), fields, tile)
 
 

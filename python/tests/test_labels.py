@@ -197,6 +197,24 @@ def test_scalars_and_attributes_are_compared(
     assert len(np.unique(read_steps(url, dimension, drop_variables="iteration"))) == 4
 
 
+@pytest.mark.parametrize(
+    "build_label",
+    [
+        lambda step: (("time", "component"), [[2020, step + 1, 1]]),
+        lambda step: (("time", "bound"), [[step, step + 1]], TIME_UNITS),
+        lambda step: ("time", [f"2020-0{step + 1}-01_00:00:00".encode()]),
+    ],
+    ids=["date", "bounds", "characters"],
+)
+def test_short_vectors_are_compared(cluster: LocalCluster, build_label: Callable) -> None:
+    url = publish_ranks(
+        cluster, MIXED_STEPS, lambda file, step, _: file.assign(label=build_label(step))
+    )
+    assert read_steps(url, isel={"time": [0, 2]}, concat_characters=False) == [[0, 0], [3, 3]]
+    with pytest.raises(cep.InvalidRequestError, match="'label' of .* differs at index 1"):
+        read_steps(url, concat_characters=False)
+
+
 def test_attributes_of_files_and_subdomains_may_differ(cluster: LocalCluster) -> None:
     def add_labels(file: xr.Dataset, step: int, rank: int) -> xr.Dataset:
         return file.assign_attrs(
