@@ -57,8 +57,8 @@ impl RpcError {
 pub(in crate::raft) struct RpcConnection {
     connection: Connection,
     address: String,
-    /// The last term of the history in the latest [`Hello`].
-    history_term: u64,
+    /// The last term of the history in the latest [`Hello`]. `None` if that must be repeated.
+    history_term: Option<u64>,
 }
 
 impl RpcConnection {
@@ -88,7 +88,7 @@ impl RpcConnection {
                     .connect_resolved(targets, Service::Raft, MAX_FRAME_BYTES)
                     .await?,
                 address: address.to_owned(),
-                history_term: 0,
+                history_term: None,
             };
             let (metadata, history) = connection.send_hello(hello).await?;
             Ok((connection, metadata, history))
@@ -97,7 +97,7 @@ impl RpcConnection {
     }
 
     async fn send_hello(&mut self, hello: Hello) -> Result<(ClusterMetadata, History), RpcError> {
-        self.history_term = hello.history.last().term;
+        self.history_term = Some(hello.history.last().term);
         match self.call(&Request::Hello(hello), CONNECT_TIMEOUT).await? {
             Response::Hello(metadata, history) => Ok((metadata, history)),
             _ => Err(RpcError::UnexpectedResponse),
@@ -332,10 +332,16 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<Response, RpcError> {
         let result = async {
-            // The peer accepts or refuses entries by the history in the latest `Hello`.
-            if matches!(request, Request::Append(_))
-                && connection.history_term != self.storage.log.get_position().last_log.term
-            {
+            let repeats_hello = match request {
+                // The peer accepts or refuses entries by the history in the latest `Hello`.
+                Request::Append(_) => {
+                    connection.history_term != Some(self.storage.log.get_position().last_log.term)
+                }
+                // A peer without a bound may forget the moves in a `Hello` that is not repeated.
+                Request::Probe(_) => self.storage.identity.get_metadata().has_moves(),
+                _ => false,
+            };
+            if repeats_hello {
                 connection.send_hello(self.create_hello()).await?;
             }
             connection.call(request, timeout).await
@@ -344,6 +350,10 @@ impl PeerClient {
         if let Ok(Response::Probe(_, metadata, history)) = &result {
             self.storage
                 .learn_addresses(&self.get_machine(&connection), metadata.clone(), history);
+        }
+        if matches!(result, Err(RpcError::Refused(Refusal::Recovering))) {
+            // A leader sends no probes, so it repeats its moves with the next entries.
+            connection.history_term = None;
         }
         let mut idle_connections = self.idle_connections.lock();
         // A peer may refuse this replica for a stale move or history, which the next `Hello` updates.
