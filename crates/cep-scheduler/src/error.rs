@@ -28,9 +28,9 @@ pub enum Error {
     #[error("the leader thread has failed: {0}")]
     LeaderThread(io::Error),
     #[error(
-        "scheduler {replica} has been replaced by the one at {successor_address}; to move it back, run \
-         `cep replace-scheduler`, or in a rebuild, restart all replicas with this address in their \
-         configurations, and this one with an empty data directory"
+        "scheduler {replica} has been replaced, and its address is now {successor_address}; to move it \
+         back, run `cep replace-scheduler`, or in a rebuild, restart all replicas with this address in \
+         their configurations, and this one with an empty data directory"
     )]
     Replaced {
         replica: SchedulerAddress,

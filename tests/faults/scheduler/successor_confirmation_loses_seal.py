@@ -5,7 +5,8 @@ The successor starts, and `replace-scheduler` exits with 0. A version is sealed.
 The leader then loses its disk, and the former machine starts while the successor is partitioned for 15 s.
 The leader's configuration still has the former address; with OUTDATED=0 it has the new one, and no leader is elected.
 CONTROL=1 cuts the follower off after it has stored the move.
-Expected: either the move is not confirmed, or the former machine is refused and the version stays sealed.
+Expected: the successor of an unconfirmed move gets no entries, and the command succeeds when it is repeated after the partition.
+After a confirmed move, the former machine is refused and the version stays sealed.
 """
 
 import json
@@ -61,7 +62,13 @@ time.sleep(1)
 set_input_rules(follower_host, f"{from_leader} drop")
 cluster.start_server(moved)
 if replacement.result().returncode:
-    exit_with_verdict(False, f"the move is not confirmed: {replacement.result().stderr} {cluster.get_replica_states()}")
+    print("the move is not confirmed:", replacement.result().stderr, cluster.run_command("status", check=False).stdout)
+    if cluster.is_ready(moved):
+        exit_with_verdict(True, "the successor of an unconfirmed move has received the log")
+    set_input_rules(follower_host)
+    result = cluster.run_operator_command("replace-scheduler", f"{moved}={address}")
+    if result.returncode:
+        exit_with_verdict(True, f"the repeated command has failed: {result.stderr}")
 cluster.wait_until_ready([moved])
 cluster.publish_file("ocean@v1", generate_bytes(2000), "holder")
 print("before the loss", cluster.list_versions(), cluster.get_replica_states())

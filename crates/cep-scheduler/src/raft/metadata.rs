@@ -8,6 +8,10 @@ use std::collections::BTreeMap;
 use cep_transport::SchedulerAddress;
 use serde::{Deserialize, Serialize};
 
+/// The address of a replica between the two entries of a move. It has no port, so no configuration
+/// has it, and a connection to it fails without a name lookup.
+pub(super) const UNASSIGNED_ADDRESS: &str = "unassigned";
+
 /// A committed change to the [`ClusterMetadata`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum MetadataChange {
@@ -50,6 +54,17 @@ impl ClusterMetadata {
         }
     }
 
+    /// Returns this metadata with a move of replica `name` from `old_address` to `new_address`.
+    pub fn plan_move(&self, name: &str, old_address: &str, new_address: &str) -> Self {
+        let mut moved = self.clone();
+        moved.apply(MetadataChange::MoveReplica {
+            name: name.to_owned(),
+            old_address: old_address.to_owned(),
+            new_address: new_address.to_owned(),
+        });
+        moved
+    }
+
     /// Adopts the cluster ID and the moves of this replica's own `applied` state.
     pub fn merge_applied(&mut self, applied: &ClusterMetadata) {
         self.cluster_id = applied.cluster_id.or(self.cluster_id);
@@ -83,12 +98,13 @@ impl ClusterMetadata {
 
     /// Drops the moves that `logged` lacks, except for returns to a `configured` address.
     pub fn retain_moves(&mut self, logged: &Self, configured: &[SchedulerAddress]) {
+        let returned = Vec::from_iter(
+            configured
+                .iter()
+                .filter(|replica| self.has_returned(replica)),
+        );
         self.address_histories.retain(|name, history| {
-            let is_return = history.split_last().is_some_and(|(last, former)| {
-                let mut replicas = configured.iter();
-                former.contains(last)
-                    && replicas.any(|replica| replica.name == *name && replica.address == *last)
-            });
+            let is_return = returned.iter().any(|replica| replica.name == *name);
             if !is_return {
                 let pairs = history.iter().zip(logged.get_addresses(name));
                 history.truncate(pairs.take_while(|(own, other)| own == other).count());
@@ -116,6 +132,17 @@ impl ClusterMetadata {
     /// Returns the number of addresses that replica `name` has had, or 0 if it has never moved.
     pub fn count_addresses(&self, name: &str) -> usize {
         self.get_addresses(name).len()
+    }
+
+    /// Returns whether the last move of `replica` leads to its address, which it has had before.
+    pub fn has_returned(&self, replica: &SchedulerAddress) -> bool {
+        (self.get_addresses(&replica.name).split_last())
+            .is_some_and(|(last, former)| *last == replica.address && former.contains(last))
+    }
+
+    /// Returns whether a move has retired the address of replica `name`, and has yet to assign one.
+    pub fn is_unassigned(&self, name: &str) -> bool {
+        (self.get_addresses(name).last()).is_some_and(|address| address == UNASSIGNED_ADDRESS)
     }
 
     fn get_addresses(&self, name: &str) -> &[String] {

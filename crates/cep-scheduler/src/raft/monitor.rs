@@ -13,7 +13,7 @@ use openraft::{Instant as _, RaftMetrics, async_runtime::WatchReceiver};
 use super::{
     contact::Contact,
     context::ReplicaContext,
-    metadata::MetadataChange,
+    metadata::{MetadataChange, UNASSIGNED_ADDRESS},
     replica::Replica,
     storage::Storage,
     types::{LogCommand, Raft, TypeConfig, encode_term},
@@ -116,6 +116,7 @@ fn derive_leadership(
         leader: leader.and_then(|leader| context.get_name(leader)),
         addresses: (context.peers.keys().chain([&context.id]))
             .filter_map(|&id| Some((context.get_name(id)?, context.get_address(id))))
+            .filter(|(_, address)| address != UNASSIGNED_ADDRESS)
             .collect(),
     }
 }

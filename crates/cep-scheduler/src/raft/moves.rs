@@ -1,15 +1,15 @@
 //! Which moves of replicas a replica believes. No I/O.
 //!
 //! A restore can undo a move, so a move is only as valid as the log that has committed it. A replica
-//! therefore stores and reports only the moves of its own log, and the returns to which it has
-//! consented. It keeps its peers' latest in memory, until a history contradicts the reporter's.
+//! therefore stores and reports only the moves of its own log, and returns to addresses in its
+//! configuration. It keeps its peers' latest in memory, until a history contradicts the reporter's.
 
 #[cfg(test)]
 mod model;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cep_core::recovery::History;
+use cep_core::recovery::{History, Recovery};
 use cep_transport::SchedulerAddress;
 use openraft::EntryPayload;
 
@@ -19,6 +19,13 @@ use super::{
     types::{Entry, LogCommand, LogId, extend_history},
 };
 
+/// The stored moves of one machine of the replica `name`, and the history of its log.
+struct Report {
+    name: String,
+    metadata: ClusterMetadata,
+    history: History,
+}
+
 /// The moves that peers have reported to this process.
 #[derive(Default)]
 pub(super) struct ReportedMoves {
@@ -26,7 +33,7 @@ pub(super) struct ReportedMoves {
     histories: BTreeMap<String, History>,
     /// The latest moves of each machine by its address, so that a replaced one cannot retract those
     /// of its successor.
-    reports: BTreeMap<String, (ClusterMetadata, History)>,
+    reports: BTreeMap<String, Report>,
     /// The machines, by address, that have reported since the last [`Self::drop_stale_reports`].
     recent_reporters: BTreeMap<String, SchedulerAddress>,
 }
@@ -44,13 +51,18 @@ impl ReportedMoves {
         self.recent_reporters
             .insert(peer.address.clone(), peer.clone());
         self.histories.insert(peer.name.clone(), history.clone());
-        self.reports
-            .insert(peer.address.clone(), (metadata, history.clone()));
-        self.reports.retain(|_, (metadata, _)| metadata.has_moves());
-        self.reports.retain(|_, (_, reported)| {
+        let report = Report {
+            name: peer.name.clone(),
+            metadata,
+            history: history.clone(),
+        };
+        self.reports.insert(peer.address.clone(), report);
+        self.reports.retain(|_, report| report.metadata.has_moves());
+        self.reports.retain(|_, report| {
             let mut histories = self.histories.values().chain([own_history]);
-            !histories
-                .any(|other| other.diverges_from(reported) && !other.diverges_from(own_history))
+            !histories.any(|other| {
+                other.diverges_from(&report.history) && !other.diverges_from(own_history)
+            })
         });
     }
 
@@ -62,10 +74,10 @@ impl ReportedMoves {
     pub fn drop_stale_reports(&mut self, own_address: &SchedulerAddress) -> bool {
         let recent = std::mem::take(&mut self.recent_reporters);
         let count = self.reports.len();
-        self.reports.retain(|address, (reported, _)| {
+        self.reports.retain(|address, report| {
             let mut running = recent.values().chain([own_address]);
             recent.contains_key(address)
-                || running.all(|machine| reported.find_successor(machine).is_none())
+                || running.all(|machine| report.metadata.find_successor(machine).is_none())
         });
         self.reports.len() < count
     }
@@ -78,14 +90,44 @@ impl ReportedMoves {
         replica: &SchedulerAddress,
     ) -> Option<String> {
         (self.reports.values())
-            .filter(|(reported, _)| !known.contains_moves_of(&replica.name, reported))
-            .find_map(|(reported, _)| reported.find_successor(replica))
+            .map(|report| &report.metadata)
+            .filter(|reported| !known.contains_moves_of(&replica.name, reported))
+            .find_map(|reported| reported.find_successor(replica))
+    }
+
+    /// Returns whether the local `replica` must not obtain a bound yet: it knows of its return only by
+    /// reports, and too few peers have stored that to keep its successor out of every quorum.
+    pub fn is_return_unconfirmed(
+        &self,
+        stored: &ClusterMetadata,
+        replica: &SchedulerAddress,
+        recovery: &Recovery,
+        replica_count: usize,
+    ) -> bool {
+        let known = self.extend_metadata(stored.clone());
+        if recovery.get_bound().is_some() || !is_return_unstored(&known, stored, replica) {
+            return false;
+        }
+        // After an interrupted move, peers can store one return with different lists of addresses.
+        let is_outdated = |reported: &ClusterMetadata| {
+            known.contains_moves_of(&replica.name, reported)
+                && !reported.contains_moves_of(&replica.name, &known)
+        };
+        let confirming_names = (self.reports.values())
+            .filter(|report| {
+                report.metadata.has_returned(replica) && !is_outdated(&report.metadata)
+            })
+            .map(|report| &report.name);
+        // An override can leave fewer peers than a majority.
+        let included_peers = (0..replica_count as u64).filter(|&id| !recovery.is_excluded(id));
+        let required_count = included_peers.count().min(replica_count / 2 + 1);
+        BTreeSet::from_iter(confirming_names).len() < required_count
     }
 
     /// Returns `stored` with the reported moves that continue it.
     pub fn extend_metadata(&self, mut stored: ClusterMetadata) -> ClusterMetadata {
-        for (reported, _) in self.reports.values() {
-            stored.extend_addresses(reported);
+        for report in self.reports.values() {
+            stored.extend_addresses(&report.metadata);
         }
         stored
     }
@@ -143,6 +185,15 @@ impl MoveReplay {
 /// A disk from before the move may be that of the replaced machine, which has merely restarted.
 pub(super) fn may_request_return(stored: &ClusterMetadata, replica: &SchedulerAddress) -> bool {
     stored.cluster_id.is_none() || stored.find_successor(replica).is_some()
+}
+
+/// Returns whether the `known` moves of `replica` end with a return that `stored` lacks.
+pub(super) fn is_return_unstored(
+    known: &ClusterMetadata,
+    stored: &ClusterMetadata,
+    replica: &SchedulerAddress,
+) -> bool {
+    known.has_returned(replica) && !stored.contains_moves_of(&replica.name, known)
 }
 
 /// Decides whether `sender`, which knows `address_count` of its addresses, may return. `is_rebuild` if

@@ -189,11 +189,19 @@ async fn handle_reply(
         let Some(reply) = reply else {
             return Ok(());
         };
+        let stored = context.storage.identity.get_metadata();
         context.recovery.send_modify(|recovery| {
+            let (own_address, replica_count) = (&context.own_address, context.peers.len() + 1);
+            let is_unconfirmed = (context.storage.reported_moves.lock()).is_return_unconfirmed(
+                &stored,
+                own_address,
+                recovery,
+                replica_count,
+            );
             // An empty or old log agrees with both of two diverged peers, and must not elect either.
             let is_contested = (peer_histories.iter())
                 .any(|(&id, other)| !recovery.is_excluded(id) && other.diverges_from(&history));
-            if !is_contested || has_commit {
+            if !is_unconfirmed && (!is_contested || has_commit) {
                 recovery.handle_reply(peer, reply);
             }
         });

@@ -1,8 +1,13 @@
 //! Moves of a replica to another address.
 //!
-//! A move takes effect by a commit. The exception is a rebuild, in which no leader can exist before
-//! a replica has returned to a former address. That needs the consent of all other replicas,
-//! none of which may have recovered, and the first leader commits it before it serves.
+//! A move has two log entries. The first retires the old address. The second assigns the new one, and
+//! is proposed only after a majority without that replica has stored the first. So the old machine
+//! is in no quorum once the new one can be in any.
+//!
+//! The exception is a rebuild, in which no leader can exist before a replica has returned to a former
+//! address. That needs the consent of all other replicas, none of which may have recovered, and the
+//! first leader commits it before it serves. The returning replica obtains no recovery bound until a
+//! majority without it has stored the return.
 
 use std::time::Duration;
 
@@ -12,9 +17,10 @@ use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 
 use super::{
     context::ReplicaContext,
-    metadata::{ClusterMetadata, MetadataChange},
-    moves::{check_return, may_request_return},
+    metadata::{ClusterMetadata, MetadataChange, UNASSIGNED_ADDRESS},
+    moves::{check_return, is_return_unstored, may_request_return},
     network::{Refusal, Request, Response, RpcError},
+    types::{LogCommand, Raft},
 };
 use crate::Error;
 
@@ -23,31 +29,37 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns the local metadata with a move of `replica` from `old_address`.
-pub(super) fn plan_move(
+/// Commits the move of `replica` from `old_address`, which may be [`UNASSIGNED_ADDRESS`].
+pub(super) async fn commit_move(
     context: &ReplicaContext,
-    replica: SchedulerAddress,
-    old_address: String,
-) -> ClusterMetadata {
-    let mut metadata = context.storage.get_known_metadata();
-    metadata.apply(MetadataChange::MoveReplica {
-        name: replica.name,
-        old_address,
-        new_address: replica.address,
-    });
-    metadata
+    raft: &Raft,
+    known: &ClusterMetadata,
+    replica: &SchedulerAddress,
+    old_address: &str,
+) -> Result<(), Refusal> {
+    let retired = known.plan_move(&replica.name, old_address, UNASSIGNED_ADDRESS);
+    let assigned = retired.plan_move(&replica.name, UNASSIGNED_ADDRESS, &replica.address);
+    for metadata in [retired, assigned] {
+        let change = MetadataChange::MergeAddresses(metadata.clone());
+        let result = raft.client_write(LogCommand::ClusterMetadata(change)).await;
+        result.map_err(|_| Refusal::NotLeader)?;
+        confirm_move(context, &replica.name, &metadata).await?;
+    }
+    Ok(())
 }
 
-/// Waits until a majority has stored the move to `replacement`. A follower learns of a commit after
-/// the leader, and the replaced machine must be refused also after the loss of the leader's disk.
+/// Waits until a majority has stored the moves of replica `name` in `expected`. A follower learns of a
+/// commit after the leader, and the replaced machine must be refused also without the leader.
 pub(super) async fn confirm_move(
     context: &ReplicaContext,
-    replacement: &str,
+    name: &str,
+    expected: &ClusterMetadata,
 ) -> Result<(), Refusal> {
-    let address_count = context
-        .storage
-        .get_known_metadata()
-        .count_addresses(replacement);
+    if !(context.storage.get_known_metadata()).contains_moves_of(name, expected) {
+        return Err(Refusal::Invalid(format!(
+            "a concurrent command has moved replica {name:?} to another address"
+        )));
+    }
     let request = &Request::Probe(Probe {
         incarnation: context.incarnation,
         round: 0,
@@ -57,7 +69,7 @@ pub(super) async fn confirm_move(
     for peer in context.peers.values() {
         confirmations.push(async move {
             while !matches!(peer.call(request, CONFIRMATION_TIMEOUT).await,
-                Ok(Response::Probe(_, stored, _)) if stored.count_addresses(replacement) >= address_count)
+                Ok(Response::Probe(_, stored, _)) if stored.contains_moves_of(name, expected))
             {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -165,6 +177,21 @@ pub(super) async fn handle_return(
     let known = storage.get_known_metadata();
     check_return(&known, sender, address_count, is_rebuild)?;
     if is_unanimous {
+        record_return(context, known, sender).await?;
+    }
+    Ok(())
+}
+
+/// Stores the return of `sender` to its configured address, if only another peer has done so. `sender`
+/// stops requesting a return at the first report of it, and then waits for a majority of them.
+pub(super) async fn store_reported_return(
+    context: &ReplicaContext,
+    sender: &SchedulerAddress,
+) -> Result<(), Refusal> {
+    let known = context.storage.get_known_metadata();
+    if is_return_unstored(&known, &context.storage.identity.get_metadata(), sender)
+        && context.peers.values().any(|peer| peer.target() == sender)
+    {
         record_return(context, known, sender).await?;
     }
     Ok(())

@@ -13,12 +13,12 @@ use tokio::sync::{SetOnce, watch};
 
 use super::{
     context::ReplicaContext,
-    metadata::MetadataChange,
+    metadata::UNASSIGNED_ADDRESS,
     monitor,
     network::{NetworkFactory, PeerClient, Refusal},
     probing::{fetch_revocations, probe_until_caught_up, wait_until_superseded},
-    replacement::{confirm_move, plan_move, wait_for_replacement},
-    types::{LogCommand, Raft, decode_term, get_log_position},
+    replacement::{commit_move, confirm_move, wait_for_replacement},
+    types::{Raft, decode_term, get_log_position},
 };
 use crate::Error;
 
@@ -171,39 +171,33 @@ impl Replica {
         replacement
             .validate()
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let SchedulerAddress {
-            name,
-            address: new_address,
-        } = replacement;
+        let (context, name) = (&self.context, &replacement.name);
         let create_running_error =
             || Refusal::Invalid(format!("replica {name:?} is still running; stop it first"));
-        if name == self.context.own_address.name {
+        if *name == context.own_address.name {
             return Err(create_running_error());
         }
-        let client = &self.context.peers[&self.context.find_peer(&name)?];
-        let old_address = client.get_address();
+        let client = &context.peers[&context.find_peer(name)?];
+        let known = context.storage.get_known_metadata();
+        let old_address = known.resolve_address(name, &client.target().address);
+        let new_address = &replacement.address;
         if old_address == new_address {
-            return confirm_move(&self.context, &name).await;
+            // After an interrupted move, the local configuration alone may have `new_address`.
+            return if known.is_unassigned(name) {
+                commit_move(context, raft, &known, &replacement, UNASSIGNED_ADDRESS).await
+            } else {
+                confirm_move(context, name, &known).await
+            };
         }
-        if (0..=self.context.peers.len() as u64)
-            .any(|id| self.context.get_address(id) == new_address)
-        {
+        if (0..=context.peers.len() as u64).any(|id| context.get_address(id) == *new_address) {
             return Err(Refusal::Invalid(format!(
                 "address {new_address} belongs to another replica"
             )));
         }
-        if client.connect().await.is_ok() {
+        if old_address != UNASSIGNED_ADDRESS && client.connect().await.is_ok() {
             return Err(create_running_error());
         }
-        let replacement = SchedulerAddress {
-            name: name.clone(),
-            address: new_address,
-        };
-        let change =
-            MetadataChange::MergeAddresses(plan_move(&self.context, replacement, old_address));
-        let result = raft.client_write(LogCommand::ClusterMetadata(change)).await;
-        result.map_err(|_| Refusal::NotLeader)?;
-        confirm_move(&self.context, &name).await
+        commit_move(context, raft, &known, &replacement, old_address).await
     }
 }
 

@@ -6,8 +6,11 @@ use openraft::raft::VoteResponse;
 use super::exchange::{read_request, report_progress};
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{
-    replacement::handle_return, replica::Replica, revocations::enforce_revocation,
-    snapshot_install::install_snapshot, types::decode_term,
+    replacement::{handle_return, store_reported_return},
+    replica::Replica,
+    revocations::enforce_revocation,
+    snapshot_install::install_snapshot,
+    types::decode_term,
 };
 
 /// The maximum size of a snapshot.
@@ -101,6 +104,9 @@ impl RequestHandler<'_> {
                 http_address: context.http_address.get().copied(),
             },
             Request::Probe(probe) => {
+                if let Some(sender) = self.hello.as_ref().and_then(|hello| hello.sender.as_ref()) {
+                    store_reported_return(context, sender).await?;
+                }
                 let reply = replica.answer_probe(probe).await;
                 let metadata = context.storage.identity.get_metadata();
                 Response::Probe(reply, metadata, context.storage.get_history())
@@ -208,7 +214,7 @@ impl RequestHandler<'_> {
             && let Some(address) = metadata.find_successor(sender)
         {
             return Err(format!(
-                "replica {sender} has been replaced by the one at {address}"
+                "replica {sender} has been replaced, and its address is now {address}"
             ));
         }
         Ok(())

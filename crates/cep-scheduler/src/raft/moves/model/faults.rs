@@ -12,7 +12,7 @@ use super::{
     rules::Rule,
 };
 use crate::raft::{
-    metadata::{ClusterMetadata, MetadataChange},
+    metadata::{ClusterMetadata, MetadataChange, UNASSIGNED_ADDRESS},
     moves::may_request_return,
     types::LogCommand,
 };
@@ -151,7 +151,7 @@ impl Model {
         }
     }
 
-    fn isolate_machines(&mut self, site: &[usize]) {
+    pub(super) fn isolate_machines(&mut self, site: &[usize]) {
         self.cut_links.clear();
         for outside in (0..self.machines.len()).filter(|index| !site.contains(index)) {
             let links = site
@@ -247,31 +247,29 @@ impl Model {
     }
 
     /// The replaced machine keeps restarting, and the other configurations change later or never.
-    fn replace_replica(&mut self, id: ReplicaId) -> Option<()> {
+    pub(super) fn replace_replica(&mut self, id: ReplicaId) -> Option<()> {
         let leader = self
             .find_leader()
             .filter(|&leader| self.machines[leader].id != id && id != 0)?;
-        let mut metadata = self.machines[leader].get_known_metadata();
+        let known = self.machines[leader].get_known_metadata();
         let SchedulerAddress { name, address } =
             self.machines[leader].process.configured[id as usize].clone();
-        let old_address = metadata.resolve_address(&name, &address).to_owned();
+        let old_address = known.resolve_address(&name, &address);
         let new_address = self.machines.len().to_string();
-        let replaced: usize = old_address.parse().unwrap();
-        self.machines[replaced].is_running = false;
+        let replaced = (old_address.parse()).unwrap_or(get_index(&self.addresses[id as usize]));
+        self.machines[replaced].is_running &= old_address == UNASSIGNED_ADDRESS;
         let mut addresses = self.addresses.clone();
         addresses[id as usize].address.clone_from(&new_address);
         self.record_step(format!("{leader} moves {old_address} to {new_address}"));
-        metadata.apply(MetadataChange::MoveReplica {
-            name,
-            old_address,
-            new_address,
-        });
-        let change = MetadataChange::MergeAddresses(metadata.clone());
+        let retired = known.plan_move(&name, old_address, UNASSIGNED_ADDRESS);
+        let assigned = retired.plan_move(&name, UNASSIGNED_ADDRESS, &new_address);
         self.machines.push(Machine::new(id, addresses.clone()));
-        let is_confirmed = self.commit_command(leader, Some(LogCommand::ClusterMetadata(change)))
-            && (self.is_broken(Rule::ConfirmMove) || self.confirm_move(leader, &metadata));
+        let is_confirmed = (self.is_broken(Rule::RetireAddressFirst)
+            || self.commit_move(leader, &retired))
+            && self.commit_move(leader, &assigned);
         let machine = &mut self.machines[replaced];
-        machine.is_replaced |= is_confirmed;
+        machine.is_replaced |=
+            is_confirmed && assigned.find_successor(machine.get_address()).is_some();
         // A disk that has not applied the cluster ID, or its own return, is still that of a rebuild.
         machine.has_lost_data |= may_request_return(&machine.disk.metadata, machine.get_address());
         self.machines.last_mut()?.can_start = is_confirmed;
@@ -282,13 +280,20 @@ impl Model {
         is_confirmed.then(|| self.addresses = addresses)
     }
 
+    /// Returns whether `leader` has committed and confirmed one entry of a move.
+    fn commit_move(&mut self, leader: usize, metadata: &ClusterMetadata) -> bool {
+        let change = MetadataChange::MergeAddresses(metadata.clone());
+        self.commit_command(leader, Some(LogCommand::ClusterMetadata(change)))
+            && (self.is_broken(Rule::ConfirmMove) || self.confirm_move(leader, metadata))
+    }
+
     /// Returns whether a majority has stored `metadata` after one more round of `leader`.
     fn confirm_move(&mut self, leader: usize, metadata: &ClusterMetadata) -> bool {
         self.replicate_to_all(leader);
         let (id, mut count) = (self.machines[leader].id, 1);
         for peer in (0..self.replica_count as u64).filter(|&peer| peer != id) {
             if let Some(index) = self.connect_peer(leader, peer)
-                && self.rng.random_bool(0.9)
+                && self.rng.random_bool(self.settings.confirm_move)
             {
                 let machine = &mut self.machines[index];
                 machine.apply_entries(machine.process.commit_count);

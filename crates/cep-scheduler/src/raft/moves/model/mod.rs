@@ -10,6 +10,7 @@ mod machine;
 mod protocol;
 mod recovery;
 mod rules;
+mod scenarios;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -37,6 +38,7 @@ struct Settings {
     apply: f64,
     check_replacement: f64,
     expire_reports: f64,
+    confirm_move: f64,
 }
 
 impl Default for Settings {
@@ -47,6 +49,7 @@ impl Default for Settings {
             apply: 0.5,
             check_replacement: 0.5,
             expire_reports: 0.005,
+            confirm_move: 0.95,
         }
     }
 }
@@ -60,6 +63,7 @@ impl Settings {
             apply: choose(&[0.05, 0.5]),
             check_replacement: choose(&[0.02, 0.5, 1.0]),
             expire_reports: choose(&[0.0, 0.02, 0.5]),
+            ..Self::default()
         }
     }
 }
@@ -148,14 +152,12 @@ impl Model {
     fn run_step(&mut self) {
         self.time += 1;
         let index = self.rng.random_range(0..self.machines.len());
-        let acknowledged = self.get_acknowledged_position();
         let machine = &mut self.machines[index];
         let peer = (machine.id + self.rng.random_range(1..self.replica_count as u64))
             % self.replica_count as u64;
         if !machine.is_running {
             if machine.can_start && self.rng.random_bool(self.settings.start) {
-                machine.start_process(self.rng.random());
-                machine.process.acknowledged_at_start = acknowledged;
+                self.start_machine(index);
             }
             return;
         }
@@ -182,6 +184,11 @@ impl Model {
         if self.rng.random_bool(self.settings.check_replacement) {
             self.request_return(index, peer);
         }
+    }
+
+    fn start_machine(&mut self, index: usize) {
+        self.machines[index].start_process(self.rng.random());
+        self.machines[index].process.acknowledged_at_start = self.get_acknowledged_position();
     }
 
     fn hears_leader(&mut self, index: usize) -> bool {
@@ -288,11 +295,4 @@ fn rebuild_after_an_interrupted_move_elects_a_leader() {
         model.check_progress();
         assert_eq!(model.violation, expected, "{:?}", model.trace);
     }
-}
-
-/// A known issue: after a failed `replace-scheduler`, both machines of one name are started.
-#[test]
-#[should_panic(expected = "LostEntry")]
-fn two_machines_of_an_unconfirmed_move_lose_no_entry() {
-    check_seed(51091);
 }

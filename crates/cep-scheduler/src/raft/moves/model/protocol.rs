@@ -17,7 +17,7 @@ use crate::raft::{
 
 impl Model {
     pub(super) fn find_reachable(&self, sender: usize, address: &str) -> Option<usize> {
-        let receiver: usize = address.parse().unwrap();
+        let receiver: usize = address.parse().ok()?;
         let is_cut = self.cut_links.contains(&(sender, receiver));
         (self.machines[receiver].is_running && !is_cut).then_some(receiver)
     }

@@ -11,7 +11,7 @@ use super::{
     rules::Rule,
 };
 use crate::raft::{
-    moves::{check_return, may_request_return},
+    moves::{check_return, is_return_unstored, may_request_return},
     network::Refusal,
 };
 
@@ -34,7 +34,7 @@ impl Model {
         None
     }
 
-    fn send_probe(&mut self, sender: usize, peer: ReplicaId) -> Option<PendingReply> {
+    pub(super) fn send_probe(&mut self, sender: usize, peer: ReplicaId) -> Option<PendingReply> {
         let probe = self.machines[sender].process.recovery.get_probe()?;
         let connected = self.connect_peer(sender, peer);
         let current = connected.filter(|&receiver| self.is_accepted(sender, receiver));
@@ -46,6 +46,9 @@ impl Model {
             .or_else(|| self.connect_configured(sender, peer))
             .or(connected)?;
         let is_accepted = self.is_accepted(sender, receiver);
+        if is_accepted && !self.is_broken(Rule::ConfirmReturn) {
+            self.store_reported_return(sender, receiver);
+        }
         let has_commit =
             probe.requests_commit && is_accepted && self.commit_command(receiver, None);
         let responder = &self.machines[receiver];
@@ -65,7 +68,31 @@ impl Model {
         })
     }
 
-    fn handle_reply(&mut self, index: usize, peer: ReplicaId, pending: PendingReply) {
+    fn store_reported_return(&mut self, sender: usize, receiver: usize) {
+        let address = self.machines[sender].get_address().clone();
+        let machine = &mut self.machines[receiver];
+        let known = machine.get_known_metadata();
+        if is_return_unstored(&known, &machine.disk.metadata, &address)
+            && machine.process.configured.contains(&address)
+        {
+            machine.disk.metadata.record_return(&known, &address);
+            self.trace
+                .push(format!("{receiver} stores the return of {sender}"));
+        }
+    }
+
+    fn is_return_unconfirmed(&self, index: usize) -> bool {
+        let machine = &self.machines[index];
+        !self.is_broken(Rule::ConfirmReturn)
+            && machine.process.reported_moves.is_return_unconfirmed(
+                &machine.disk.metadata,
+                machine.get_address(),
+                &machine.process.recovery,
+                self.replica_count,
+            )
+    }
+
+    pub(super) fn handle_reply(&mut self, index: usize, peer: ReplicaId, pending: PendingReply) {
         let PendingReply {
             responder,
             reply,
@@ -85,6 +112,7 @@ impl Model {
         let own_history = self.machines[index].get_history();
         let has_diverged =
             self.has_diverged(&own_history, &history) && !self.is_broken(Rule::IgnoreDivergedReply);
+        let is_counted = is_current && !self.is_return_unconfirmed(index);
         let ignores_contest = self.is_broken(Rule::IgnoreContestedReply);
         let machine = &mut self.machines[index];
         let (had_bound, has_commit) = (machine.has_bound(), reply.committed.is_some());
@@ -94,7 +122,7 @@ impl Model {
             let is_contested = process.peer_histories.iter().any(|(&id, other)| {
                 !process.recovery.is_excluded(id) && other.diverges_from(&history)
             });
-            if is_current && (!is_contested || ignores_contest || has_commit) {
+            if is_counted && (!is_contested || ignores_contest || has_commit) {
                 process.recovery.handle_reply(peer, reply);
                 if !had_bound && machine.has_bound() {
                     self.record_bound(index);

@@ -5,8 +5,6 @@ pub enum Rule {
     RefuseReplacedSender,
     IgnoreReplyFromFormerAddress,
     LearnMovesFromReplies,
-    ConfirmMove,
-    KeepReportsPerAddress,
     DiscardRepliesAtExpiry,
     RefuseReturnOfOldDisk,
     RequireAllConsents,
@@ -21,32 +19,34 @@ pub enum Rule {
     CommitMarkerFirst,
     RefuseExcludedLeader,
     ExpireReports,
-    /// Too rare for a search, so it has a test of its own.
+    // Violations without the following rules are too rare for a search, so they have their own tests.
     ReturnAfterConflict,
+    RetireAddressFirst,
+    ConfirmMove,
+    ConfirmReturn,
+    KeepReportsPerAddress,
 }
 
 impl Rule {
     /// Each rule, and the seed from which to search for a violation. It only shortens the test.
-    pub const SEARCHED: [(Self, u64); 19] = [
+    pub const SEARCHED: [(Self, u64); 17] = [
         (Self::RefuseReplacedSender, 0),
-        (Self::IgnoreReplyFromFormerAddress, 42),
-        (Self::LearnMovesFromReplies, 49),
-        (Self::ConfirmMove, 788),
-        (Self::KeepReportsPerAddress, 391),
-        (Self::DiscardRepliesAtExpiry, 103),
-        (Self::RefuseReturnOfOldDisk, 11),
-        (Self::RequireAllConsents, 29),
+        (Self::IgnoreReplyFromFormerAddress, 105),
+        (Self::LearnMovesFromReplies, 105),
+        (Self::DiscardRepliesAtExpiry, 1101),
+        (Self::RefuseReturnOfOldDisk, 18),
+        (Self::RequireAllConsents, 31),
         (Self::RecordOnlyUnanimousReturn, 29),
-        (Self::ConsentOnlyWithoutBound, 99),
+        (Self::ConsentOnlyWithoutBound, 105),
         (Self::ConsentOnlyWithoutSuccessor, 45),
-        (Self::ConsentOnlyToConfiguredAddress, 78),
+        (Self::ConsentOnlyToConfiguredAddress, 110),
         (Self::IgnoreDivergedReply, 3),
         (Self::IgnoreContestedReply, 10),
         (Self::RefuseDivergedLeader, 3),
         (Self::ArchiveOnlyForLaterHistory, 504),
         (Self::CommitMarkerFirst, 98),
         (Self::RefuseExcludedLeader, 10),
-        (Self::ExpireReports, 120),
+        (Self::ExpireReports, 168),
     ];
 
     /// Returns whether its absence only prevents progress.

@@ -1,0 +1,209 @@
+//! Scripted runs of three replicas. Machine 0 leads first, and replica 2 moves to machine 3.
+
+use super::{
+    Model,
+    checks::Violation,
+    machine::{Disk, Role},
+    rules::Rule,
+};
+
+const FORMER: usize = 2;
+const SUCCESSOR: usize = 3;
+/// Exceeds the rounds that a bound needs, and those that a new leader needs to serve.
+const ROUND_COUNT: usize = 6;
+
+impl Model {
+    fn start_cluster(broken_rule: Option<Rule>) -> Self {
+        let mut model = Self::new(0, broken_rule);
+        (model.settings.new_connection, model.settings.confirm_move) = (0.0, 1.0);
+        model.restart_machines(&[0, 1, FORMER]);
+        model.run_probes(&[0, 1, FORMER]);
+        assert!(model.elect_and_commit(0));
+        model.apply_committed_entries(&[1, FORMER]);
+        model
+    }
+
+    fn restart_machines(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|&index| self.start_machine(index));
+    }
+
+    fn get_peers(&self, index: usize) -> Vec<u64> {
+        Vec::from_iter((0..3).filter(|&peer| peer != self.machines[index].id))
+    }
+
+    fn run_probes(&mut self, indexes: &[usize]) {
+        for index in indexes.repeat(ROUND_COUNT) {
+            self.run_probe_round(index);
+        }
+    }
+
+    fn run_probe_round(&mut self, index: usize) {
+        for peer in self.get_peers(index) {
+            if let Some(reply) = self.send_probe(index, peer) {
+                self.handle_reply(index, peer, reply);
+            }
+        }
+    }
+
+    /// Returns whether `candidate` is elected, and commits an entry of a client.
+    fn elect_and_commit(&mut self, candidate: usize) -> bool {
+        self.start_campaign(candidate);
+        for peer in self.get_peers(candidate) {
+            self.request_vote(candidate, peer);
+        }
+        for _ in 0..ROUND_COUNT {
+            if matches!(self.machines[candidate].process.role, Role::Leader(_)) {
+                self.append_next_entry(candidate);
+                self.replicate_to_all(candidate);
+            }
+        }
+        self.commit_command(candidate, None)
+    }
+
+    fn start_successor(&mut self) {
+        self.replace_replica(2);
+        self.cut_links.clear();
+        self.restart_machines(&[SUCCESSOR]);
+        self.run_probes(&[SUCCESSOR]);
+    }
+
+    /// Completes a move. The emptied former machine then obtains both consents of the first phase of a
+    /// return, while the successor is partitioned. Returns the disk of machine 0 before that.
+    fn obtain_preliminary_consents(&mut self) -> Disk {
+        self.start_successor();
+        assert!(self.commit_command(0, None));
+        self.apply_committed_entries(&[1, SUCCESSOR]);
+        self.isolate_machines(&[SUCCESSOR]);
+        self.machines[FORMER].replace_disk(Disk::default());
+        self.restart_machines(&[0, 1, FORMER]);
+        self.run_probes(&[FORMER]);
+        for peer in [0, 1] {
+            self.request_return(FORMER, peer);
+        }
+        self.machines[0].disk.clone()
+    }
+
+    /// The former machine restarts when only machine 0 has stored its return. The two commit an entry,
+    /// and machine 0 then restarts from a backup that precedes the return.
+    fn lose_only_consent_to_return(&mut self) {
+        let backup = self.obtain_preliminary_consents();
+        self.request_return(FORMER, 0);
+        self.restart_machines(&[FORMER]);
+        self.run_probes(&[0, 1, FORMER]);
+        self.isolate_machines(&[0, FORMER]);
+        assert!(self.elect_and_commit(0));
+        self.apply_committed_entries(&[FORMER]);
+        assert!(self.tolerates_loss(Some(0)));
+        self.machines[0].replace_disk(backup);
+        self.restart_machines(&[0]);
+        self.isolate_machines(&[0, 1]);
+    }
+
+    fn restart_without_former_machine(&mut self) {
+        self.isolate_machines(&[FORMER]);
+        self.restart_machines(&[0, 1, SUCCESSOR]);
+        self.run_probes(&[0, 1, SUCCESSOR]);
+    }
+
+    fn apply_committed_entries(&mut self, indexes: &[usize]) {
+        for &index in indexes {
+            let machine = &mut self.machines[index];
+            machine.apply_entries(machine.process.commit_count);
+        }
+    }
+}
+
+/// Asserts that `scenario` has no violation, and that it has `expected` without `rule`.
+fn check_scenario(rule: Rule, expected: Violation, scenario: impl Fn(&mut Model)) {
+    for (broken_rule, expected) in [(None, None), (Some(rule), Some(expected))] {
+        let mut model = Model::start_cluster(broken_rule);
+        scenario(&mut model);
+        model.check_progress();
+        assert_eq!(model.violation, expected, "{:?}", model.trace);
+    }
+}
+
+/// Machine 1 acknowledges the entries of a move without applying them. The operator starts the
+/// successor whatever the result, and the former machine, which was only paused, resumes.
+#[test]
+fn two_machines_of_an_unconfirmed_move_lose_no_entry() {
+    for rule in [Rule::RetireAddressFirst, Rule::ConfirmMove] {
+        check_scenario(rule, Violation::LostEntry, |model| {
+            model.settings.confirm_move = 0.0;
+            model.start_successor();
+            model.isolate_machines(&[0, SUCCESSOR]);
+            model.commit_command(0, None);
+            model.machines[FORMER].is_running = true;
+            model.elect_and_commit(1);
+            assert!(matches!(model.machines[1].process.role, Role::Leader(_)));
+        });
+    }
+}
+
+/// Machine 0 loses the disk with its consent. That retracts its report, so machine 1 could vote for
+/// the successor, which has kept running.
+#[test]
+fn retracted_report_of_a_return_loses_no_entry() {
+    check_scenario(Rule::ConfirmReturn, Violation::LostEntry, |model| {
+        model.lose_only_consent_to_return();
+        model.run_probes(&[0]);
+        model.cut_links.clear();
+        for _ in 0..2 {
+            model.elect_and_commit(SUCCESSOR);
+        }
+    });
+}
+
+/// Machine 0 loses the disk with its consent, and restarts together with machine 1 and the successor.
+#[test]
+fn restart_after_a_lost_consent_yields_no_low_bound() {
+    check_scenario(Rule::ConfirmReturn, Violation::LowBound, |model| {
+        model.lose_only_consent_to_return();
+        model.restart_without_former_machine();
+    });
+}
+
+/// The leader has committed the return, and replies to the former machine with a commit. Machine 1 has
+/// not applied that entry, and has no connection to the former machine.
+#[test]
+fn commit_of_a_leader_does_not_confirm_a_return() {
+    check_scenario(Rule::ConfirmReturn, Violation::LowBound, |model| {
+        let backup = model.obtain_preliminary_consents();
+        model.cut_links.clear();
+        model.run_probes(&[0, 1]);
+        model.isolate_machines(&[0, 1]);
+        let known = model.machines[0].get_known_metadata();
+        let returned = model.machines[FORMER].get_address().clone();
+        (model.machines[0].disk.metadata).record_return(&known, &returned);
+        model.record_return(FORMER);
+        assert!(model.elect_and_commit(0));
+        model.cut_links = [(FORMER, 1), (1, FORMER)].into();
+        model.run_probes(&[FORMER]);
+        model.isolate_machines(&[0, FORMER]);
+        model.commit_command(0, None);
+        model.machines[0].replace_disk(backup);
+        model.restart_without_former_machine();
+    });
+}
+
+/// Replica 1 moves too, to machine 4. The emptied machine 0 learns that only from the lagging machine 3,
+/// whose predecessor reports before each round of probes.
+#[test]
+fn report_of_a_former_machine_yields_no_low_bound() {
+    check_scenario(Rule::KeepReportsPerAddress, Violation::LowBound, |model| {
+        model.start_successor();
+        assert_eq!(model.replace_replica(1), Some(()));
+        model.cut_links.clear();
+        model.restart_machines(&[4]);
+        model.run_probes(&[4]);
+        model.isolate_machines(&[0, 4]);
+        assert!(model.commit_command(0, None));
+        model.machines[0].replace_disk(Disk::default());
+        model.isolate_machines(&[4]);
+        model.restart_machines(&[0, 1, FORMER]);
+        for _ in 0..ROUND_COUNT {
+            model.report_moves(FORMER, 0);
+            model.run_probe_round(0);
+        }
+    });
+}
