@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
@@ -23,9 +23,8 @@ use super::scan::ScannedFile;
 use super::scrub::direct_file::DirectFile;
 use super::source_file::SourceFile;
 use crate::directory_lock::{BOOT_ID, is_local_filesystem};
-use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{
-    evict_clean_pages, get_parent_directory, sync_directory, sync_file, sync_filesystem,
+    close_file, evict_clean_pages, get_parent_directory, sync_directory, sync_file, sync_filesystem,
 };
 use crate::io_error::IoContext;
 
@@ -50,28 +49,25 @@ pub(super) fn sync_with_record(
         .iter()
         .map(|file| file.source.fingerprint.inode)
         .collect();
-    let content = cep_messages::encode(&inodes);
-    let file = create_record(&path, &content).context("write", &path)?;
-    let host_name = format!("cep-{:016x}.{}", rand::random::<u64>(), *RECORD_EXTENSION);
-    let host_path = Path::new(HOST_RECORD_DIRECTORY).join(host_name);
-    let host_file = create_record(&host_path, &content);
+    create_record(&path, &inodes).context("write", &path)?;
+    let host_path = create_host_record(&inodes);
     sync_files(files)?;
-    let _ = host_file.and_then(|file| remove_record(&file, &host_path));
-    Ok(remove_record(&file, &path).context("remove", &path)?)
+    let _ = host_path.and_then(fs::remove_file);
+    Ok(fs::remove_file(&path).context("remove", &path)?)
 }
 
-/// Creates a record, which is locked until the result is dropped.
-fn create_record(path: &Path, content: &[u8]) -> io::Result<File> {
+fn create_record(path: &Path, inodes: &[u64]) -> io::Result<()> {
     let mut file = File::create_new(path)?;
-    lock_file(&file, LockMode::Exclusive)
-        .and_then(|()| file.write_all(content))
-        .inspect_err(|_| drop(fs::remove_file(path)))?;
-    Ok(file)
+    file.write_all(&cep_messages::encode(&inodes))
+        .and_then(|()| close_file(file))
+        .inspect_err(|_| drop(fs::remove_file(path)))
 }
 
-fn remove_record(file: &File, path: &Path) -> io::Result<()> {
-    // Another publisher may have opened the record already.
-    file.set_len(0).and_then(|()| fs::remove_file(path))
+/// Creates a record in [`HOST_RECORD_DIRECTORY`], and returns its path.
+fn create_host_record(inodes: &[u64]) -> io::Result<PathBuf> {
+    let name = format!("cep-{:016x}.{}", rand::random::<u64>(), *RECORD_EXTENSION);
+    let path = Path::new(HOST_RECORD_DIRECTORY).join(name);
+    create_record(&path, inodes).map(|()| path)
 }
 
 /// Returns whether `path` names a record that was created since the last boot.
@@ -80,20 +76,18 @@ pub(super) fn is_current_sync_record(path: &Path) -> bool {
         .is_some_and(|extension| *extension == **RECORD_EXTENSION)
 }
 
-/// Returns the inodes in the record at `path`, unless its sync is running or has succeeded.
-fn read_failed_sync(path: &Path) -> Option<Vec<u64>> {
+/// Returns the inodes in the record at `path`. A sync that is still running counts too, because it
+/// may have consumed the error already.
+fn read_record(path: &Path) -> Option<Vec<u64>> {
     let file = is_current_sync_record(path)
         .then(|| File::open(path))?
         .ok()?;
-    try_lock_file(&file, LockMode::Shared)
-        .ok()
-        .filter(|&has_ended| has_ended)?;
     let mut content = Vec::new();
     file.take(MAX_RECORD_BYTES).read_to_end(&mut content).ok()?;
     cep_messages::decode(&content).ok()
 }
 
-/// Fails if an earlier sync of one of the hashed `parts` has failed, and the disk has other bytes.
+/// Fails if a record lists the file of one of the hashed `parts`, and the disk has other bytes.
 pub(super) fn check_written_back(
     parts: &[Part],
     directory: &NodeDirectory,
@@ -102,7 +96,7 @@ pub(super) fn check_written_back(
     let mut inodes = BTreeSet::new();
     for entry in fs::read_dir(&directory).context("list", &directory)? {
         let path = entry.context("list", &directory)?.path();
-        inodes.extend(read_failed_sync(&path).into_iter().flatten());
+        inodes.extend(read_record(&path).into_iter().flatten());
     }
     for entry in fs::read_dir(HOST_RECORD_DIRECTORY)
         .into_iter()
@@ -111,7 +105,7 @@ pub(super) fn check_written_back(
     {
         // Any user can write there, and opening a FIFO would block.
         if entry.file_type().is_ok_and(|kind| kind.is_file()) {
-            inodes.extend(read_failed_sync(&entry.path()).into_iter().flatten());
+            inodes.extend(read_record(&entry.path()).into_iter().flatten());
         }
     }
     let suspected = parts
@@ -181,11 +175,22 @@ pub(super) fn sync_changed_file(source: &SourceFile) -> Result<bool, HolderError
     let Ok(file) = File::open(&source.path) else {
         return Ok(false);
     };
-    // No later sync returns this error, so later reads must show what the disk has.
-    ignore_unsupported(file.sync_data(), &source.path)
-        .inspect_err(|_| drop(evict_clean_pages(&file)))?;
+    let record_path = file
+        .metadata()
+        .and_then(|metadata| create_host_record(&[metadata.ino()]));
+    let result = ignore_unsupported(file.sync_data(), &source.path);
+    if result.as_ref().err().is_none_or(is_aborted_filesystem) {
+        let _ = record_path.and_then(fs::remove_file);
+    }
+    // No later sync returns a writeback error, so later reads must show what the disk has.
+    result.inspect_err(|_| drop(evict_clean_pages(&file)))?;
     let directory = get_parent_directory(&source.path);
     ignore_unsupported(sync_directory(directory), directory).map(|()| true)
+}
+
+/// Returns whether every later sync returns `error` too, unlike a writeback error.
+pub(super) fn is_aborted_filesystem(error: &HolderError) -> bool {
+    matches!(error, HolderError::Io(error) if error.cause.kind() == ErrorKind::ReadOnlyFilesystem)
 }
 
 /// Syncs the file systems of `directories`. Returns whether that makes all their files durable.

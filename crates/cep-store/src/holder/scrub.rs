@@ -5,7 +5,6 @@ pub(super) mod page_cache;
 mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,7 +16,7 @@ use cep_messages::replication::{CopyReport, FileIdentity, SegmentKeys, get_group
 use self::page_cache::{evict_pages, is_evicted};
 use super::check::CheckScope;
 use super::error::HolderError;
-use super::file_sync::sync_changed_file;
+use super::file_sync::{is_aborted_filesystem, sync_changed_file};
 use super::groups::list_groups;
 use super::progress::record_progress;
 use super::segment::{CopyKey, HeldSegment};
@@ -287,10 +286,7 @@ fn flush_page_cache<'a>(
         if positions.is_empty() {
             record_progress();
             match sync_changed_file(source) {
-                // Unlike a writeback error, this one would end each later check too.
-                Err(HolderError::Io(error))
-                    if error.cause.kind() == ErrorKind::ReadOnlyFilesystem =>
-                {
+                Err(error) if is_aborted_filesystem(&error) => {
                     tracing::warn!("a changed file counts as no copy: {error}");
                     unsynced_paths.insert(&source.path);
                 }
