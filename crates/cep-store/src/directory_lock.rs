@@ -8,6 +8,9 @@
 //! Timing decides only who wins. An owner keeps removing other owner files, and a new process gives it
 //! [`TAKEOVER_DELAY`] to do so. Owner files outlast their processes, so a restart on the same mount
 //! neither waits nor needs disk space. On a full disk, a new process renames the file of another.
+//!
+//! If there is none to rename, the length of the sparse lock file is a hash of the owner's mount. A new
+//! process truncates the file, and gives a running owner the same delay to restore its length.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -153,18 +156,22 @@ struct Claim {
     /// The device and the inode of the lock file.
     lock_file_id: (u64, u64),
     owner_path: PathBuf,
-    /// False while a local disk is too full for an empty file. Any other process wins then.
+    /// False while the disk is too full for an empty file. Any process with an owner file wins then.
     has_owner_file: AtomicBool,
+    /// The nonzero length of the lock file that identifies this mount while it has no owner file.
+    lock_file_length: u64,
 }
 
 impl Claim {
     fn new(directory: &Path, lock_file: &File, mount_id: &str) -> Result<Self, IoError> {
         let metadata = lock_file.metadata().context("access", directory)?;
+        let [low, high, ..] = *blake3::hash(mount_id.as_bytes()).as_bytes();
         Ok(Self {
             directory: directory.to_owned(),
             lock_file_id: (metadata.dev(), metadata.ino()),
             owner_path: directory.join(format!("{OWNER_PREFIX}{mount_id}")),
             has_owner_file: AtomicBool::new(false),
+            lock_file_length: 1 + u64::from(u16::from_le_bytes([low, high])),
         })
     }
 
@@ -179,6 +186,9 @@ impl Claim {
             self.wait_for_refusal(takeover_delay)?;
         }
         remove_files(&other_owners)?;
+        if !has_owner_file {
+            self.wait_for_refusal(takeover_delay)?;
+        }
         self.keep_ownership()
     }
 
@@ -212,6 +222,12 @@ impl Claim {
         }
         if self.create_owner_file()? && self.list_other_owners()?.is_empty() {
             self.has_owner_file.store(true, Ordering::SeqCst);
+        } else if self.read_lock_file_length() == Some(0) {
+            // A failure must not prevent the start of a node.
+            let file = File::options()
+                .write(true)
+                .open(self.directory.join(LOCK_FILE));
+            let _ = file.and_then(|file| file.set_len(self.lock_file_length));
         }
         Ok(())
     }
@@ -234,8 +250,18 @@ impl Claim {
         if self.has_owner_file.load(Ordering::SeqCst) {
             exists_on_server(&self.owner_path).context("access", &self.owner_path)
         } else {
-            Ok(self.list_other_owners()?.is_empty())
+            let length = self.read_lock_file_length().unwrap_or(0);
+            Ok(
+                [0, self.lock_file_length].contains(&length)
+                    && self.list_other_owners()?.is_empty(),
+            )
         }
+    }
+
+    /// Opens the file, like [`exists_on_server`].
+    fn read_lock_file_length(&self) -> Option<u64> {
+        let file = File::open(self.directory.join(LOCK_FILE)).ok()?;
+        Some(file.metadata().ok()?.len())
     }
 
     /// Returns false if the disk is full, which must not prevent the start of a node.
@@ -384,6 +410,19 @@ mod tests {
 
         let result = without_file.keep_ownership();
         assert!(matches!(result, Err(LockError::TakenOver(_))));
+    }
+
+    #[test]
+    fn length_of_the_lock_file_selects_one_of_two_processes_without_owner_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let claims = ["first", "second"].map(|mount_id| create_claim(directory.path(), mount_id));
+        let file = File::create(directory.path().join(LOCK_FILE)).unwrap();
+
+        file.set_len(claims[1].lock_file_length).unwrap();
+
+        let result = claims[0].keep_ownership();
+        assert!(matches!(result, Err(LockError::TakenOver(_))));
+        claims[1].check_ownership().unwrap();
     }
 
     #[test]
