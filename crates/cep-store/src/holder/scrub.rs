@@ -22,6 +22,7 @@ use super::progress::record_progress;
 use super::segment::{CopyKey, HeldSegment};
 use super::store::HolderStore;
 use super::version::HeldVersion;
+use crate::files::get_parent_directory;
 use crate::io_error::IoContext;
 
 /// The copies that a check has not read. The default skips none.
@@ -245,7 +246,7 @@ impl HeldVersion {
 impl HeldSegment {
     /// Returns the groups that this copy does not serve, or not durably, and its edge groups.
     fn list_uncounted_groups(&self) -> RangeSet {
-        if self.has_failed_sync.load(Ordering::Relaxed) {
+        if self.is_volatile.load(Ordering::Relaxed) {
             return list_groups(&self.bound.extent);
         }
         let unserved = self.list_unserved_groups();
@@ -278,7 +279,7 @@ impl HeldSegment {
 fn flush_page_cache<'a>(
     copies: impl Iterator<Item = &'a HeldSegment>,
 ) -> Result<BTreeSet<&'a Path>, HolderError> {
-    let mut unsynced_paths = BTreeSet::new();
+    let mut volatile_paths = BTreeSet::new();
     let mut files = BTreeMap::<&Path, Vec<_>>::new();
     for copy in copies {
         let (source, tree) = (&copy.bound.source, copy.get_tree());
@@ -288,14 +289,17 @@ fn flush_page_cache<'a>(
             match sync_changed_file(source) {
                 Err(error) if is_aborted_filesystem(&error) => {
                     tracing::warn!("a changed file counts as no copy: {error}");
-                    unsynced_paths.insert(&source.path);
+                    volatile_paths.insert(&source.path);
                 }
                 result => drop(result?),
             }
+            // On a node without a disk, a pinned copy would be no more durable.
+            if is_on_tmpfs(&source.path) && !is_on_tmpfs(get_parent_directory(&copy.trees_path)) {
+                volatile_paths.insert(&source.path);
+            }
         }
-        let has_failed_sync = unsynced_paths.contains(&source.path);
-        copy.has_failed_sync
-            .store(has_failed_sync, Ordering::Relaxed);
+        let is_volatile = volatile_paths.contains(&source.path);
+        copy.is_volatile.store(is_volatile, Ordering::Relaxed);
         positions.push(source.get_positions(copy.bound.extent.bounds()));
         if let Some(edges) = &copy.edge_source {
             let positions = files.entry(&edges.path).or_default();
@@ -310,6 +314,10 @@ fn flush_page_cache<'a>(
         !is_evicted(path, positions)
     });
     Ok(files.into_keys().collect())
+}
+
+fn is_on_tmpfs(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC)
 }
 
 fn intersect_all(sets: impl Iterator<Item = RangeSet>) -> Option<RangeSet> {

@@ -82,8 +82,8 @@ pub(super) struct HeldSegment {
     /// Set if the edges of a fragment are in the binding's edge file.
     pub edge_source: Option<Box<SourceFile>>,
     pub health: Mutex<Health>,
-    /// Whether its file system, being read-only, has refused the last scrub's sync of its changed file.
-    pub has_failed_sync: AtomicBool,
+    /// Whether the last scrub has found that a reboot may lose its file, unlike a pinned copy.
+    pub is_volatile: AtomicBool,
     /// Held during a check, so that many reports of one fault cause one repair.
     pub check_lock: Mutex<()>,
     /// The clock of the latest holder of `check_lock`.
@@ -115,7 +115,7 @@ impl HeldSegment {
             trees_path,
             edge_source,
             health,
-            has_failed_sync: AtomicBool::default(),
+            is_volatile: AtomicBool::default(),
             check_lock: Mutex::new(()),
             check_clock: Mutex::default(),
             failed_reads: Mutex::default(),
