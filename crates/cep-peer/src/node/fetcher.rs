@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -23,7 +22,7 @@ use crate::transfer::Holders;
 
 /// A holder that has sent nothing for this long gets a probe, which bypasses its queues.
 const PROBE_DELAY: Duration = Duration::from_secs(2);
-/// A holder that takes longer than this for a handshake or a probe is not asked again.
+/// A holder that takes this long for a handshake, or is silent for it after a probe, is not asked again.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(18);
 /// The longest wait for a holder's check of a block, which may hash its whole segment.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -213,12 +212,18 @@ async fn exchange_pull(
 async fn read_frame(
     Connection { reader, writer, .. }: &mut Connection,
 ) -> Result<(FromSource, Bytes), Error> {
-    let mut frame = pin!(reader.read_with_payload());
-    if let Ok(result) = timeout(PROBE_DELAY, &mut frame).await {
+    if let Ok(result) = timeout(PROBE_DELAY, reader.read_with_payload()).await {
         return result.map_err(Error::other);
     }
     writer.send(&ToSource::Probe).await.map_err(Error::other)?;
-    wait_for_reply(frame).await
+    loop {
+        let received_bytes = reader.get_partial_frame_bytes();
+        match timeout(REPLY_TIMEOUT, reader.read_with_payload()).await {
+            Ok(result) => return result.map_err(Error::other),
+            Err(_) if reader.get_partial_frame_bytes() > received_bytes => {}
+            Err(_) => return Err(create_timeout_error()),
+        }
+    }
 }
 
 async fn wait_for_reply<T>(
@@ -226,8 +231,10 @@ async fn wait_for_reply<T>(
 ) -> Result<T, Error> {
     match timeout(REPLY_TIMEOUT, reply).await {
         Ok(result) => result.map_err(Error::other),
-        Err(_) => Err(Error::other(format_args!(
-            "no reply within {REPLY_TIMEOUT:?}"
-        ))),
+        Err(_) => Err(create_timeout_error()),
     }
+}
+
+fn create_timeout_error() -> Error {
+    Error::other(format_args!("no reply within {REPLY_TIMEOUT:?}"))
 }
