@@ -46,15 +46,20 @@ pub struct HolderWriter {
     orphans: Orphans,
     /// The parts of the versions that are being sealed. A [`PartIndex`] refers to this table.
     tables: BTreeMap<VersionId, PartTable>,
+    /// The versions with publications of an earlier process. A power loss since then may have kept a
+    /// write to a published file, and lost the change of its timestamps.
+    inherited_versions: BTreeSet<VersionId>,
 }
 
 impl HolderWriter {
     pub fn new(store: Arc<HolderStore>) -> Self {
+        let inherited_versions = store.unbound_versions.lock().clone();
         Self {
             store,
             checked_bindings: BTreeMap::new(),
             orphans: Orphans::new(),
             tables: BTreeMap::new(),
+            inherited_versions,
         }
     }
 
@@ -197,6 +202,7 @@ impl HolderWriter {
         start: PartIndex,
     ) -> Result<UncheckedParts, HolderError> {
         let directory = self.store.directory.get_version_directory(version);
+        let is_inherited = self.inherited_versions.contains(&version);
         let table = self.get_table(version)?;
         let remaining = table.entries.get(start as usize..).unwrap_or_default();
         let mut page_bytes = 0;
@@ -212,6 +218,7 @@ impl HolderWriter {
         Ok(UncheckedParts {
             entries: entries.to_vec(),
             is_last: entries.len() == remaining.len(),
+            is_inherited,
         })
     }
 
@@ -432,12 +439,14 @@ impl HolderWriter {
 pub struct UncheckedParts {
     entries: Vec<PartEntry>,
     is_last: bool,
+    is_inherited: bool,
 }
 
 impl UncheckedParts {
     /// Returns the page, unless the bytes of a part have changed.
     pub fn check_files(self) -> Result<PartPage, HolderError> {
-        let check = |entry| check_part(entry, has_reliable_timestamps);
+        let trusts_fingerprint = |file: &File| !self.is_inherited && has_reliable_timestamps(file);
+        let check = |entry| check_part(entry, trusts_fingerprint);
         run_on_all_cores(|| self.entries.par_iter().try_for_each(check))?;
         let parts = self.entries.into_iter().map(|entry| entry.part.summary);
         Ok(PartPage {
@@ -449,7 +458,10 @@ impl UncheckedParts {
 
 /// Fails if the bytes of a part differ from its publication. They are read unless the file has its
 /// earlier fingerprint, and `trusts_fingerprint` accepts that as proof.
-fn check_part(entry: &PartEntry, trusts_fingerprint: fn(&File) -> bool) -> Result<(), HolderError> {
+fn check_part(
+    entry: &PartEntry,
+    trusts_fingerprint: impl Fn(&File) -> bool,
+) -> Result<(), HolderError> {
     record_progress();
     let source = &entry.part.source;
     let file = File::open(&source.path).context("open", &source.path)?;
