@@ -78,6 +78,7 @@ impl Holder {
             self.server.update_blocked_files();
             for holdings in self.store.take_announcements() {
                 self.damage.handle_holdings(&holdings);
+                tasks.retry_incomplete_record(holdings.version);
                 if attachment.is_some() {
                     session.send(Report::Holder(HolderReport::Holdings(holdings)));
                 }

@@ -85,16 +85,27 @@ impl TaskRunner {
         }
     }
 
+    /// Repeats an incomplete record of `version`, which may have been sealed or have regained files.
+    pub(in crate::node) fn retry_incomplete_record(&self, version: VersionId) {
+        if self.unrecorded_versions.lock().contains(&version) {
+            self.placement_changed.notify_one();
+        }
+    }
+
     /// Has the catalog place on this node all that it stores of the sealed versions. That excludes
     /// the published segments of which it serves nothing, unless `includes_unserved` is set.
     pub(super) async fn record_stored_copies(&self, includes_unserved: bool) -> Result<(), Error> {
         let ids = self.store.list_held_versions().into_iter();
         for version in ids.filter_map(|id| self.store.get_version_info(id)) {
-            let pinned = self.store.list_pinned_segments(version.id);
-            let published = self
-                .store
-                .list_published_segments(version.id, includes_unserved);
+            let id = version.id;
+            self.unrecorded_versions.lock().insert(id);
+            let pinned = self.store.list_pinned_segments(id);
+            let published = self.store.list_published_segments(id, includes_unserved);
+            let is_complete = published == self.store.list_published_segments(id, true);
             match self.record_copies(version, pinned, published).await {
+                Ok(()) if is_complete => {
+                    self.unrecorded_versions.lock().remove(&id);
+                }
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 result => result?,
             }

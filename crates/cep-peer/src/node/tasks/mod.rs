@@ -7,13 +7,15 @@
 mod copies;
 mod reconciliation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_layout::{NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionInfo};
+use cep_layout::{
+    NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionId, VersionInfo,
+};
 use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
 use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
@@ -54,6 +56,8 @@ pub(super) struct TaskRunner {
     catalog_changed: Notify,
     /// Signalled when the catalog may lack copies that the node stores.
     placement_changed: Notify,
+    /// The versions whose last record was refused as unsealed, has omitted unserved segments, or is running.
+    unrecorded_versions: Mutex<BTreeSet<VersionId>>,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,
 }
@@ -82,6 +86,7 @@ impl TaskRunner {
             running: Mutex::default(),
             catalog_changed: Notify::new(),
             placement_changed: Notify::new(),
+            unrecorded_versions: Mutex::default(),
             holdings_changed: Notify::new(),
         }
     }

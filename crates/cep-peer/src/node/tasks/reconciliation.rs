@@ -38,6 +38,7 @@ impl TaskRunner {
         for ((id, bound), state) in local.into_iter().zip(states) {
             result = result.and(match state {
                 NodeVersion::Sealed(info) if bound.as_ref().is_none_or(|own| *own == info) => {
+                    self.retry_incomplete_record(id);
                     self.bind_parts(&info).await
                 }
                 NodeVersion::Removed(removal) => {
