@@ -3,7 +3,7 @@
 import hashlib
 import io
 import pickle
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
@@ -82,8 +82,11 @@ class _ValuePickler(pickle.Pickler):
     """Represents an array by its values, which a lazy one would load from elsewhere."""
 
     def reducer_override(self, value: object) -> Any:  # noqa: ANN401
-        if isinstance(value, np.generic | type) or type(value) is np.ndarray:
+        if isinstance(value, np.generic | np.ndarray | type):
             return NotImplemented
+        if isinstance(value, Mapping):
+            # `DataArray.coords` would be pickled as its array, whose values omit the coordinates.
+            return dict, (list(value.items()),)
         if not hasattr(value, "__array__"):
             return NotImplemented
         return list, ([type(value).__name__, getattr(value, "dims", None), np.asarray(value)],)

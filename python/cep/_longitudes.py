@@ -13,6 +13,7 @@ from cep.errors import InvalidRequestError
 # The units of the CF conventions, such as `degrees_east` and `degreeE`.
 _EAST_UNITS = re.compile(r"deg(rees?)?[_ ]?e(ast)?")
 _NORTH_UNITS = re.compile(r"deg(rees?)?[_ ]?n(orth)?")
+_LENGTH_UNITS = re.compile(r"k?m|(kilo)?met(er|re)s?")
 _LONGITUDE_WORDS = {"lon", "lons", "longitude", "longitudes"}
 # A full circle, and the columns that a global grid may repeat.
 _MAX_SPAN_DEGREES = 400
@@ -20,23 +21,15 @@ _MAX_SPAN_DEGREES = 400
 
 def find_period(coordinate: xr.DataArray) -> float | None:
     """Returns a full circle in the units of `coordinate`, or None unless it is a longitude."""
-    units, name = _get_attribute(coordinate, "units"), str(coordinate.name).lower()
-    if not _may_be_angle(coordinate):
-        return None
-    is_longitude = (
-        _EAST_UNITS.fullmatch(units)
-        or _get_attribute(coordinate, "standard_name") in ("longitude", "grid_longitude")
-        or _get_attribute(coordinate, "long_name") == "longitude"
-        or _LONGITUDE_WORDS.intersection(re.split(r"[^a-z]", name))
-        or name == "long"
-    )
-    if not is_longitude or _NORTH_UNITS.fullmatch(units):
-        return None
-    return 2 * math.pi if units.startswith("rad") else 360
+    is_longitude = _is_named_longitude(coordinate) and _may_be_angle(coordinate)
+    return _get_full_circle(coordinate) if is_longitude else None
 
 
 def check_direction(coordinate: xr.DataArray, label: slice) -> None:
-    """Refuses a reversed slice of a coordinate that is not known to be a longitude, but may be."""
+    """Refuses an ambiguous slice of a coordinate that may be a longitude, but has no period."""
+    if coordinate.dtype.kind not in "iuf":
+        return
+    _check_units(coordinate, label)
     if not (_may_be_longitude(coordinate) and is_bounded(label)):
         return
     west, east = _get_bounds(label)
@@ -46,6 +39,21 @@ def check_direction(coordinate: xr.DataArray, label: slice) -> None:
             f"{label} of coordinate {coordinate.name!r} could mean the values from {east} to "
             f"{west} or, if it is a longitude, all others; pass the lower bound first, or the "
             "indexes across the boundary in isel"
+        )
+
+
+def _check_units(coordinate: xr.DataArray, label: slice) -> None:
+    """Refuses a slice of a longitude in unknown units, if it would wrap as an angle."""
+    units = _get_attribute(coordinate, "units")
+    has_unknown_units = units and not _LENGTH_UNITS.fullmatch(units)
+    if not (has_unknown_units and _is_named_longitude(coordinate) and is_bounded(label)):
+        return
+    west, east = _get_bounds(label)
+    mask, shifts = match_longitudes(coordinate.values, label, _get_full_circle(coordinate))
+    if west > east or shifts[mask].any():
+        raise InvalidRequestError(
+            f"{label} of longitude {coordinate.name!r} would wrap if its units {units!r} were an "
+            "angle; pass ascending bounds within its stored values, or the indexes in isel"
         )
 
 
@@ -119,12 +127,27 @@ def _get_attribute(coordinate: xr.DataArray, name: str) -> str:
     return str(coordinate.attrs.get(name, "")).strip().lower()
 
 
+def _get_full_circle(coordinate: xr.DataArray) -> float:
+    return 2 * math.pi if re.match(r"\W*rad", _get_attribute(coordinate, "units")) else 360
+
+
+def _is_named_longitude(coordinate: xr.DataArray) -> bool:
+    units, name = _get_attribute(coordinate, "units"), str(coordinate.name).lower()
+    return not _NORTH_UNITS.fullmatch(units) and bool(
+        _EAST_UNITS.fullmatch(units)
+        or _get_attribute(coordinate, "standard_name") in ("longitude", "grid_longitude")
+        or _get_attribute(coordinate, "long_name") == "longitude"
+        or _LONGITUDE_WORDS.intersection(re.split(r"[^a-z]", name))
+        or name == "long"
+    )
+
+
 def _may_be_angle(coordinate: xr.DataArray) -> bool:
     units = _get_attribute(coordinate, "units")
     if coordinate.dtype.kind not in "iuf":
         return False
     if units:
-        return bool(re.match(r"(arc_?)?deg|rad|°", units))
+        return bool(re.match(r"(arc_?|decimal[_ ]?)?deg|rad|°", units))
     # An axis with a wider span holds something else, such as the numbers of its columns.
     is_axis = coordinate.ndim == 1 and coordinate.size > 0
     return not (is_axis and float(coordinate.max()) - float(coordinate.min()) > _MAX_SPAN_DEGREES)

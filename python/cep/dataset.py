@@ -38,7 +38,7 @@ def read_dataset(
     storage_options: Mapping[str, Any] | None = None,
     **decode_options: Any,
 ) -> xr.Dataset:
-    """Returns `dataset[variables].sel(sel).isel(isel)` in memory.
+    """Returns `dataset.sel(sel).isel(isel)[variables]` in memory.
 
     After the metadata and the coordinates, it transfers only the selected elements of uncompressed
     variables, and only the chunks that contain them otherwise.

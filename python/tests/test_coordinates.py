@@ -57,6 +57,15 @@ def test_longitudes_in_other_units_do_not_wrap(attributes: dict[str, str]) -> No
     assert list(find_indexes(dataset, {"lon": slice(300, 900)}, {})["lon"]) == [1, 2]
 
 
+@pytest.mark.parametrize("dimension", ["lon", "x"])
+def test_longitudes_in_unknown_units_refuse_slices_that_would_wrap(dimension: str) -> None:
+    dataset = xr.Dataset(coords={"lon": (dimension, EASTERN, {"units": "E"})})
+    assert list(find_indexes(dataset, {"lon": slice(-10, 100)}, {})[dimension]) == [0, 1]
+    for label in slice(260, 100), slice(-100, 100):
+        with pytest.raises(InvalidRequestError, match="would wrap if its units"):
+            find_indexes(dataset, {"lon": label}, {})
+
+
 @pytest.mark.parametrize("label", [slice(-5, 15), slice(15, -5)])
 def test_curvilinear_range_in_either_direction(label: slice) -> None:
     dataset = xr.Dataset(coords={"nav_lat": (("y", "x"), [[-20, -10], [-10, 0], [10, 20]])})

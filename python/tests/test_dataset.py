@@ -220,3 +220,11 @@ def test_index_may_leave_a_scalar_with_the_name_of_a_dimension(
     original.to_netcdf(tmp_path / "a.nc")
     actual = cep.read_dataset(f"{cluster.publish_path(tmp_path)}/a.nc", isel={"x": 1})
     assert actual.identical(xr.load_dataset(tmp_path / "a.nc").isel(x=1))
+
+
+def test_indexer_affects_only_variables_with_its_dimension(cluster: LocalCluster) -> None:
+    dataset = xr.Dataset({"t": ("xh", [1, 2]), "u": ("xq", [3, 4])}, {"xh": [1, 3], "xq": [0, 2]})
+    url = cluster.publish_files({"a.nc": bytes(dataset.to_netcdf(engine="scipy"))})
+    for basin in {"xh": slice(2, 3)}, {"xh": slice(2, 3), "xq": slice(2, 3)}:
+        result = cep.read_dataset(f"{url}/a.nc", "u", sel=basin)
+        xr.testing.assert_equal(result, dataset.sel(basin)[["u"]])
