@@ -24,3 +24,8 @@ address that the leader reaches (`nodes/second_dns_outage_restores_private_addre
 
 **Open.** It still leaves a local address while its name has the foreign address of its start again. With a leader behind the same NAT, a name that
 recovers from an outage gives the same pings, and staying would then fail until a restart. `nodes/stale_name_returns.py` is expected to fail.
+
+**Failed attempt.** A node left a local address only for one that passed the ping. `stale_name_returns.py` passed, but behind a NAT without hairpinning
+the node kept its private address although its name was right, and the download ended as unavailable. That is worse, so the change was undone.
+`nodes/name_returns_to_address_hidden_from_leader.py` guards that case. The two scripts differ only in the route of the reader, which neither
+the node nor the leader knows. A fix needs several addresses for each node, in the log and on the wire.
