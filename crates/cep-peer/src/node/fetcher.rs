@@ -1,5 +1,7 @@
 //! Pulls blocks from other holders, for pinned copies and for replicas of a part of a segment.
 
+mod blocked_sources;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -9,13 +11,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use cep_layout::{NodeId, SegmentRecord, VersionId};
 use cep_messages::catalog::RecordPage;
-use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, FromSource, Pull, ToSource};
 use cep_proof::{Block, ProofError, Tree};
 use cep_store::holder::{FetchBlocks, record_progress};
 use cep_transport::{Connection, Endpoint, RateLimiter};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(super) use self::blocked_sources::BlockedSources;
 use crate::Error;
 use crate::source::{connect_source, select_read_ahead};
 use crate::transfer::Holders;
@@ -40,6 +43,9 @@ pub(super) struct BlockFetcher {
     /// The holders that have not failed.
     addresses: BTreeMap<NodeId, SocketAddr>,
     connections: BTreeMap<NodeId, Connection>,
+    blocked_sources: BlockedSources,
+    /// Whether a reply since the last wait has had a blocked file that may still recover.
+    has_blocked_reply: bool,
 }
 
 impl BlockFetcher {
@@ -48,6 +54,7 @@ impl BlockFetcher {
         endpoint: Endpoint,
         runtime: Handle,
         download_limiter: RateLimiter,
+        blocked_sources: BlockedSources,
         records: &RecordPage,
     ) -> Self {
         Self {
@@ -57,6 +64,8 @@ impl BlockFetcher {
             version: records.version.id,
             addresses: Holders(records.holders.clone()).iter_addresses().collect(),
             connections: BTreeMap::new(),
+            blocked_sources,
+            has_blocked_reply: false,
         }
     }
 
@@ -74,6 +83,7 @@ impl BlockFetcher {
             fetcher
                 .run_pull(holder, vec![block.clone()], 0, 0..0)?
                 .pop()
+                .map(|(_, payload)| payload)
         };
         let mut payload = pull_payload(self)?;
         let proof = Block::new(
@@ -96,7 +106,7 @@ impl BlockFetcher {
         blocks: Vec<BlockRequest>,
         priority: u8,
         read_ahead: Range<u64>,
-    ) -> Option<Vec<Bytes>> {
+    ) -> Option<Vec<(BlockOutcome, Bytes)>> {
         let pull = Pull {
             id: 0,
             version: self.version,
@@ -156,7 +166,24 @@ impl FetchBlocks for BlockFetcher {
         last_segment: &SegmentRecord,
     ) -> Option<Vec<Bytes>> {
         let read_ahead = select_read_ahead(&last_segment.extent, &blocks.last()?.leaves);
-        self.run_pull(holder, blocks, COPY_PRIORITY, read_ahead)
+        let segments = Vec::from_iter(blocks.iter().map(|block| (self.version, block.segment)));
+        let replies = self.run_pull(holder, blocks, COPY_PRIORITY, read_ahead)?;
+        let (sources, now) = (&self.blocked_sources, std::time::Instant::now());
+        for (segment, (outcome, payload)) in segments.into_iter().zip(&replies) {
+            if !payload.is_empty() {
+                sources.record_served(holder, segment);
+            } else if *outcome == BlockOutcome::absent(Absence::Blocked) {
+                self.has_blocked_reply |= sources.record_blocked(holder, segment, now);
+            }
+        }
+        Some(replies.into_iter().map(|(_, payload)| payload).collect())
+    }
+
+    fn wait_for_blocked_files(&mut self) -> bool {
+        if self.has_blocked_reply {
+            std::thread::sleep(PROGRESS_INTERVAL);
+        }
+        std::mem::take(&mut self.has_blocked_reply)
     }
 
     fn report_failed_proof(&mut self, holder: NodeId, block: &BlockRequest) {
@@ -182,12 +209,12 @@ impl FetchBlocks for BlockFetcher {
     }
 }
 
-/// Returns the payload of each block of `pull`.
+/// Returns the outcome and the payload of each block of `pull`.
 async fn exchange_pull(
     connection: &mut Connection,
     pull: Pull,
     limiter: &RateLimiter,
-) -> Result<Vec<Bytes>, Error> {
+) -> Result<Vec<(BlockOutcome, Bytes)>, Error> {
     connection
         .writer
         .send(&ToSource::Pull(pull))
@@ -202,10 +229,11 @@ async fn exchange_pull(
     if !delay.is_zero() {
         sleep(delay).await;
     }
-    let lengths = headers.iter().map(|header| header.payload_bytes as usize);
-    Ok(lengths
-        .map(|length| payload.split_to(length.min(payload.len())))
-        .collect())
+    let replies = headers.into_iter().map(|header| {
+        let length = payload.len().min(header.payload_bytes as usize);
+        (header.outcome, payload.split_to(length))
+    });
+    Ok(replies.collect())
 }
 
 /// Returns the next frame, which may answer a probe. A slow holder therefore never times out.

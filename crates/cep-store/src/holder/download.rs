@@ -88,7 +88,7 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
         blocks.any(|block| {
             let groups: Vec<_> = block.split_groups(1).collect();
             let group_count = groups.len();
-            let failed = self.pull_blocks(fetcher, groups, &|_, _, _| Ok(()));
+            let failed = self.pull_groups(fetcher, groups, &|_, _, _| Ok(()));
             failed.is_ok_and(|failed| failed.len() < group_count)
         })
     }
@@ -112,7 +112,7 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
                 }
                 let failed = self.pull_blocks(&mut fetcher, pull, &write_block)?;
                 let groups = failed.into_iter().flat_map(|block| block.split_groups(1));
-                for block in self.pull_blocks(&mut fetcher, groups.collect(), &write_block)? {
+                for block in self.pull_groups(&mut fetcher, groups.collect(), &write_block)? {
                     for run in block.groups {
                         absent.lock().entry(block.index).or_default().insert(run);
                     }
@@ -139,6 +139,21 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
             })
         })?;
         Ok(absent.into_inner())
+    }
+
+    /// Like [`Self::pull_blocks`] for single groups, but waits for a source whose disk may only be slow.
+    fn pull_groups<'a>(
+        &self,
+        fetcher: &mut F,
+        mut groups: Vec<SegmentGroups<'a>>,
+        write_block: &impl Fn(usize, u64, &VerifiedBlock) -> Result<(), HolderError>,
+    ) -> Result<Vec<SegmentGroups<'a>>, HolderError> {
+        loop {
+            groups = self.pull_blocks(fetcher, groups, write_block)?;
+            if groups.is_empty() || !fetcher.wait_for_blocked_files() {
+                return Ok(groups);
+            }
+        }
     }
 
     /// Pulls each of `blocks` from the first source that proves all of it, and returns the others.

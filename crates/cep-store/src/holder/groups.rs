@@ -71,8 +71,10 @@ pub(super) fn read_groups(
     check_not_cancelled()?;
     let offsets = extent.expand(get_group_bytes(groups));
     data.clear();
-    reader.read_bytes(&offsets, data)?;
+    let result = reader.read_bytes(&offsets, data);
+    // A read that fails also shows that the disk is not blocked.
     record_progress();
+    result?;
     let row = Row::from_bytes(&offsets, data).fold_to(GROUP_LEVEL);
     Ok((offsets, row))
 }

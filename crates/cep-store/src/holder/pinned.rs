@@ -44,6 +44,12 @@ pub trait FetchBlocks {
 
     /// Waits until `holder` has checked its copy of `block`, which may repair its hashes.
     fn report_failed_proof(&mut self, holder: NodeId, block: &BlockRequest);
+
+    /// Returns true, after a short delay, if a holder has reported a blocked file since the last call,
+    /// and that file may still recover.
+    fn wait_for_blocked_files(&mut self) -> bool {
+        false
+    }
 }
 
 /// A segment and its positions in the two files.

@@ -377,9 +377,12 @@ impl BlockSource for HolderStore {
             return;
         };
         let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
+        // A read that has failed slowly has made its own file count as blocked.
+        let best_copy = self.find_best_copy(version, block);
+        let best_key = best_copy.map(|copy| copy.get_key());
         for copy in held
             .iter_copies(block.segment)
-            .filter(|copy| !self.is_blocked(copy))
+            .filter(|copy| Ok(copy.get_key()) == best_key || !self.is_blocked(copy))
         {
             self.check_segment(version, copy, CheckScope::Groups(groups.clone()));
         }

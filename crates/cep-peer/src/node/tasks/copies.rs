@@ -126,12 +126,20 @@ impl TaskRunner {
         let page = catalog::fetch_segment_records(&self.client, version, segments).await?;
         let (store, endpoint) = (self.store.clone(), self.endpoint.clone());
         let (runtime, limiter) = (Handle::current(), self.download_limiter.clone());
+        let blocked_sources = self.blocked_sources.clone();
         self.run_disk_operation(
             self.staging_lock.clone().lock_owned(),
             &self.staging_clock,
             move |exclusive| {
-                let create_fetcher =
-                    || BlockFetcher::new(endpoint.clone(), runtime.clone(), limiter.clone(), &page);
+                let create_fetcher = || {
+                    BlockFetcher::new(
+                        endpoint.clone(),
+                        runtime.clone(),
+                        limiter.clone(),
+                        blocked_sources.clone(),
+                        &page,
+                    )
+                };
                 store.stage_copies(
                     exclusive,
                     &borrow_records(&page),

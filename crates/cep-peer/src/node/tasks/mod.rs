@@ -27,7 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
-use super::fetcher::BlockFetcher;
+use super::fetcher::{BlockFetcher, BlockedSources};
 use crate::catalog;
 use crate::stall::wait_unless_stalled;
 use crate::{Error, ErrorKind, SchedulerClient};
@@ -50,6 +50,7 @@ pub(super) struct TaskRunner {
     /// Keeps a reconciliation from releasing a version ID that another one has just freed.
     reconciliation_lock: tokio::sync::Mutex<()>,
     download_limiter: RateLimiter,
+    blocked_sources: BlockedSources,
     disk_timeout: Duration,
     /// The tasks that are queued or running, each with the bytes that it has checked or downloaded.
     running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
@@ -81,6 +82,7 @@ impl TaskRunner {
             staging_clock: ProgressClock::start(),
             reconciliation_lock: tokio::sync::Mutex::default(),
             download_limiter: RateLimiter::new(download_limit),
+            blocked_sources: BlockedSources::default(),
             disk_timeout,
             store,
             running: Mutex::default(),
@@ -358,6 +360,7 @@ impl TaskRunner {
             self.endpoint.clone(),
             Handle::current(),
             self.download_limiter.clone(),
+            self.blocked_sources.clone(),
             &page,
         );
         self.write(move |writer| {
