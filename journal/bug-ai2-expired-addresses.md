@@ -6,6 +6,6 @@
 
 **Cause.** The fix of X1 let every report expire, and pooled connections do not repeat one.
 
-**Fix.** A report expires only if it retires a machine that is running. So this can still occur while a replaced machine keeps connecting.
+**Fix.** A report expires only if it retires a machine that is running. AL2 covers a replaced machine that keeps connecting.
 
 **Test.** `expired_addresses_are_never_reported_again.py`.

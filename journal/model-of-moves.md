@@ -11,30 +11,31 @@
 - Each seed has few kinds of fault and its own rates, and a fault often follows an election, bound, move or consent at once. With all kinds
   in one uniform set, three rules on reports had no violation in 1,500 seeds.
 
-**Broken rules.** `each_broken_rule_causes_a_violation` requires a violation for each, and none in that seed with the rule. The table has the first seed from 0.
+**Broken rules.** `each_broken_rule_causes_a_violation` requires a violation for each, and none in that seed with the rule. The table has the seed that it uses. `scenarios.rs` has the scripted runs.
 
 | Rule | Violation without it | Seed |
 |---|---|---|
-| `RefuseReturnOfOldDisk` | `EvictedSuccessor` | 11 |
-| `RequireAllConsents` | `EvictedSuccessor` | 29 |
+| `RefuseReturnOfOldDisk` | `EvictedSuccessor` | 18 |
+| `RequireAllConsents` | `EvictedSuccessor` | 31 |
 | `RecordOnlyUnanimousReturn` | `EvictedSuccessor` | 29 |
 | `ConsentOnlyWithoutSuccessor` | `EvictedSuccessor` | 45 |
-| `ConsentOnlyToConfiguredAddress` | `EvictedSuccessor` | 78 |
-| `ConsentOnlyWithoutBound` | `EvictedSuccessor` | 99 |
+| `ConsentOnlyToConfiguredAddress` | `EvictedSuccessor` | 110 |
+| `ConsentOnlyWithoutBound` | `EvictedSuccessor` | 105 |
 | `CommitMarkerFirst` | `FalseDivergence` | 98 |
 | `RefuseDivergedLeader` | `LostEntry` | 3 |
 | `RefuseExcludedLeader` | `LostEntry` | 10 |
 | `IgnoreContestedReply` | `LostEntry` | 10 |
 | `ArchiveOnlyForLaterHistory` | `LostEntry` | 504 |
-| `IgnoreReplyFromFormerAddress` | `LowBound` | 42 |
-| `LearnMovesFromReplies` | `LowBound` | 49 |
-| `DiscardRepliesAtExpiry` | `LowBound` | 103 |
-| `KeepReportsPerAddress` | `LowBound` | 391 |
+| `IgnoreReplyFromFormerAddress` | `LowBound` | 105 |
+| `LearnMovesFromReplies` | `LowBound` | 105 |
+| `DiscardRepliesAtExpiry` | `LowBound` | 1101 |
+| `KeepReportsPerAddress` | `LowBound` | None of 10,000 since a move has two entries; scripted |
 | `RefuseReplacedSender` | `ReplacedVoter` | 0 |
-| `ConfirmMove` | `ReplacedVoter` | 788 |
+| `ConfirmMove`, `RetireAddressFirst` | `LostEntry` | Scripted |
+| `ConfirmReturn` | `LostEntry`, `LowBound` | Scripted |
 | `IgnoreDivergedReply` | `NoProgress` | 3 |
 | `ReturnAfterConflict` | `NoProgress` | None of 10,000; it has a test of its own |
-| `ExpireReports` | `NoProgress` | 120 |
+| `ExpireReports` | `NoProgress` | 168 |
 
 The check `EvictedSuccessor` restates the documented conditions of a rebuild, so for the rules on consent it shows only that each is needed to enforce them.
 I expected two more rules to matter for safety. Without `IgnoreDivergedReply` there were only hangs, probably because the rules on contested replies and diverged leaders
@@ -48,14 +49,15 @@ cover it. Reports that expire despite a bound caused no violation in 3,200 seeds
   under the other conditions of a rebuild. The model now counts it as such a backup.
 - The other violations of those seeds were errors of the model or its checks, such as a replica that counted as caught up before it had applied its log.
 
-**Open.** Seeds 20,000 to 51,999 then had three violations. None was tried with processes.
+**Sweeps.**
 
-| Seed | Run | State |
+| Code | Seeds | Violations |
 |---|---|---|
-| 51091 | A move was committed but not confirmed, and both machines were started. They led in turn, and an entry was lost | The docs rule that out. `two_machines_of_an_unconfirmed_move_lose_no_entry` is expected to fail |
-| 20247 | An emptied former machine returned while its successor ran. One replica knew that only by a report, later voted for the successor, and an entry was lost | Probably the report had expired after the bound, so reports are kept again once there is one. The cause is not confirmed |
-| 41998 | After such a return, the only other replica that had stored it went back to an old disk, and the running successor got a low bound | No fix was tried. Unlike a move, a return does not wait until a majority has stored it |
+| Before the fix of AI2 | 20,000 to 51,999 | 51091 ([AL1](bug-al1-successor-confirms-move.md)); 20247 and 41998 ([an unconfirmed return](bug-unconfirmed-return.md)) |
+| 672a430 | 0 to 73,599 | 51091 |
+| With both fixes | 0 to 246,199 | 17542, 43867, 58786 and 144286, which are [open](bug-former-machine-runs-after-rebuild.md) |
 
-Since the fix of AI2, the last two seeds pass, also with expiry after a bound. That may only mean that they are other runs now, so neither has a test.
+Seed 226013 was an error of a check: a machine that ran through a repeated command got its bound from a delayed reply. The majority still refuses it.
+In seed 20247 a report had probably expired after the bound, so reports are kept once there is one.
 
 **Limits.** It has no snapshots, Raft's requests are atomic, and the drivers are modelled. The rules inside `History` have only their unit tests.

@@ -74,7 +74,10 @@ impl Model {
         let bound = machine.process.recovery.get_bound().unwrap().last_log;
         let is_covered = bound.max(machine.disk.get_position().last_log)
             >= machine.process.acknowledged_at_start;
-        let may_vote = !machine.is_replaced || machine.has_lost_data || !self.tolerates_loss(None);
+        let may_vote = !machine.is_replaced
+            || machine.process.precedes_replacement
+            || machine.has_lost_data
+            || !self.tolerates_loss(None);
         // No replica sends requests to an abandoned machine.
         let is_addressed = self.is_current(index) || machine.has_returned;
         self.check(is_covered || !is_addressed, Violation::LowBound);

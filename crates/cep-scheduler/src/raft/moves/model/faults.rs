@@ -270,6 +270,7 @@ impl Model {
         let machine = &mut self.machines[replaced];
         machine.is_replaced |=
             is_confirmed && assigned.find_successor(machine.get_address()).is_some();
+        machine.process.precedes_replacement = true;
         // A disk that has not applied the cluster ID, or its own return, is still that of a rebuild.
         machine.has_lost_data |= may_request_return(&machine.disk.metadata, machine.get_address());
         self.machines.last_mut()?.can_start = is_confirmed;
@@ -409,7 +410,12 @@ impl Model {
         None
     }
 
-    fn start_with_override(&mut self, index: usize, disk: Option<Disk>, excluded: usize) {
+    pub(super) fn start_with_override(
+        &mut self,
+        index: usize,
+        disk: Option<Disk>,
+        excluded: usize,
+    ) {
         if index == excluded {
             return self.trace.push(format!("{excluded} is excluded"));
         }

@@ -89,6 +89,9 @@ pub struct Process {
     /// The history that a leader's pooled connections have announced.
     pub election_history: Rc<History>,
     pub acknowledged_at_start: LogPosition,
+    /// Whether it has kept running through the confirmation of its replacement. An earlier reply can
+    /// then still yield a bound.
+    pub precedes_replacement: bool,
     /// The peers that have been configured for this machine, without a bound or its successor.
     pub waiting_peers: BTreeSet<ReplicaId>,
     /// The last step with a request of a leader, or with a vote.
@@ -119,6 +122,7 @@ impl Process {
             pending_replies: BTreeMap::new(),
             election_history: Rc::default(),
             acknowledged_at_start: LogPosition::default(),
+            precedes_replacement: false,
             waiting_peers: BTreeSet::new(),
             contact_time: 0,
             is_excluded: false,

@@ -296,3 +296,11 @@ fn rebuild_after_an_interrupted_move_elects_a_leader() {
         assert_eq!(model.violation, expected, "{:?}", model.trace);
     }
 }
+
+/// A known issue: the excluded leader of a restore keeps running, and commits with a replica whose restart
+/// has ended the override. The third replica has an entry of a later term without a marker, and is elected.
+#[test]
+#[should_panic(expected = "LostEntry")]
+fn excluded_leader_that_runs_after_the_override_loses_no_entry() {
+    check_seed(144_286);
+}

@@ -3,7 +3,7 @@
 use super::{
     Model,
     checks::Violation,
-    machine::{Disk, Role},
+    machine::{Disk, Machine, Role},
     rules::Rule,
 };
 
@@ -206,4 +206,50 @@ fn report_of_a_former_machine_yields_no_low_bound() {
             model.run_probe_round(0);
         }
     });
+}
+
+/// A known issue: a rebuild gives replicas 1 and 2 the new machines 3 and 4 by configuration alone. The
+/// lost machines were only partitioned, and are a majority that cannot learn of the rebuild.
+#[test]
+#[should_panic(expected = "LostEntry")]
+fn former_machines_that_run_after_a_rebuild_lose_no_entry() {
+    let mut model = Model::start_cluster(None);
+    let mut addresses = model.addresses.clone();
+    (addresses[1].address, addresses[2].address) = ("3".to_owned(), "4".to_owned());
+    (model.machines).extend([1, 2].map(|id| Machine::new(id, addresses.clone())));
+    model.machines[0].configured = addresses;
+    model.isolate_machines(&[0, 3, 4]);
+    model.restart_machines(&[0, 3, 4]);
+    model.run_probes(&[0, 3, 4]);
+    assert!(model.elect_and_commit(0));
+    model.elect_and_commit(1);
+    assert_eq!(model.violation, None);
+}
+
+/// A known issue: the excluded leader of a restore keeps running, and is replaced during a partition.
+/// In a second rebuild, the reply of its successor ends the exclusion of their name.
+#[test]
+#[should_panic(expected = "LostEntry")]
+fn excluded_machine_that_runs_after_its_replacement_loses_no_entry() {
+    let mut model = Model::start_cluster(None);
+    let backups = [0, 1].map(|index| model.machines[index].disk.clone());
+    // The excluded leader has a later term than the restored replicas will reach.
+    for _ in 0..4 {
+        assert!(model.elect_and_commit(FORMER));
+    }
+    model.isolate_machines(&[FORMER]);
+    for (index, backup) in backups.into_iter().enumerate() {
+        model.start_with_override(index, Some(backup), FORMER);
+    }
+    model.abandon_entries();
+    model.machines[FORMER].process.is_excluded = true;
+    model.run_probes(&[0, 1]);
+    assert!(model.elect_and_commit(0));
+    model.start_successor();
+    assert!(model.commit_command(0, None));
+    model.start_with_override(1, Some(Disk::default()), FORMER);
+    model.run_probes(&[1]);
+    model.machines[FORMER].is_running = true;
+    model.commit_command(FORMER, None);
+    assert_eq!(model.violation, None);
 }
