@@ -16,6 +16,7 @@ use cep_transport::{Connection, FrameReader, FrameWriter};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
+use tokio_util::task::TaskTracker;
 
 use super::pings::classify_error;
 use super::response::MalformedResponse;
@@ -93,6 +94,7 @@ pub(super) async fn exchange_messages(
     receiver: &Arc<Receiver>,
     address: SocketAddr,
     requests: mpsc::UnboundedReceiver<SourceRequest>,
+    responses: &TaskTracker,
 ) -> Result<Infallible, SourceError> {
     let connection = match receiver.endpoint.idle_sources.take(address) {
         // It is no evidence that the source still runs.
@@ -111,10 +113,12 @@ pub(super) async fn exchange_messages(
         is_reusable: true,
     };
     let mut store_tasks = StoreTasks::new();
-    let Err(error) = run_connection(&mut exchange, requests, &mut store_tasks).await;
+    let Err(error) = run_connection(&mut exchange, requests, &mut store_tasks, responses).await;
     let mut connection = exchange.connection.take().expect(TAKEN_ONCE);
-    // The failure ends all pulls, and responses that have arrived must not be pulled again.
-    while store_tasks.join_next().await.is_some() {}
+    // The failure ends the pulls of all connections to the source, so it must follow the delivery
+    // of every response that they have accepted.
+    responses.close();
+    responses.wait().await;
     if let SourceError::Corrupt(check) = &error {
         let _ = timeout(CHECK_TIMEOUT, request_check(&mut connection, check)).await;
     }
@@ -125,6 +129,7 @@ async fn run_connection(
     exchange: &mut Exchange<'_>,
     mut requests: mpsc::UnboundedReceiver<SourceRequest>,
     store_tasks: &mut StoreTasks,
+    responses: &TaskTracker,
 ) -> Result<Infallible, SourceError> {
     let (receiver, address, sent_pulls) = (
         exchange.receiver,
@@ -154,7 +159,7 @@ async fn run_connection(
                     continue;
                 };
                 if let Some(response) = handle_message(receiver, address, sent_pulls, message, payload)? {
-                    response.store(receiver, store_tasks)?;
+                    response.store(receiver, store_tasks, responses)?;
                     // tokio polls timers and other sockets only after polling a task dozens of times.
                     if reported_at.elapsed() >= MAX_POLL_DURATION {
                         tokio::task::yield_now().await;

@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, Semaphore, mpsc};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::Error;
 use pings::Pings;
@@ -73,6 +73,8 @@ impl SourceRequest {
 struct SourceHandle {
     connections: [Option<ConnectionHandle>; CONNECTIONS_PER_SOURCE],
     bulk_pull_count: usize,
+    /// The responses that any of them is storing. The first failure closes it.
+    responses: TaskTracker,
 }
 
 struct ConnectionHandle {
@@ -281,9 +283,12 @@ impl Receiver {
         }
         let connection = source.connections[index].get_or_insert_with(|| {
             let (requests, request_receiver) = mpsc::unbounded_channel();
-            let task = self
-                .runtime
-                .spawn(self.clone().run_source(address, request_receiver));
+            let responses = source.responses.clone();
+            let task = self.runtime.spawn(self.clone().run_source(
+                address,
+                request_receiver,
+                responses,
+            ));
             ConnectionHandle {
                 requests,
                 task: AbortOnDropHandle::new(task),
@@ -297,8 +302,9 @@ impl Receiver {
         self: Arc<Self>,
         address: SocketAddr,
         requests: mpsc::UnboundedReceiver<SourceRequest>,
+        responses: TaskTracker,
     ) {
-        let Err(error) = connection::exchange_messages(&self, address, requests).await;
+        let Err(error) = connection::exchange_messages(&self, address, requests, &responses).await;
         tracing::debug!("the connection to source {address} has ended: {error}");
         self.update_state(|state, now| {
             // The state machine may have replaced this connection already.

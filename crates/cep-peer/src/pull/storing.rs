@@ -12,6 +12,7 @@ use cep_store::worker::WriteError;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio_util::task::TaskTracker;
 
 use super::connection::{SentPull, SourceError};
 use super::{Receiver, ReceiverEvent, split_response};
@@ -69,35 +70,39 @@ pub(super) struct Response {
 impl Response {
     /// Stores the response in a new member of `tasks`, so that the connection can decrypt the next
     /// one meanwhile. Without a permit, a response for memory is stored here, and one for a disk
-    /// waits. The windows of the pulls bound those that wait.
+    /// waits. The windows of the pulls bound those that wait. Once `responses` is closed, it is dropped.
     pub fn store(
         self,
         receiver: &Arc<Receiver>,
         tasks: &mut StoreTasks,
+        responses: &TaskTracker,
     ) -> Result<(), SourceError> {
-        if !receiver.accept_response(self.sent.pull.id) {
+        // The token precedes the check, so whoever closes `responses` later waits for it.
+        let token = responses.token();
+        if responses.is_closed() || !receiver.accept_response(self.sent.pull.id) {
             return Ok(());
         }
-        if receiver.store.is_on_disk() && !self.payload.is_empty() {
-            tasks.spawn(
-                receiver
-                    .clone()
-                    .access_disk(|receiver| self.deliver(receiver)),
-            );
+        let payload_bytes = self.payload.len();
+        let deliver = move |receiver: &Arc<Receiver>| {
+            let _token = token;
+            self.deliver(receiver)
+        };
+        if receiver.store.is_on_disk() && payload_bytes > 0 {
+            tasks.spawn(receiver.clone().access_disk(deliver));
             return Ok(());
         }
-        if self.payload.len() >= MIN_OFFLOADED_BYTES
+        if payload_bytes >= MIN_OFFLOADED_BYTES
             && receiver.runtime.metrics().num_workers() > 1
             && let Ok(permit) = receiver.offload_permits.clone().try_acquire_owned()
         {
             let receiver = receiver.clone();
             tasks.spawn_blocking(move || {
                 let _permit = permit;
-                self.deliver(&receiver)
+                deliver(&receiver)
             });
             return Ok(());
         }
-        self.deliver(receiver)
+        deliver(receiver)
     }
 
     fn deliver(self, receiver: &Arc<Receiver>) -> Result<(), SourceError> {
