@@ -5,7 +5,7 @@
 
 use cep_layout::{RangeSet, Selection, SelectionItem, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand, WorkerCommand};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cells::{self, CellCounts, CellMask, RegionId};
 use crate::index::{Region, Role};
@@ -26,6 +26,9 @@ const UNUSED_TIMEOUT_S: f64 = 3.0;
 /// The time for which a stage must have been no worker's route before a route may replace it. Only
 /// a failed route that remains can recover, so this exceeds the time in which its worker confirms a loss.
 const ROUTE_LEASE_S: f64 = 30.0;
+/// The time after the last byte of a node's stages in which their failed pulls do not rule it out as a
+/// route. A worker's own path to a holder gets the same time before a report.
+const ROUTE_RECOVERY_TIMEOUT_S: f64 = 20.0;
 
 type Masks = Vec<(RegionId, CellMask)>;
 
@@ -289,7 +292,8 @@ impl Stages {
             .then(|| self.select_route(state, key, &masks))
             .flatten();
         let Some(holder) = holder else {
-            return (!carried.is_empty()).then_some(WorkerCommand::Rerouting);
+            let has_route = !carried.is_empty() || self.has_recovering_route(state, id, &masks);
+            return has_route.then_some(WorkerCommand::Rerouting);
         };
         if carried.is_empty() && self.count_free_cells(state, holder, id) == 0 {
             // Every remaining stage then delivers or fails, so the wait for it ends.
@@ -351,6 +355,25 @@ impl Stages {
                 )
             })
             .map(|(holder, _)| holder)
+    }
+
+    /// Returns whether a stage is failing to reach the holders of some `masks`, on a node whose stages
+    /// have received bytes within [`ROUTE_RECOVERY_TIMEOUT_S`]. Two resets suffice for such a failure,
+    /// and only a whole assignment ends it, which takes long on a saturated link.
+    fn has_recovering_route(&self, state: &State, version: VersionId, masks: &Masks) -> bool {
+        let stages = self.stages.iter().filter(|stage| stage.version == version);
+        let mut receivers = stages.filter_map(|stage| Some((stage.holder, stage.peer?)));
+        let active_nodes = FxHashSet::from_iter(receivers.clone().filter_map(|(node, peer)| {
+            let received_at = state.histories.get(peer)?.received_at?;
+            (state.now < received_at + ROUTE_RECOVERY_TIMEOUT_S).then_some(node)
+        }));
+        receivers.any(|(node, peer)| {
+            active_nodes.contains(&node)
+                && state.index.get(peer).is_some()
+                && masks
+                    .iter()
+                    .any(|&(region, cells)| select_unreachable(state, peer, region, cells) != 0)
+        })
     }
 
     /// Returns whether a stage of `node` is failing to reach the holders of all `masks`, and each of its

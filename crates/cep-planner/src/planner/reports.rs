@@ -135,6 +135,7 @@ impl Planner {
         record_rates(state, key, progress, new_bytes);
         if new_bytes > 0 {
             state.histories[key].route_search_at = state.now;
+            state.histories[key].received_at = Some(state.now);
         }
         let completed_masks = collect_masks(state, key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {

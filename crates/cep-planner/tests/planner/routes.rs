@@ -33,6 +33,8 @@ fn block_stages(cluster: &mut Cluster, worker: PeerId) {
 /// Runs one tick, and returns the command for each of the `workers` that is incomplete.
 fn maintain_routes(cluster: &mut Cluster, workers: &[PeerId]) -> Vec<Option<WorkerCommand>> {
     cluster.run_tick();
+    // A worker has no needed cells, and so no command, until its last snapshot is indexed.
+    cluster.run_planner();
     let incomplete = workers
         .iter()
         .filter(|worker| !cluster.receivers[worker].missing.is_empty());
@@ -117,4 +119,40 @@ fn workers_do_not_wait_for_a_node_that_cannot_reach_the_holder() {
         .extend((100..1000).map(|id| (PeerId(id), HOLDER)));
     exhaust_routes(&mut cluster, &workers);
     assert!(cluster.now < Duration::from_secs(5), "{:?}", cluster.now);
+}
+
+/// Returns a cluster whose only route has just lost [`HOLDER`], and its 8 routed and 8 waiting workers.
+fn start_route_outage() -> (Cluster, Vec<PeerId>) {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0]; 16]);
+    let workers = add_partitioned_workers(&mut cluster, 16);
+    while cluster.receivers[&workers[0]].held.is_empty() {
+        assert!(cluster.now < TIMEOUT);
+        maintain_routes(&mut cluster, &workers);
+    }
+    cluster
+        .blocked_pairs
+        .extend((100..1000).map(|id| (PeerId(id), HOLDER)));
+    (cluster, workers)
+}
+
+#[test]
+fn workers_wait_for_a_route_that_has_recently_received_bytes() {
+    let (mut cluster, workers) = start_route_outage();
+    let outage_end = cluster.now + Duration::from_secs(15);
+    while cluster.now < outage_end {
+        let commands = maintain_routes(&mut cluster, &workers);
+        assert!(!commands.contains(&None), "{commands:?}");
+    }
+    cluster
+        .blocked_pairs
+        .retain(|(receiver, _)| workers.contains(receiver));
+    complete_through_routes(&mut cluster, &workers);
+}
+
+#[test]
+fn wait_for_a_route_that_does_not_recover_times_out() {
+    let (mut cluster, workers) = start_route_outage();
+    let deadline = cluster.now + Duration::from_secs(21);
+    exhaust_routes(&mut cluster, &workers);
+    assert!(cluster.now < deadline, "{:?}", cluster.now);
 }
