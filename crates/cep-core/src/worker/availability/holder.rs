@@ -109,6 +109,8 @@ pub(super) struct Holder {
     error_at: Duration,
     /// Whether its last ping has ended with an error.
     has_failed_ping: bool,
+    /// The time of its first probe since its last ping reply or response.
+    unanswered_ping_at: Option<Duration>,
     /// Whether a proof has failed since its last valid response.
     has_failed_proof: bool,
     probe_phase: Duration,
@@ -214,7 +216,10 @@ impl Holder {
         }
         self.handle_activity(now);
         // A path that only drops large packets fails no ping, so the holder or its path has returned.
-        if std::mem::take(&mut self.has_failed_ping) {
+        // The kernel of a paused holder accepts pings, which are then overdue without an error.
+        let pinged_at = self.unanswered_ping_at.take();
+        let is_overdue = pinged_at.is_some_and(|time| now >= time + PROBE_INTERVAL);
+        if std::mem::take(&mut self.has_failed_ping) || is_overdue {
             self.add_evidence(now, now);
         }
     }
@@ -252,7 +257,7 @@ impl Holder {
         self.response_period = pulled_at.max(now.saturating_sub(PROBE_INTERVAL))..now;
         (self.path, self.has_failed_proof) = (PathState::Open, false);
         (self.tested_at, self.unanswered_since) = (None, None);
-        self.starved_until = Duration::ZERO;
+        (self.starved_until, self.unanswered_ping_at) = (Duration::ZERO, None);
         self.congested_until = self.congested_until.min(Some(now));
         self.add_evidence(now, now);
         for run in served {
@@ -394,6 +399,7 @@ impl Holder {
         let shift = |time: Duration| now.min(time + pause);
         self.evidence_at = shift(self.evidence_at);
         self.unanswered_since = self.unanswered_since.map(shift);
+        self.unanswered_ping_at = self.unanswered_ping_at.map(shift);
         self.listed_at = shift(self.listed_at);
         self.outage = (self.outage.take()).map(|outage| shift(outage.start)..shift(outage.end));
         if let PathState::Failed(since) = &mut self.path {
@@ -460,6 +466,7 @@ impl Holder {
         if is_due {
             (self.probe_count, self.probed_at) = (self.probe_count + 1, Some(now));
             self.probe_deadline = now + PROBE_TIMEOUT;
+            self.unanswered_ping_at.get_or_insert(now);
         }
         is_due
     }

@@ -325,6 +325,24 @@ fn report_ends_when_its_holder_returns_although_its_pulls_are_queued() {
 }
 
 #[test]
+fn report_ends_when_a_paused_holder_resumes_after_a_failed_pull() {
+    for mut scenario in list_scenarios() {
+        scenario.set_fault(1, Fault::Paused);
+        scenario.assign(1, SECOND_CELLS, &[1]);
+        scenario.run(Duration::from_secs(5), &serve_all);
+        let (now, address) = (scenario.now, get_source(1).address);
+        scenario
+            .worker
+            .handle_source_failure(now, address, PathError::Rejection);
+        scenario.wait_for_report(&serve_all);
+        scenario.set_fault(1, None);
+        scenario.resume_requests();
+        scenario.run(Duration::from_secs(1), &|_, _| None);
+        assert!(scenario.worker.list_unavailable().is_empty());
+    }
+}
+
+#[test]
 fn heartbeats_that_arrive_after_a_crash_do_not_delay_its_report() {
     let mut scenario = Scenario::new();
     scenario.set_fault(1, Fault::Dead);
