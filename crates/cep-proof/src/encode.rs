@@ -8,6 +8,9 @@ use crate::node::{GROUP_LEVEL, Node};
 use crate::row::Row;
 use crate::tree::Tree;
 
+/// Only the bytes below one node of this level, 1 MiB, are in memory at a time.
+const READ_LEVEL: u8 = GROUP_LEVEL + 6;
+
 /// The bytes and stored hashes of one tree, as a holder or a relay has them.
 pub trait TreeSource {
     type Error;
@@ -69,7 +72,13 @@ pub fn compute_hashes<S: TreeSource>(
             None => low_nodes.push((node, hash)),
         }
     }
-    hash_low_nodes(tree, &mut low_nodes, source)?;
+    let get_ancestor = |node: Node| Node::covering(node.get_leaves().start, READ_LEVEL);
+    // The sort is stable, so each batch stays sorted.
+    low_nodes.sort_by_key(|(node, _)| get_ancestor(*node));
+    for batch in low_nodes.chunk_by_mut(|left, right| get_ancestor(left.0) == get_ancestor(right.0))
+    {
+        hash_low_nodes(tree, batch, source)?;
+    }
     Ok(hashes)
 }
 
