@@ -11,7 +11,10 @@
 the download to complete while the other disk was blocked. No read is possible without a thread, so it now requires
 completion once one is free.
 
-**Open.** While the threads stay blocked, the report still takes over 60 s, and the request ends with 4.
+The report still took 72 s. Since that answer confirms nothing, it is now given after 12 s, and the report comes after 24 s.
 
-**Tests.** `call_without_a_thread_does_not_make_its_file_blocked`, `record/thread_limit_spreads_blocked_disk.py`.
-`record/thread_limit_delays_report.py` is expected to fail.
+**Cost.** A node whose threads do not start for 24 s for another reason is reported too, temporarily. `core/starved_holder_ends_requests.py`
+had no report. While the threads stay blocked, a request ends with 4.
+
+**Tests.** `call_without_a_thread_does_not_make_its_file_blocked`, `record/thread_limit_spreads_blocked_disk.py`,
+`record/thread_limit_delays_report.py`.

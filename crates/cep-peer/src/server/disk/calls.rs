@@ -28,7 +28,7 @@ pub(super) const SLOT_COUNT: u32 = 16;
 /// A call is *stalled* when its current system call has lasted this long.
 pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// The time after which a call that no thread has started is answered: there may be none left.
-const THREAD_START_TIMEOUT: Duration = Duration::from_secs(60);
+const THREAD_START_TIMEOUT: Duration = Duration::from_secs(12);
 /// The limit of the own threads of one lane, those of stalled calls included. If its files are blocked,
 /// it starts one call for each further file, until the node has [`SHARED_THREAD_COUNT`] calls.
 const MAX_LANE_THREAD_COUNT: usize = 256;
