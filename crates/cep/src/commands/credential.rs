@@ -100,6 +100,16 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
     let config_path = config.get_path()?;
     validate_name(&name)?;
     let path = output.unwrap_or_else(|| config_path.with_file_name(format!("{role}-{name}.toml")));
+    // The content identifies the key under any name or link. A configuration starts with TOML.
+    if path.is_file()
+        && std::fs::read(&path)
+            .is_ok_and(|content| content.trim_ascii_start().starts_with(b"-----BEGIN "))
+    {
+        return Err(build_invalid_error(format_args!(
+            "{} is a PEM file such as authority.key, not a configuration; choose another --output",
+            path.display()
+        )));
+    }
     if !overwrite && path.exists() {
         return Err(build_invalid_error(format_args!(
             "{} exists; pass --overwrite to replace it",

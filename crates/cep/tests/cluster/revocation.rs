@@ -240,6 +240,19 @@ fn issue_without_schedulers_follows_the_record_unless_that_is_incomplete() {
 }
 
 #[test]
+fn issue_does_not_overwrite_the_authority_key_or_its_copy() {
+    let cluster = Cluster::start(0);
+    let key = std::fs::read(cluster.get_path("cluster/authority.key")).unwrap();
+    cluster.write_file("backup", &key);
+
+    for path in ["cluster/authority.key", "backup"] {
+        let command = format!("credential issue --role reader --name a --overwrite -o {path}");
+        cluster.cep(&command).expect_failure(2, &["is a PEM file"]);
+        assert_eq!(std::fs::read(cluster.get_path(path)).unwrap(), key);
+    }
+}
+
+#[test]
 fn failed_revocation_does_not_hide_a_damaged_record() {
     let cluster = Cluster::start(0);
     revoke_name(&cluster, "leaver");
