@@ -135,10 +135,12 @@ impl Session {
         self.leader_time_end - start
     }
 
-    /// Returns the reason if the leader has refused the registration for [`LEADER_TIMEOUT`], as it
+    /// Returns an error while the leader has refused the registration for [`LEADER_TIMEOUT`], as it
     /// does at one of its limits.
-    pub fn get_refusal(&self) -> Option<String> {
-        self.refusal.borrow().clone()
+    pub fn get_refusal(&self) -> Option<Error> {
+        let describe =
+            |reason| Error::retry(format_args!("the leader refuses the request: {reason}"));
+        self.refusal.borrow().clone().map(describe)
     }
 
     /// Sends `report` if the events returned so far leave the session attached.
@@ -243,6 +245,7 @@ impl SessionTask {
                 result = self.follow_leader(&leader) => result?,
                 () = client.wait_for_replacement(&leader) => {}
             }
+            self.refusal.send_replace(None);
             self.detach();
         }
     }
@@ -253,11 +256,12 @@ impl SessionTask {
         let channel = leader.link.open_channel(Route::Session(sender));
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut first_refused_at = None;
-        self.refusal.send_replace(None);
         self.request_attachment(&channel);
         while let Some(input) = inputs.recv().await {
             match (input, self.attached.is_some()) {
                 (SessionInput::AttachReply(Ok(reply)), _) => {
+                    first_refused_at = None;
+                    self.refusal.send_replace(None);
                     self.handle_attach_reply(&channel, reply)?;
                 }
                 (SessionInput::AttachReply(Err(error)), false) => {

@@ -353,10 +353,8 @@ impl Driver {
                     .update(|worker, _| worker.handle_earlier_acknowledgement());
                 self.is_registered = true;
                 self.save_holders();
-            } else if let Some(reason) = self.attachment.session.get_refusal() {
-                return Err(Error::retry(format_args!(
-                    "the leader refuses the request: {reason}"
-                )));
+            } else if let Some(refusal) = self.attachment.session.get_refusal() {
+                return Err(refusal);
             } else if elapsed - self.leader_time >= deadline
                 && !self.attachment.session.has_leader()
             {
@@ -397,6 +395,12 @@ impl Driver {
         let Some(action) = self.waits.check_stall(Instant::now(), duration, report_age) else {
             return Ok(());
         };
+        // A leader that refuses the registration never confirms the loss.
+        if self.get_report_state() == ReportState::Unconfirmed
+            && let Some(refusal) = self.attachment.session.get_refusal()
+        {
+            return Err(refusal);
+        }
         let cause = receiver.inspect(Worker::describe_stall);
         let stall = Stall {
             reason: if self.is_registered {
