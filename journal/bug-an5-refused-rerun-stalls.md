@@ -11,6 +11,7 @@ An attachment or the loss of the leader clears the refusal. A first attempt wait
 
 **Cost.** Without `--wait-for-holders`, such a rerun no longer outlasts the outage of a holder.
 
-**Unchanged.** After 8 s a rerun prints `acknowledged` for its earlier run, as it does without a leader, although a full table may have dropped that ended request.
+**Open.** After 8 s a rerun prints `acknowledged` for its earlier run, as it does without a leader, although a full table may have dropped that ended request.
+No fix was tried. The same step lets a rerun finish without a leader.
 
-**Test.** `core/refused_rerun_never_confirms_loss.py`.
+**Tests.** `core/refused_rerun_never_confirms_loss.py`. `core/refused_rerun_prints_acknowledged.py` is expected to fail.

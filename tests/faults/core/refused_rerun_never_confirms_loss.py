@@ -10,7 +10,7 @@ import sys
 
 from core_harness import fill_request_table
 from record_harness import IS_CONTROL, describe_run, list_events
-from recorder import Cluster, enter_namespaces, generate_bytes, pin_to_cores, wait_for_runs
+from recorder import Cluster, enter_namespaces, generate_bytes, get_parameter, pin_to_cores, wait_for_runs
 
 enter_namespaces()
 cluster, data = Cluster(3, pin_to_cores(-1, -2, -3, -4)), generate_bytes(1000)
@@ -26,6 +26,8 @@ assert cluster.get_leader(), "no leader"
 listing = cluster.run_command("requests", "--json").stdout
 are_listed = [event["request_id"] in listing for event in list_events(run, "acknowledged")]
 print(f"acknowledged ID is listed: {are_listed}; {describe_run(run, run.started_at)}")
+if get_parameter("VARIANT", "") == "acknowledgement":
+    sys.exit(int(not all(are_listed)))
 if run.get_summary().get("state") != "unavailable" and "100000 active requests" not in str(run.get_summary().get("error")):
     sys.exit(1)
 run.process.wait(30)
