@@ -173,6 +173,20 @@ fn seeds_with_rare_faults_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "Liveness"]
+fn probes_of_dead_replicas_are_expected_to_starve_a_live_one() {
+    run_seed(22_055_078, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "NoFalseUnavailability"]
+fn failed_proof_is_expected_to_delay_the_withdrawal_of_a_report() {
+    run_streams(25_019_378, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
 fn superseded_pulls_do_not_fill_a_slow_holder_link() {
     run_holder_link_seeds([5_000_061, 5_000_164, 5_000_174, 5_000_193]);
 }

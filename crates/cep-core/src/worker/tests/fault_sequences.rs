@@ -84,3 +84,20 @@ fn loss_before_a_partition_is_expected_to_be_reported_late() {
     scenario.run(Duration::from_secs(REPORT_LIMIT_S - 14), &serve_all);
     assert!(!scenario.worker.list_unavailable().is_empty(), "no report");
 }
+
+#[test]
+#[should_panic = "no test pull"]
+fn queued_transfer_is_expected_to_delay_the_test_of_a_recovered_file() {
+    let mut scenario = Scenario::new();
+    scenario.add_replicas(0..2);
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.assign(2, SECOND_CELLS, &[0]);
+    scenario.run(TICK, &|_, block| {
+        (block.segment == 0).then(|| BlockOutcome::absent(Absence::Blocked))
+    });
+    assert!(scenario.served[0].is_empty());
+    scenario.run(Duration::from_secs(10), &|_, block| {
+        (block.segment == 0).then_some(BlockOutcome::Complete)
+    });
+    assert!(!scenario.served[0].is_empty(), "no test pull in 10 s");
+}
