@@ -54,6 +54,12 @@ impl Worker {
         true
     }
 
+    /// Returns whether an accepted response has yet to be delivered.
+    pub(super) fn is_storing(&self) -> bool {
+        let mut pulls = self.pulls.values().chain(self.late_pulls.values());
+        pulls.any(|pull| pull.is_accepted)
+    }
+
     /// Cancels the late pulls with leaves that have arrived from elsewhere. Their responses would be
     /// dropped, and those of many workers can fill a slow link for minutes.
     pub(super) fn cancel_superseded_pulls(&mut self) {

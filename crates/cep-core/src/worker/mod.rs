@@ -334,7 +334,8 @@ impl Worker {
                 Some(stream) => self.is_waiting_for_report(stream),
                 None => self.report.is_exhaustive,
             };
-            (self.report.state == ReportState::Confirmed && is_blocked())
+            // A response that is being stored may have reported bytes.
+            (self.report.state == ReportState::Confirmed && is_blocked() && !self.is_storing())
                 .then_some(Completion::Unavailable)
         }
     }

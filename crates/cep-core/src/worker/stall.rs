@@ -42,7 +42,7 @@ impl Worker {
     pub fn describe_stall(&self) -> Stall {
         let (availability, missing) = (&self.availability, self.coverage.get_missing());
         let pulls = || self.pulls.values().chain(self.late_pulls.values());
-        if missing.is_empty() || pulls().any(|pull| pull.is_accepted) {
+        if missing.is_empty() || self.is_storing() {
             let (reason, nodes) = (StallReason::SlowOutput, Vec::new());
             return Stall { reason, nodes };
         }

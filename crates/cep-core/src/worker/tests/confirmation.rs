@@ -265,3 +265,34 @@ fn worker_that_waits_for_a_busy_node_gives_a_new_leader_time() {
     scenario.run(Duration::from_secs(7), &serve_all);
     assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
 }
+
+#[test]
+fn report_does_not_end_a_request_while_a_response_is_being_stored() {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    let serve_first = |source, block: &_| serve_all(source, block).filter(|_| source == 0);
+    scenario.run(Duration::from_secs(1), &serve_first);
+    let id = *scenario.worker.pulls.keys().min().unwrap();
+    let block_count = scenario.worker.pulls[&id].blocks.len();
+    assert!(scenario.worker.accept_response(id));
+
+    scenario.set_fault(1, Fault::Paused);
+    scenario.wait_for_report(&serve_all);
+    scenario.run(Duration::from_secs(60), &serve_all);
+    assert_eq!(scenario.worker.get_completion(), None);
+
+    let delivery = Delivery {
+        id,
+        outcomes: vec![BlockOutcome::Complete; block_count],
+        selected_bytes: 1,
+        wire_bytes: 4096,
+        source_wait: Duration::ZERO,
+    };
+    scenario.worker.handle_delivery(scenario.now, &delivery);
+    scenario.run(Duration::from_secs(60), &serve_all);
+    assert_eq!(
+        scenario.worker.get_completion(),
+        Some(Completion::Unavailable)
+    );
+}
