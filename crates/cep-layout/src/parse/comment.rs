@@ -28,14 +28,23 @@ pub(super) fn has_other_unit(comment: &str) -> bool {
     };
     let qualifies_column = |(index, &unit): (usize, &&str)| {
         let before = &tokens[..index];
-        // Any plural can be a unit, as in `in chunks`.
+        // Any plural can be a unit, as in `in chunks`, except as in `byte offsets in results.nc`.
+        let starts_name = tokens
+            .get(index + 1)
+            .is_some_and(|next| !["(", "of", "and", "each", "from"].contains(next));
         let is_unlisted_unit = before.ends_with(&["in"])
             && unit.ends_with('s')
+            && !(starts_name && has_byte_unit(before))
             && !["bytes", "octets", "this", "its"].contains(&unit);
         (is_size_unit(unit) || UNITS.contains(&unit) || is_unlisted_unit)
             && !is_quantity_or_object(before, unit)
     };
     tokens.iter().any(|token| is_subject(token)) && tokens.iter().enumerate().any(qualifies_column)
+}
+
+fn has_byte_unit(tokens: &[&str]) -> bool {
+    let mut pairs = tokens.windows(2);
+    pairs.any(|pair| matches!(pair, ["in", "bytes"] | ["byte", "offset" | "offsets"]))
 }
 
 /// Returns whether `unit`, which follows `before`, is used as in `total 3 KB` or `of the blocks`.
@@ -46,7 +55,7 @@ fn is_quantity_or_object(before: &[&str], unit: &str) -> bool {
             || matches!(pair, ["unit" | "units" | "multiples" | "number", "of"])
     };
     if [before, &[unit]].concat().windows(2).any(introduces_unit)
-        || (is_size_unit(unit) && !before.contains(&"total"))
+        || (is_size_unit(unit) && !before.contains(&"total") && !has_byte_unit(before))
     {
         return false;
     }
