@@ -10,6 +10,7 @@
 
 **Rejected.** Removing those bytes from the report: each response to a probe of a damaged range would withdraw a true report.
 
-**Cost.** The bytes can still be in a temporary report, like those that a relay is delivering.
+**Cost.** The bytes can still be in a temporary report, like those that a relay is delivering. If a timeout expires while writes
+are blocked and a loss is reported, the status is 4, not 3.
 
 **Tests.** `report_does_not_end_a_request_while_a_response_is_being_stored`; `core/slow_write_reports_received_bytes.py`.
