@@ -10,15 +10,13 @@ use std::time::Duration;
 use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
 use cep_messages::publication::PublicationId;
+use cep_session::{Error, ErrorKind, SchedulerClient, wait_unless_stalled};
 use cep_store::holder::{
     HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource, Scan,
     StagedPublication,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
-
-use crate::stall::wait_unless_stalled;
-use crate::{Error, ErrorKind, SchedulerClient};
 
 /// How long a publication waits for a node that is just starting.
 const NODE_START_TIMEOUT: Duration = Duration::from_secs(5);
@@ -194,16 +192,5 @@ async fn wait_for_node(directory: &NodeDirectory) -> Result<NodeId, Error> {
                 )));
             }
         }
-    }
-}
-
-impl From<HolderError> for Error {
-    fn from(error: HolderError) -> Self {
-        let kind = if error.is_invalid_input() {
-            ErrorKind::Invalid
-        } else {
-            ErrorKind::Other
-        };
-        Self::new(kind, error)
     }
 }

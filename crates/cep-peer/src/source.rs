@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 const CONCURRENT_HOLDER_COUNT: usize = 128;
 
 /// Opens a connection for pulls. The caller bounds its duration.
-pub(crate) async fn connect_source(
+pub async fn connect_source(
     endpoint: &Endpoint,
     address: SocketAddr,
 ) -> Result<Connection, cep_transport::Error> {
@@ -54,7 +54,7 @@ pub async fn fetch_absences(
 
 /// Asks the source to check a block, and waits until it closes the connection after that check.
 /// The next pull then gets only the intact bytes.
-pub(crate) async fn request_check(
+pub async fn request_check(
     Connection { reader, writer, .. }: &mut Connection,
     check: &ToSource,
 ) -> Result<Infallible, cep_transport::Error> {
@@ -66,7 +66,7 @@ pub(crate) async fn request_check(
 
 /// Returns the leaves around the last of `leaves` in which `selected` has only short gaps, within
 /// one aligned span of [`MAX_READ_AHEAD_BYTES`].
-pub(crate) fn select_read_ahead(selected: &Extent, leaves: &RangeSet) -> Range<u64> {
+pub fn select_read_ahead(selected: &Extent, leaves: &RangeSet) -> Range<u64> {
     let end_leaf = leaves.bounds().unwrap_or_default().end;
     let Some(last) = selected.find_previous(get_leaf_bytes(0..end_leaf).end) else {
         return 0..0;

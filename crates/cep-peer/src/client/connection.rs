@@ -37,14 +37,14 @@ const MAX_OUTSTANDING_PULL_COUNT: usize = MAX_PENDING_PULL_COUNT / 2;
 
 /// Why a holder has not delivered a block. A busy holder is preferred to a failed one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Refusal {
+pub enum Refusal {
     Busy,
     Failed,
 }
 
 /// What a pull asks of a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum PullKind {
+pub enum PullKind {
     /// Its published bytes, or the address of their cache.
     Referable,
     /// Its published bytes.

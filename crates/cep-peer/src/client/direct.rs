@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cep_layout::{Extent, Hash, LEAF_BYTES, RangeSet};
 use cep_messages::pull::BlockRequest;
 use cep_proof::{Anchors, Block, ProofError, Tree, get_leaf_bytes};
+use cep_session::resume_panic;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
@@ -19,7 +20,6 @@ use super::connection::{PullKind, Refusal, STALL_TIMEOUT};
 use super::holders::{Answer, HolderPool, MAX_CONNECTION_COUNT};
 use super::locations::LocatedSegment;
 use super::packed::{FileSelection, LocatedRead};
-use crate::transfer::resume_panic;
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;

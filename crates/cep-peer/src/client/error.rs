@@ -1,8 +1,9 @@
 //! The errors of a client, which keep absent data apart from unavailable data.
 
 use cep_layout::VersionName;
+use cep_session::{Error, ErrorKind};
 
-use crate::{Error, ErrorKind, Summary, UnavailableRanges};
+use crate::{Summary, UnavailableRanges};
 
 /// Why an operation of a [`Client`](super::Client) has failed.
 #[derive(Clone, Debug, thiserror::Error)]

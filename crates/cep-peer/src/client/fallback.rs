@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::VersionName;
+use cep_session::{Error, ErrorKind};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -14,7 +15,6 @@ use super::packed::unite_reads;
 use super::read::{FailurePolicy, take_received};
 use super::{ClientError, ClientState};
 use crate::transfer::PriorWait;
-use crate::{Error, ErrorKind};
 
 type ReadResults = Vec<Result<Bytes, ClientError>>;
 

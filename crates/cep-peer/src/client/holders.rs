@@ -53,7 +53,7 @@ impl Holder {
     }
 }
 
-pub(crate) struct HolderPool {
+pub struct HolderPool {
     endpoint: Endpoint,
     statistics: SharedStatistics,
     holders: Mutex<LruCache<SocketAddr, Holder>>,

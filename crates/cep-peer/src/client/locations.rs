@@ -12,15 +12,14 @@ use std::time::Duration;
 use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
 use cep_messages::cache::get_line_shift;
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
+use cep_session::{Error, ErrorKind, SchedulerClient, catalog, describe_wrong_reply};
 use itertools::Itertools;
 use lru::LruCache;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::ClientError;
-use crate::scheduler_client::describe_wrong_reply;
 use crate::transfer::Holders;
-use crate::{Error, ErrorKind, SchedulerClient, catalog};
 
 /// The limit of the cached paths, including those that do not exist.
 const MAX_CACHED_PATH_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();

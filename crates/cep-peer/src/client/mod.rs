@@ -24,20 +24,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
+use cep_session::{Error, PeerOptions, SchedulerClient, catalog, resume_panic};
 use cep_transport::{Config, Endpoint, RateLimiter, Role};
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::transfer::{PriorWait, resume_panic};
-use crate::{
-    Destination, Error, GetRequest, PeerOptions, PublishOptions, PublishSummary, Query,
-    SchedulerClient, Summary, Transfer, catalog,
-};
+use crate::transfer::PriorWait;
+use crate::{Destination, GetRequest, PublishOptions, PublishSummary, Query, Summary, Transfer};
 use buffers::BufferCache;
-pub(crate) use connection::PullKind;
+pub use connection::PullKind;
 pub use error::ClientError;
-pub(crate) use holders::HolderPool;
+pub use holders::HolderPool;
 use locations::Locations;
 use losses::Losses;
 use read::FailurePolicy;
@@ -153,7 +151,7 @@ impl Client {
         };
         match list().await {
             // A version that was removed and sealed again has another ID than the cached one.
-            Err(ClientError::Failed(error)) if error.kind() == crate::ErrorKind::NotFound => {
+            Err(ClientError::Failed(error)) if error.kind() == cep_session::ErrorKind::NotFound => {
                 self.0.locations.mark_stale(version, path);
                 list().await
             }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cep_layout::{Extent, Pattern};
+use cep_session::Error;
 
 use super::locations::Location;
-use crate::Error;
 
 /// Some bytes of one file, all of which exist.
 #[derive(Clone)]

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cep_session::Error;
 use cep_store::worker::WorkerStore;
 
 use super::ClientError;
 use super::packed::LocatedRead;
-use crate::{Error, UnavailableRanges};
+use crate::UnavailableRanges;
 
 /// The state of an incomplete request.
 #[derive(Clone)]

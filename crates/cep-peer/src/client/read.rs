@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::{Extent, LayoutError, Pattern, VersionName};
+use cep_session::{Error, ErrorKind};
 use tokio::sync::mpsc;
 
 use super::direct::DirectFetch;
@@ -14,7 +15,6 @@ use super::losses::PendingRead;
 use super::packed::{LocatedRead, extract_bytes, find_file_index, unite_reads};
 use super::{ClientError, ClientState, direct};
 use crate::transfer::PriorWait;
-use crate::{Error, ErrorKind};
 
 /// The limit of the time of a lookup that counts toward the deadlines of the scheduled request. It
 /// leaves time to connect after a lookup that was slow because of its size.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cep_layout::{NamedPattern, Pattern, RequestLayout, VersionName};
+use cep_session::{Error, PeerOptions, SchedulerClient};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
@@ -24,8 +25,8 @@ use super::statistics::SharedStatistics;
 use super::stream::TransferGuard;
 use crate::transfer::PriorWait;
 use crate::{
-    Destination, Error, GetRequest, PeerOptions, Query, ReportState, SchedulerClient,
-    StreamOptions, Summary, Transfer, TransferEvent, UnavailableRanges,
+    Destination, GetRequest, Query, ReportState, StreamOptions, Summary, Transfer, TransferEvent,
+    UnavailableRanges,
 };
 
 /// How long a small request waits for other reads to join it.

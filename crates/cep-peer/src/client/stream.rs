@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cep_session::{Error, ErrorKind};
 use futures_util::stream::{self, BoxStream, Fuse};
 use futures_util::{Stream, StreamExt};
 use tokio::runtime::Handle;
@@ -15,8 +16,8 @@ use super::statistics::SharedStatistics;
 use super::{Client, ClientError};
 use crate::transfer::PriorWait;
 use crate::{
-    Destination, Error, ErrorKind, GetRequest, Query, StreamOptions, StreamReader, Summary,
-    Transfer, TransferEvent, UnavailableRanges,
+    Destination, GetRequest, Query, StreamOptions, StreamReader, Summary, Transfer, TransferEvent,
+    UnavailableRanges,
 };
 
 /// The pause before [`Client::monitor_availability`] replaces a request that has failed.

@@ -13,10 +13,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cep_core::worker::{Action, PlannedPull, Worker};
+use cep_core::worker::{Action, PlannedPull, RelayState, Worker};
 use cep_layout::{LEAF_BYTES, RequestLayout, VersionId};
-use cep_messages::dispatch::WorkerReport;
+use cep_messages::dispatch::{Rank, WorkerReport};
 use cep_messages::liveness::LivenessQuery;
+use cep_messages::pull::BlockRequest;
+use cep_server::RelayOrigin;
+use cep_session::Error;
 use cep_store::worker::WorkerStore;
 use cep_transport::Endpoint;
 use parking_lot::Mutex;
@@ -26,7 +29,6 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::Error;
 use pings::Pings;
 pub(crate) use response::split_response;
 
@@ -37,7 +39,7 @@ const CONNECTIONS_PER_SOURCE: usize = 2;
 const MIN_BULK_PULL_BYTES: u64 = 1 << 20;
 
 /// What the owner of a [`Receiver`] must handle.
-pub(crate) enum ReceiverEvent {
+pub enum ReceiverEvent {
     Report(WorkerReport),
     /// A block has failed verification.
     ChecksumFailure,
@@ -93,7 +95,7 @@ struct ReceiverState {
 }
 
 /// The receiving half of a worker or a stage. Call [`Receiver::stop`] to release it.
-pub(crate) struct Receiver {
+pub struct Receiver {
     state: Mutex<ReceiverState>,
     store: Arc<WorkerStore>,
     version: VersionId,
@@ -108,6 +110,32 @@ pub(crate) struct Receiver {
     received_bytes: AtomicU64,
     relayed_bytes: AtomicU64,
     served_at: Mutex<Instant>,
+}
+
+impl RelayOrigin for Receiver {
+    fn get_version(&self) -> VersionId {
+        self.version
+    }
+
+    fn get_store(&self) -> &Arc<WorkerStore> {
+        &self.store
+    }
+
+    fn get_relay_state(&self, rank: Rank, blocks: &[BlockRequest]) -> RelayState {
+        self.inspect(|worker| worker.get_relay_state(rank, blocks))
+    }
+
+    fn wait_for_change(&self) -> Notified<'_> {
+        self.change.notified()
+    }
+
+    fn get_disk_permits(&self) -> Arc<Semaphore> {
+        self.offload_permits.clone()
+    }
+
+    fn record_service(&self) {
+        *self.served_at.lock() = Instant::now();
+    }
 }
 
 impl Receiver {
@@ -154,14 +182,6 @@ impl Receiver {
         (Arc::new(receiver), event_receiver)
     }
 
-    pub fn get_store(&self) -> &Arc<WorkerStore> {
-        &self.store
-    }
-
-    pub fn get_version(&self) -> VersionId {
-        self.version
-    }
-
     /// Returns the selected bytes that have arrived, and how many of them came from relays.
     pub fn get_received_bytes(&self) -> (u64, u64) {
         (
@@ -170,19 +190,9 @@ impl Receiver {
         )
     }
 
-    /// Records that a child's pull has been answered.
-    pub fn record_service(&self) {
-        *self.served_at.lock() = Instant::now();
-    }
-
     /// Returns the time since a child's pull was last answered.
     pub fn get_idle_duration(&self) -> Duration {
         self.served_at.lock().elapsed()
-    }
-
-    /// Returns a future that ends when the relay state of any pull may have changed.
-    pub fn wait_for_change(&self) -> Notified<'_> {
-        self.change.notified()
     }
 
     pub fn inspect<T>(&self, function: impl FnOnce(&Worker) -> T) -> T {

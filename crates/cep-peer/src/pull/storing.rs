@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cep_core::worker::Delivery;
 use cep_messages::pull::{BlockHeader, ToSource};
+use cep_session::run_blocking;
 use cep_store::worker::WriteError;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -16,7 +17,6 @@ use tokio_util::task::TaskTracker;
 
 use super::connection::{SentPull, SourceError};
 use super::{Receiver, ReceiverEvent, split_response};
-use crate::transfer::run_blocking;
 
 /// A smaller response is stored in memory before another thread could take it over.
 const MIN_OFFLOADED_BYTES: usize = 128 << 10;

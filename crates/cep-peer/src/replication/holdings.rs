@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use cep_layout::{NodeId, VersionId};
 use cep_messages::catalog::{CatalogReply, VersionSummary};
 use cep_messages::replication::{Holding, ReplicationCall};
+use cep_session::catalog::call_catalog;
+use cep_session::{Error, SchedulerClient, catalog};
 use serde::Serialize;
 
 use super::list_batches;
-use crate::catalog::{self, call_catalog};
-use crate::{Error, SchedulerClient};
 
 /// A file of which a node holds some segments.
 #[derive(Clone, Debug, Serialize)]

@@ -17,6 +17,7 @@ use cep_messages::catalog::CatalogReply;
 use cep_messages::replication::{
     CopyAction, CopyReport, CopyTask, DrainId, NodeEntry, ReplicationCall, RunId, get_key_segments,
 };
+use cep_session::{Error, ErrorKind, SchedulerClient, describe_wrong_reply};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -27,8 +28,6 @@ use tokio::time::sleep;
 use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
 use super::{Outcome, Progress, list_batches, list_nodes};
-use crate::scheduler_client::describe_wrong_reply;
-use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The batches in progress. Each has one call, and a connection executes at most 64.
 const CONCURRENT_BATCH_COUNT: usize = 48;

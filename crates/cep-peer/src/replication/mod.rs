@@ -14,13 +14,12 @@ use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo, VersionName};
 use cep_messages::admin::{AdminCall, AdminReply};
 use cep_messages::catalog::CatalogReply;
 use cep_messages::replication::{RangeSummary, ReplicationCall, SegmentBatch};
+use cep_session::catalog::call_catalog;
+use cep_session::{Error, ErrorKind, SchedulerClient, catalog, describe_wrong_reply};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::catalog::{self, call_catalog};
-use crate::scheduler_client::describe_wrong_reply;
-use crate::{Error, ErrorKind, SchedulerClient};
 pub use holdings::{HeldFile, list_held_files, list_holdings};
 use job::{Goal, Job};
 pub use outcome::{Damage, Outcome};

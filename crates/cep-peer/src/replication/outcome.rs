@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use cep_core::replication::NodeEntries;
 use cep_layout::{NodeId, VersionName};
 use cep_messages::replication::RangeSummary;
+use cep_session::{Error, ErrorKind, SchedulerClient};
 use itertools::Itertools;
 
 use super::describe_groups;
 use super::job::{Batch, Goal};
-use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The most nodes that an error message names.
 const MAX_NAMED_NODE_COUNT: usize = 5;

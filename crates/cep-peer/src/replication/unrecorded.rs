@@ -5,13 +5,13 @@
 use cep_layout::NodeId;
 use cep_messages::catalog::CatalogReply;
 use cep_messages::replication::{NodeEntry, ReplicationCall};
+use cep_session::catalog::call_catalog;
+use cep_session::{Error, ErrorKind, SchedulerClient};
 use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::list_nodes;
 use super::retries::RetrySchedule;
-use crate::catalog::call_catalog;
-use crate::{Error, ErrorKind, SchedulerClient};
 
 /// Has `node` record all of its copies. Returns why its drain must fail, if it may still store the
 /// only copy of bytes that the catalog does not place on it.

@@ -6,18 +6,20 @@ use cep_layout::{PeerId, SegmentRecord, Selection};
 use cep_messages::catalog::RecordPage;
 use cep_messages::dispatch::WorkerCommand;
 use cep_messages::session::{Registration, Report};
+use cep_server::RangeServer;
+use cep_server::RelayOrigin;
+use cep_session::{
+    Error, ErrorKind, LivenessWatcher, SchedulerClient, Session, SessionEnd, SessionEvent, catalog,
+};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::holders::HeldSegments;
 use super::{Holders, ResolvedQuery};
 use crate::pull::{Receiver, ReceiverEvent};
-use crate::scheduler_client::LivenessWatcher;
-use crate::server::RangeServer;
-use crate::{Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
 
 /// What the owner of an [`Attachment`] must handle.
-pub(crate) enum AttachmentEvent {
+pub enum AttachmentEvent {
     /// A leader has acknowledged the registration.
     Attached(PeerId),
     UnavailableChanged,
@@ -29,11 +31,11 @@ pub(crate) enum AttachmentEvent {
 }
 
 /// Stops the receiver and its relaying when dropped.
-pub(crate) struct Attachment {
+pub struct Attachment {
     pub receiver: Arc<Receiver>,
     pub session: Session,
     pub holders: Holders,
-    pub held_segments: HeldSegments,
+    pub(crate) held_segments: HeldSegments,
     /// Whether a leader has sent [`WorkerCommand::Unrelayed`].
     pub is_unrelayed: bool,
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
@@ -171,7 +173,7 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         self.receiver.stop();
         if let Some(server) = &self.server {
-            server.remove_relay(&self.receiver);
+            server.remove_relay(&*self.receiver);
         }
     }
 }

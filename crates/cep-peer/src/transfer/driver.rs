@@ -6,6 +6,8 @@ use std::time::Duration;
 use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, StallReason, Worker};
 use cep_layout::{RangeSet, RequestLayout};
 use cep_messages::session::Outcome;
+use cep_server::RelayOrigin;
+use cep_session::{Error, ErrorKind, LEADER_TIMEOUT, SchedulerClient, Stopwatch};
 use cep_store::holder::ProgressClock;
 use cep_store::worker::{StoreError, WorkerStore};
 use futures_util::FutureExt;
@@ -21,9 +23,6 @@ use super::{
     TransferEvent, UnavailableRanges, resume_panic, run_blocking, startup,
 };
 use crate::pull::Receiver;
-use crate::scheduler_client::LEADER_TIMEOUT;
-use crate::stopwatch::Stopwatch;
-use crate::{Error, ErrorKind, SchedulerClient};
 
 /// The interval of syncs and progress events. Received bytes are durable within a second.
 const SYNC_INTERVAL: Duration = Duration::from_millis(450);

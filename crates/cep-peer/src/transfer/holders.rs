@@ -9,11 +9,10 @@ use std::path::Path;
 
 use cep_layout::{NodeId, RangeSet, RequestId, SegmentRecord};
 use cep_messages::catalog::NodeContact;
+use cep_session::Error;
 use cep_store::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
 use cep_store::worker::{WorkerStore, get_state_directory};
 use serde::{Deserialize, Serialize};
-
-use crate::Error;
 
 const FILE_NAME: &str = "holders";
 const FORMAT_VERSION: u8 = 1;

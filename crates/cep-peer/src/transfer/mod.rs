@@ -15,21 +15,22 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cep_session::{Error, PeerOptions, SchedulerClient};
+use cep_session::{resume_panic, run_blocking};
 use cep_store::worker::{Cancellation, WorkerStore};
 use cep_transport::Config;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::{JoinError, JoinHandle};
+use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Error, PeerOptions, SchedulerClient};
-pub(crate) use attachment::{Attachment, AttachmentEvent};
+pub use attachment::{Attachment, AttachmentEvent};
 pub use holders::Holders;
 pub use request::{Destination, Query, ResolvedQuery};
 pub use stream::{StreamOptions, StreamReader};
 pub use summary::{Summary, TransferEvent};
 pub use unavailable::{UnavailableRange, UnavailableRanges};
-pub use waiting::{Stall, WaitLimits};
+pub use waiting::Stall;
 
 /// How long a shutdown waits for a blocked disk to release the output's lock.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -52,7 +53,7 @@ impl GetRequest {
 }
 
 /// What the caller has waited for before it starts a transfer.
-pub(crate) struct PriorWait {
+pub struct PriorWait {
     /// The deadlines for the acknowledgement and for unavailable ranges count from this time.
     pub started_at: Instant,
     /// The holders that the caller has failed to reach.
@@ -283,22 +284,5 @@ struct SharedBuffer(Arc<Vec<u8>>);
 impl AsRef<[u8]> for SharedBuffer {
     fn as_ref(&self) -> &[u8] {
         &self.0
-    }
-}
-
-/// Runs `function`, which blocks on disk I/O, on a blocking thread.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    function: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    resume_panic(tokio::task::spawn_blocking(function).await).await
-}
-
-/// Returns the value of a task that has ended, and continues its panic.
-pub(crate) async fn resume_panic<T>(result: Result<T, JoinError>) -> T {
-    match result {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task.
-        Err(_) => std::future::pending().await,
     }
 }

@@ -9,11 +9,11 @@ use cep_layout::{
     VersionName,
 };
 use cep_messages::catalog::{PathEntry, RecordPage};
+use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::{OutputForm, read_request};
 use serde::Serialize;
 
 use super::{Holders, StreamOptions};
-use crate::{Error, SchedulerClient, catalog};
 
 /// Bytes of one version.
 #[derive(Clone, Debug, Serialize)]
@@ -55,7 +55,7 @@ pub struct ResolvedQuery {
 
 impl ResolvedQuery {
     /// Checks `selection` against its `records`.
-    pub(crate) fn new(
+    pub fn new(
         selection: Arc<Selection>,
         records: RecordPage,
         form: OutputForm,
@@ -71,7 +71,7 @@ impl ResolvedQuery {
 }
 
 impl Query {
-    /// Looks up the query's files and segments. Fails with [`crate::ErrorKind::NotFound`] if the
+    /// Looks up the query's files and segments. Fails with [`cep_session::ErrorKind::NotFound`] if the
     /// version is unknown or not sealed.
     pub async fn resolve(&self, client: &SchedulerClient) -> Result<ResolvedQuery, Error> {
         let mut patterns = self.group_patterns();

@@ -8,6 +8,9 @@ use cep_core::worker::{PROBE_INTERVAL, Worker};
 use cep_layout::{Hash, RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
+use cep_server::RangeServer;
+use cep_session::address::{bind_worker_listener, find_advertised_ip};
+use cep_session::{Error, ErrorKind, SchedulerClient};
 use cep_store::worker::{Cancellation, OutputForm, OutputLock, StoredRequest, WorkerStore};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 
@@ -15,9 +18,6 @@ use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
 use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell};
 use crate::pull::Receiver;
-use crate::server::RangeServer;
-use crate::server::address::{bind_worker_listener, find_advertised_ip};
-use crate::{Error, ErrorKind, SchedulerClient};
 
 /// A request of this size gets more threads than the caller's one. A smaller one is over before
 /// they pay off, and thousands of small workers must fit on one machine.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cep_core::worker::{MIN_WINDOW_BYTES, Worker};
+use cep_server::RelayOrigin;
+use cep_session::Error;
 use tokio::sync::watch;
 
 use super::ResolvedQuery;
-use crate::Error;
 use crate::pull::Receiver;
 
 /// The largest block that a reader returns.

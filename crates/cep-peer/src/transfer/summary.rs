@@ -2,9 +2,10 @@
 
 use cep_core::worker::ReportState;
 use cep_layout::RequestId;
+use cep_session::Error;
 
 use super::{Stall, UnavailableRanges};
-use crate::{ClientError, Error};
+use crate::ClientError;
 
 /// The progress of a transfer. [`TransferEvent::Finished`] is the last event.
 #[derive(Clone, Debug)]

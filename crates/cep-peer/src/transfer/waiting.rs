@@ -4,39 +4,20 @@ use std::fmt;
 use std::time::Duration;
 
 use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
+use cep_session::{Error, Stopwatch};
+use cep_session::{WaitLimits, run_blocking};
 use cep_store::holder::ProgressClock;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::{Summary, TransferEvent, run_blocking};
-use crate::Error;
-use crate::stopwatch::Stopwatch;
+use super::{Summary, TransferEvent};
 
 /// The interval at which a stall is announced again.
 const STALL_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
 /// The most node names in one message.
 const MAX_NAMED_NODE_COUNT: usize = 8;
-
-/// The limits of a transfer's waits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WaitLimits {
-    /// The transfer fails with [`ErrorKind::Retry`](crate::ErrorKind::Retry) after this long
-    /// without a byte.
-    pub stall_timeout: Duration,
-    /// How long the transfer goes on after it has reported a range as unavailable.
-    pub wait_for_holders: Duration,
-}
-
-impl Default for WaitLimits {
-    fn default() -> Self {
-        Self {
-            stall_timeout: Duration::from_secs(600),
-            wait_for_holders: Duration::ZERO,
-        }
-    }
-}
 
 /// Why a transfer is receiving nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cep_layout::parse_size;
-use cep_peer::node::{CacheOptions, NodeOptions};
+use cep_node::{CacheOptions, NodeOptions};
 use cep_peer::{Error, ErrorKind};
 
 use crate::arguments::{ConfigArguments, PeerArguments, parse_duration};
@@ -65,7 +65,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         peer,
         peer_settings: arguments.peer.get_settings(),
     };
-    Ok(cep_peer::node::run(&config.load()?, options).await?)
+    Ok(cep_node::run(&config.load()?, options).await?)
 }
 
 /// An empty environment variable counts as unset.

@@ -1,0 +1,253 @@
+//! The holder process: a store, its range server, its session with the leader, and its tasks.
+
+mod cache;
+mod damage;
+mod fetcher;
+mod heartbeats;
+mod revocations;
+mod session;
+mod stage;
+mod tasks;
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use cep_layout::NodeId;
+use cep_messages::session::HolderRegistration;
+use cep_server::{Demand, RangeServer};
+use cep_session::address::{
+    bind_node_listener, find_advertised_ip, get_advertised_port, wait_for_new_ip,
+};
+use cep_session::{Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
+use cep_store::cache::CacheStore;
+use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
+use cep_transport::{Config, Endpoint, Role};
+use tokio::net::TcpListener;
+
+use crate::cache::Cache;
+use crate::stage::Stages;
+use tasks::TaskRunner;
+
+/// The limit of the open published files. They get at most a quarter of the descriptors.
+const MAX_OPEN_FILE_COUNT: u64 = 4096;
+/// The least pause between two steps of the search for changed files.
+const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The settings of a node.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// Holds the node's identity and the hashes of its files. It is created if necessary.
+    pub data_directory: PathBuf,
+    /// The label in status output and errors. The default is the host name and the directory.
+    pub name: Option<String>,
+    /// A publication or a seal fails when its disk operations make no progress for this long.
+    pub disk_timeout: Duration,
+    pub cache: CacheOptions,
+    pub peer: PeerOptions,
+    /// The source of `peer`, which is resolved again if the host loses its address.
+    pub peer_settings: PeerSettings,
+}
+
+/// The settings of a node's cache of other nodes' bytes.
+#[derive(Clone, Debug)]
+pub struct CacheOptions {
+    /// The node uses a subdirectory with its ID. The default is `cache` in the data directory.
+    pub directory: Option<PathBuf>,
+    /// The limit of the files. The default is a tenth of the free space, at most 64 GiB.
+    pub disk_bytes: Option<u64>,
+    /// The limit of the verified bytes in memory.
+    pub memory_bytes: u64,
+}
+
+/// Runs a holder until the future is dropped, the schedulers reject it, or another process takes its
+/// data directory over.
+pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
+    config
+        .require_role(Role::Node, "running a node")
+        .map_err(Error::invalid)?;
+    let endpoint = Endpoint::new(config).map_err(Error::other)?;
+    let directory = NodeDirectory::new(&options.data_directory);
+    let store = open_store(directory.clone()).await?;
+    tokio::select! {
+        error = store.wait_for_takeover() => Err(error.into()),
+        result = serve_store(config, options, endpoint, directory, store.clone()) => result,
+    }
+}
+
+async fn serve_store(
+    config: &Config,
+    options: NodeOptions,
+    endpoint: Endpoint,
+    directory: NodeDirectory,
+    store: Arc<HolderStore>,
+) -> Result<(), Error> {
+    let (NodeIdentity { node, port }, listener) = establish_identity(&directory, &options.peer)?;
+    directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
+    let _revocations = revocations::persist_revocations(&directory, &endpoint);
+    let server = RangeServer::start(endpoint.clone(), listener, &options.peer);
+    server.set_holder(node, store.clone());
+    let _monitor = start_monitor(store.clone())?;
+
+    let client = SchedulerClient::with_endpoint(config, endpoint.clone())
+        .with_location(options.peer.location.clone());
+    let damage = Arc::new(damage::DamageTracker::new());
+    let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node, damage.clone())?;
+    let cache = Cache::new(
+        Demand::new(store.clone()),
+        open_cache_store(&options, node).await?,
+        options.cache.memory_bytes,
+        client.clone(),
+        options.peer.download_limit,
+    );
+    server.set_cache(cache.clone());
+    let ip = wait_for_advertised_ip(&client, &options.peer).await?;
+    let address = SocketAddr::new(ip, get_advertised_port(&options.peer, port));
+    let name = options
+        .name
+        .unwrap_or_else(|| get_default_name(&options.data_directory));
+    tracing::info!(%node, name, %address, "serving");
+    let stages = Stages::new(client.clone(), server.clone(), options.peer.download_limit);
+    let tasks = TaskRunner::new(
+        client.clone(),
+        endpoint,
+        node,
+        store.clone(),
+        options.disk_timeout,
+        options.peer.download_limit,
+    );
+    let mut holder = session::Holder {
+        damage,
+        store,
+        server,
+        stages,
+        cache: cache.clone(),
+        address,
+    };
+    let run_sessions = async {
+        loop {
+            let (name, address) = (name.clone(), holder.address);
+            let registration = HolderRegistration {
+                node,
+                name,
+                address,
+            };
+            let new_ip = wait_for_new_ip(
+                &client,
+                &options.peer_settings,
+                &options.peer,
+                node,
+                address,
+            );
+            let ip = tokio::select! {
+                error = holder.run_session(&client, registration, &tasks) => return error,
+                result = new_ip => match result {
+                    Ok(ip) => ip,
+                    Err(error) => return error,
+                },
+            };
+            tracing::warn!("the address {address} is outdated; advertising {ip}");
+            holder.address.set_ip(ip);
+            cache.set_attached(false);
+        }
+    };
+    tokio::select! {
+        never = tasks.run() => match never {},
+        never = cache.monitor_disk() => match never {},
+        error = run_sessions => Err(error),
+    }
+}
+
+async fn open_store(directory: NodeDirectory) -> Result<Arc<HolderStore>, Error> {
+    let file_limit = (cep_transport::get_descriptor_limit() / 4).min(MAX_OPEN_FILE_COUNT) as usize;
+    let file_limit = NonZeroUsize::new(file_limit).unwrap_or(NonZeroUsize::MIN);
+    let store = tokio::task::spawn_blocking(move || HolderStore::open(directory, file_limit));
+    Ok(Arc::new(store.await.map_err(Error::other)??))
+}
+
+/// Returns the cache's files, or `None` if its size is 0 or its default directory is unusable.
+async fn open_cache_store(
+    options: &NodeOptions,
+    node: NodeId,
+) -> Result<Option<CacheStore>, Error> {
+    let default_directory = options.data_directory.join("cache");
+    let directory = options
+        .cache
+        .directory
+        .as_ref()
+        .unwrap_or(&default_directory);
+    let (directory, disk_bytes) = (directory.join(node.to_string()), options.cache.disk_bytes);
+    let store = tokio::task::spawn_blocking(move || CacheStore::open(directory, disk_bytes));
+    match store.await.map_err(Error::other)? {
+        Ok(store) => Ok(Some(store).filter(|store| store.capacity_bytes() > 0)),
+        Err(error) if options.cache.directory.is_some() => Err(Error::other(error)),
+        Err(error) => {
+            tracing::warn!("running without a cache: {error}");
+            Ok(None)
+        }
+    }
+}
+
+/// Returns the node's stored or new ID, and listens on its previous port if `options` name none.
+///
+/// Workers keep the addresses of holders, and use them when there is no leader.
+fn establish_identity(
+    directory: &NodeDirectory,
+    options: &PeerOptions,
+) -> Result<(NodeIdentity, TcpListener), Error> {
+    let stored = directory.read_identity()?;
+    let (listener, port) = bind_node_listener(options, stored.map(|stored| stored.port))?;
+    let identity = NodeIdentity {
+        node: stored.map_or_else(|| NodeId(rand::random()), |stored| stored.node),
+        port,
+    };
+    if stored != Some(identity) {
+        directory.write_identity(identity)?;
+    }
+    Ok((identity, listener))
+}
+
+/// Starts the thread that looks for changed files. It ends when the result is dropped.
+fn start_monitor(store: Arc<HolderStore>) -> Result<mpsc::Sender<()>, Error> {
+    let (sender, receiver) = mpsc::channel();
+    let mut monitor = Monitor::new(store);
+    let run_steps = move || loop {
+        let start = Instant::now();
+        monitor.run_step();
+        // A file that never stops changing takes at most half of the disk's time.
+        let pause = MONITOR_INTERVAL.max(start.elapsed());
+        if receiver.recv_timeout(pause) != Err(mpsc::RecvTimeoutError::Timeout) {
+            return;
+        }
+    };
+    let thread = std::thread::Builder::new()
+        .name("monitor".to_owned())
+        .spawn(run_steps);
+    thread.map_err(|error| Error::failed("start the monitor thread", error))?;
+    Ok(sender)
+}
+
+/// Returns the address to advertise, however long the schedulers take to elect a leader.
+async fn wait_for_advertised_ip(
+    client: &SchedulerClient,
+    options: &PeerOptions,
+) -> Result<IpAddr, Error> {
+    loop {
+        match find_advertised_ip(client, options).await {
+            Err(error) if error.kind() == ErrorKind::Retry => tracing::warn!("{error}"),
+            result => return result,
+        }
+    }
+}
+
+fn get_default_name(data_directory: &Path) -> String {
+    let system = rustix::system::uname();
+    let directory = data_directory.file_name().unwrap_or_default();
+    format!(
+        "{}:{}",
+        system.nodename().to_string_lossy(),
+        directory.display()
+    )
+}

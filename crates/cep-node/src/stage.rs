@@ -1,0 +1,141 @@
+//! Stages: receivers in a holder's memory that relay hot ranges on the holder's idle uplink.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cep_layout::{PeerId, Selection, VersionId};
+use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
+use cep_messages::session::{Registration, StageRegistration};
+use cep_peer::ResolvedQuery;
+use cep_peer::internal::{Attachment, AttachmentEvent, Receiver};
+use cep_server::RangeServer;
+use cep_session::{Error, SchedulerClient, catalog};
+use cep_store::worker::{OutputForm, WorkerStore};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A stage ends when it has answered no pull for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The limit of the stages of one holder.
+const MAX_STAGE_COUNT: usize = 256;
+
+/// The stages of one holder. Dropping it ends them.
+pub(crate) struct Stages {
+    context: Arc<StageContext>,
+    tasks: BTreeMap<u64, AbortOnDropHandle<()>>,
+}
+
+struct StageContext {
+    /// The holder's client, whose connections the stages share.
+    client: SchedulerClient,
+    server: RangeServer,
+    download_limit: Option<u64>,
+    /// One permit per byte of memory.
+    memory: Semaphore,
+}
+
+impl Stages {
+    pub fn new(client: SchedulerClient, server: RangeServer, download_limit: Option<u64>) -> Self {
+        let memory = Semaphore::new(MAX_STAGED_BYTES as usize);
+        let context = StageContext {
+            client,
+            server,
+            download_limit,
+            memory,
+        };
+        Self {
+            context: Arc::new(context),
+            tasks: BTreeMap::new(),
+        }
+    }
+
+    /// Executes a command for the holder incarnation `holder`, which is reachable at `address`.
+    pub fn handle_command(&mut self, holder: PeerId, address: SocketAddr, command: StageCommand) {
+        self.tasks.retain(|_, task| !task.is_finished());
+        match command {
+            StageCommand::Stop { stage_id } => drop(self.tasks.remove(&stage_id)),
+            StageCommand::Start { .. } if self.tasks.len() >= MAX_STAGE_COUNT => {
+                tracing::warn!(
+                    "cannot start a stage: the limit of {MAX_STAGE_COUNT} stages is reached"
+                );
+            }
+            StageCommand::Start {
+                stage_id,
+                version,
+                selection,
+            } => {
+                let context = self.context.clone();
+                let task = tokio::spawn(async move {
+                    if let Err(error) = context
+                        .run_stage(holder, address, stage_id, version, selection)
+                        .await
+                    {
+                        tracing::info!("stage {stage_id} has ended: {error}");
+                    }
+                });
+                self.tasks.insert(stage_id, AbortOnDropHandle::new(task));
+            }
+        }
+    }
+}
+
+impl StageContext {
+    async fn run_stage(
+        &self,
+        holder: PeerId,
+        address: SocketAddr,
+        stage_id: u64,
+        version: VersionId,
+        selection: Selection,
+    ) -> Result<(), Error> {
+        let client = self.client.clone();
+        let selection = Arc::new(selection);
+        let records = catalog::fetch_records(&client, version, &selection).await?;
+        let query = ResolvedQuery::new(selection.clone(), records, OutputForm::Packed)?;
+        let byte_count = query.layout.requested_bytes();
+        let permit = u32::try_from(byte_count)
+            .ok()
+            .and_then(|count| self.memory.try_acquire_many(count).ok());
+        let _permit = permit.ok_or_else(|| {
+            Error::other(format_args!(
+                "{byte_count} more bytes exceed the limit of {MAX_STAGED_BYTES} staged bytes"
+            ))
+        })?;
+        let store = Arc::new(WorkerStore::in_memory(query.layout.clone()));
+        let receiver = Receiver::new(
+            query.layout.clone(),
+            store,
+            client.endpoint().clone(),
+            Handle::current(),
+            self.download_limit,
+            Instant::now(),
+        );
+        let registration = Registration::Stage(StageRegistration {
+            holder,
+            stage_id,
+            version,
+            selection,
+            address,
+        });
+        let mut attachment = Attachment::new(
+            client,
+            registration,
+            &query,
+            receiver,
+            Some(self.server.clone()),
+        );
+        while attachment.receiver.get_idle_duration() < IDLE_TIMEOUT {
+            match attachment.next_event().await {
+                AttachmentEvent::Attached(peer) => self
+                    .server
+                    .add_relay(Some(peer), attachment.receiver.clone()),
+                AttachmentEvent::Failed(error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! The tasks that check a node's copies and add pinned ones, and their records in the catalog.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
+use cep_messages::replication::{CopyAction, CopyReport, CopyTask, ReplicationCall};
+use cep_session::{Error, ErrorKind, catalog};
+use cep_store::holder::{SkippedCopies, StagedCopies};
+use tokio::runtime::Handle;
+use tokio::time::sleep;
+
+use super::{BlockFetcher, ProgressClock, RETRY_DELAY, TaskRunner, borrow_records};
+
+impl TaskRunner {
+    pub(super) async fn run_copy_task(
+        &self,
+        version: VersionInfo,
+        CopyTask {
+            run,
+            segments,
+            action,
+        }: CopyTask,
+        processed_bytes: Arc<AtomicU64>,
+    ) -> Result<CopyReport, Error> {
+        self.prepare_version(&version).await?;
+        let id = version.id;
+        if let CopyAction::ListKnownDamage = action {
+            return Ok(self
+                .store
+                .report_copies(id, &segments, &SkippedCopies::default()));
+        }
+        let selected = segments.clone();
+        self.write(move |writer| writer.repair_indexes(id, &selected, run))
+            .await?;
+        let (mut copied_bytes, mut unreachable_sources) = (0, Vec::new());
+        let is_recheck = matches!(action, CopyAction::Recheck);
+        let skipped = if let CopyAction::Pin {
+            sources,
+            shared_segments,
+        } = action
+        {
+            let staged = self
+                .stage_copies(id, &segments, sources, shared_segments, processed_bytes)
+                .await?;
+            (copied_bytes, unreachable_sources) =
+                (staged.count_bytes(), staged.unreachable_sources.clone());
+            let skipped = staged.skipped_copies.clone();
+            self.commit_copies(version, &segments, staged).await?;
+            skipped
+        } else {
+            let (store, segments) = (self.store.clone(), segments.clone());
+            self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
+                if is_recheck && store.are_copies_unchanged(id, &segments) {
+                    return Ok(SkippedCopies::default());
+                }
+                store.scrub_segments(id, &segments, &processed_bytes)
+            })
+            .await?
+        };
+        let store = self.store.clone();
+        self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
+            store.save_health();
+            Ok(CopyReport {
+                copied_bytes,
+                unreachable_sources,
+                published_keys: store.identify_published_files(id, &segments)?,
+                ..store.report_copies(id, &segments, &skipped)
+            })
+        })
+        .await
+    }
+
+    /// Records the node's copies whenever the catalog may lack some: after a crash, a restored
+    /// backup of the schedulers, or the loss of the node's identity.
+    pub(super) async fn record_copies_forever(&self) -> Infallible {
+        loop {
+            self.placement_changed.notified().await;
+            // A deleted file of an interrupted publication would otherwise become damage.
+            while let Err(error) = self.record_stored_copies(false).await {
+                tracing::warn!("cannot record the node's copies: {error}");
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Repeats an incomplete record of `version`, which may have been sealed or have regained files.
+    pub(crate) fn retry_incomplete_record(&self, version: VersionId) {
+        if self.unrecorded_versions.lock().contains(&version) {
+            self.placement_changed.notify_one();
+        }
+    }
+
+    /// Has the catalog place on this node all that it stores of the sealed versions. That excludes
+    /// the published segments of which it serves nothing, unless `includes_unserved` is set.
+    pub(super) async fn record_stored_copies(&self, includes_unserved: bool) -> Result<(), Error> {
+        let ids = self.store.list_held_versions().into_iter();
+        for version in ids.filter_map(|id| self.store.get_version_info(id)) {
+            let id = version.id;
+            self.unrecorded_versions.lock().insert(id);
+            let pinned = self.store.list_pinned_segments(id);
+            let published = self.store.list_published_segments(id, includes_unserved);
+            let is_complete = published == self.store.list_published_segments(id, true);
+            match self.record_copies(version, pinned, published).await {
+                Ok(()) if is_complete => {
+                    self.unrecorded_versions.lock().remove(&id);
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Downloads what the node needs of `segments`. No other download starts until the result is
+    /// dropped.
+    async fn stage_copies(
+        &self,
+        version: VersionId,
+        segments: &RangeSet,
+        sources: Vec<NodeId>,
+        shared_segments: RangeSet,
+        processed_bytes: Arc<AtomicU64>,
+    ) -> Result<StagedCopies, Error> {
+        let page = catalog::fetch_segment_records(&self.client, version, segments).await?;
+        let (store, endpoint) = (self.store.clone(), self.endpoint.clone());
+        let (runtime, limiter) = (Handle::current(), self.download_limiter.clone());
+        let blocked_sources = self.blocked_sources.clone();
+        self.run_disk_operation(
+            self.staging_lock.clone().lock_owned(),
+            &self.staging_clock,
+            move |exclusive| {
+                let create_fetcher = || {
+                    BlockFetcher::new(
+                        endpoint.clone(),
+                        runtime.clone(),
+                        limiter.clone(),
+                        blocked_sources.clone(),
+                        &page,
+                    )
+                };
+                store.stage_copies(
+                    exclusive,
+                    &borrow_records(&page),
+                    &sources,
+                    &shared_segments,
+                    create_fetcher,
+                    &processed_bytes,
+                )
+            },
+        )
+        .await
+    }
+
+    /// Binds `staged`, and returns once the catalog places on this node all that it serves of
+    /// `segments`.
+    async fn commit_copies(
+        &self,
+        version: VersionInfo,
+        segments: &RangeSet,
+        staged: StagedCopies,
+    ) -> Result<(), Error> {
+        // Once bound, copies outlast a removal that has not confirmed their deletion.
+        let probe = self.record_copies(version.clone(), RangeSet::new(), RangeSet::new());
+        if let Err(error) = probe.await
+            && error.kind() == ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+        let info = version.clone();
+        self.write(move |writer| writer.add_pinned_copies(&info, staged))
+            .await?;
+        // The version may have been removed meanwhile.
+        self.catalog_changed.notify_one();
+        let pinned = self.store.list_pinned_segments(version.id);
+        let published = self.store.list_published_segments(version.id, false);
+        self.record_copies(
+            version,
+            pinned.intersect(segments),
+            published.intersect(segments),
+        )
+        .await
+    }
+
+    async fn record_copies(
+        &self,
+        version: VersionInfo,
+        pinned: RangeSet,
+        published: RangeSet,
+    ) -> Result<(), Error> {
+        let call = ReplicationCall::RecordCopies {
+            version,
+            node: self.node,
+            pinned,
+            published,
+        };
+        self.client.call_catalog(call.into()).await.map(drop)
+    }
+}

@@ -1,0 +1,433 @@
+//! Runs the leader's tasks, and keeps the node's versions in step with the catalog.
+//!
+//! One loop polls the leader without pause, which shows that the node is alive. Another runs the
+//! jobs strictly in order, so a seal never overtakes an earlier publication. The checks of a
+//! seal's files and the tasks of [`copies`] take long, and run beside both.
+
+mod copies;
+mod reconciliation;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use cep_layout::{
+    NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionId, VersionInfo,
+};
+use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
+use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
+use cep_messages::session::CallError;
+use cep_session::{Error, ErrorKind, SchedulerClient, catalog, wait_unless_stalled};
+use cep_store::holder::{HolderError, HolderStore, HolderWriter, ProgressClock, SealedRecords};
+use cep_transport::{Endpoint, RateLimiter};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::sleep;
+
+use super::fetcher::{BlockFetcher, BlockedSources};
+
+/// The delay after a failed poll or reconciliation.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The state that the loops share.
+pub(super) struct TaskRunner {
+    client: SchedulerClient,
+    endpoint: Endpoint,
+    node: NodeId,
+    store: Arc<HolderStore>,
+    /// An operation that has timed out keeps the lock until its disk answers.
+    writer: Arc<tokio::sync::Mutex<HolderWriter>>,
+    writer_clock: ProgressClock,
+    /// One download of pinned copies runs at a time, so a repeated task finds the first one's result.
+    staging_lock: Arc<tokio::sync::Mutex<()>>,
+    staging_clock: ProgressClock,
+    /// Keeps a reconciliation from releasing a version ID that another one has just freed.
+    reconciliation_lock: tokio::sync::Mutex<()>,
+    download_limiter: RateLimiter,
+    blocked_sources: BlockedSources,
+    disk_timeout: Duration,
+    /// The tasks that are queued or running, each with the bytes that it has checked or downloaded.
+    running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
+    catalog_changed: Notify,
+    /// Signalled when the catalog may lack copies that the node stores.
+    placement_changed: Notify,
+    /// The versions whose last record was refused as unsealed, has omitted unserved segments, or is running.
+    unrecorded_versions: Mutex<BTreeSet<VersionId>>,
+    /// Signalled when the store has holdings to announce.
+    pub holdings_changed: Notify,
+}
+
+impl TaskRunner {
+    pub(super) fn new(
+        client: SchedulerClient,
+        endpoint: Endpoint,
+        node: NodeId,
+        store: Arc<HolderStore>,
+        disk_timeout: Duration,
+        download_limit: Option<u64>,
+    ) -> Self {
+        Self {
+            client,
+            endpoint,
+            node,
+            writer: Arc::new(HolderWriter::new(store.clone()).into()),
+            writer_clock: ProgressClock::start(),
+            staging_lock: Arc::default(),
+            staging_clock: ProgressClock::start(),
+            reconciliation_lock: tokio::sync::Mutex::default(),
+            download_limiter: RateLimiter::new(download_limit),
+            blocked_sources: BlockedSources::default(),
+            disk_timeout,
+            store,
+            running: Mutex::default(),
+            catalog_changed: Notify::new(),
+            placement_changed: Notify::new(),
+            unrecorded_versions: Mutex::default(),
+            holdings_changed: Notify::new(),
+        }
+    }
+
+    /// The new leader may have a restored catalog, whose generation proves nothing.
+    pub(super) fn handle_attachment(&self) {
+        self.catalog_changed.notify_one();
+        self.placement_changed.notify_one();
+    }
+
+    pub(super) async fn run(&self) -> Infallible {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let (copy_sender, mut copy_receiver) = mpsc::unbounded_channel();
+        let enqueue = |id, task| {
+            let queue = match task {
+                Task::Copies { .. } | Task::ListParts { .. } => &copy_sender,
+                _ => &sender,
+            };
+            // The receivers live as long as this function.
+            let _ = queue.send((id, task));
+        };
+        let copy_tasks = stream::poll_fn(|context| copy_receiver.poll_recv(context))
+            .for_each_concurrent(None, |(id, task)| self.complete_task(id, task));
+        tokio::select! {
+            () = copy_tasks => unreachable!("the sender outlives its receiver"),
+            never = self.record_copies_forever() => never,
+            never = self.reload_bindings() => never,
+            never = self.poll_forever(enqueue) => never,
+            never = self.work_forever(receiver) => never,
+        }
+    }
+
+    /// Serves the bindings whose indexes were unreadable at the start, once they are readable.
+    async fn reload_bindings(&self) -> Infallible {
+        let mut unread = loop {
+            match self.write(|writer| writer.list_unread_bindings()).await {
+                Ok(unread) => break unread,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        };
+        while !unread.is_empty() {
+            for (version, number) in std::mem::take(&mut unread) {
+                let reload = self.write(move |writer| Ok(writer.reload_binding(version, number)));
+                if reload.await.unwrap_or(true) {
+                    unread.push((version, number));
+                } else {
+                    self.catalog_changed.notify_one();
+                    self.placement_changed.notify_one();
+                }
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn poll_forever(&self, enqueue: impl Fn(TaskId, Task)) -> Infallible {
+        let mut known_generation = None;
+        loop {
+            let running = self.running.lock().clone();
+            let counts = running.values().map(|count| count.load(Ordering::Relaxed));
+            let call = CatalogCall::PollTasks {
+                node: self.node,
+                running: running.keys().copied().collect(),
+                processed_bytes: counts.sum(),
+                generation: known_generation,
+            };
+            let Ok(CatalogReply::Tasks { tasks, generation }) =
+                self.client.call_catalog(call).await
+            else {
+                sleep(RETRY_DELAY).await;
+                continue;
+            };
+            for (id, task) in tasks {
+                self.running.lock().entry(id).or_default();
+                enqueue(id, task);
+            }
+            if known_generation.replace(generation) != Some(generation) {
+                self.catalog_changed.notify_one();
+            }
+        }
+    }
+
+    async fn work_forever(&self, mut queue: mpsc::UnboundedReceiver<(TaskId, Task)>) -> Infallible {
+        loop {
+            tokio::select! {
+                biased;
+                Some((id, task)) = queue.recv() => self.complete_task(id, task).await,
+                () = self.catalog_changed.notified() => {
+                    let result = self.reconcile_versions(None).await;
+                    if let Err(error) = result.and(self.forget_failed_publications().await) {
+                        tracing::warn!("cannot follow the catalog: {error}");
+                        sleep(RETRY_DELAY).await;
+                        self.catalog_changed.notify_one();
+                    }
+                }
+            }
+        }
+    }
+
+    async fn complete_task(&self, id: TaskId, task: Task) {
+        let deliver = |result: Result<TaskOutput, Error>| {
+            let result = result.map_err(convert_error);
+            self.client.call_catalog(CatalogCall::CompleteTask {
+                node: self.node,
+                task: id,
+                result,
+            })
+        };
+        let processed_bytes = self.running.lock().entry(id).or_default().clone();
+        let delivery = match deliver(self.run_task(task, processed_bytes).await).await {
+            // The output exceeds a frame, so running the task again cannot help.
+            Err(error) if error.kind() == ErrorKind::Invalid => deliver(Err(error)).await,
+            delivery => delivery,
+        };
+        if let Err(error) = delivery {
+            tracing::warn!("cannot deliver the result of a task: {error}");
+        }
+        self.running.lock().remove(&id);
+    }
+
+    async fn run_task(
+        &self,
+        task: Task,
+        processed_bytes: Arc<AtomicU64>,
+    ) -> Result<TaskOutput, Error> {
+        match task {
+            Task::Adopt {
+                version,
+                publication,
+            } => {
+                self.release_version_id(version, None).await?;
+                let layout = self.write(move |writer| {
+                    let layout = writer.hash_staged_layout(publication)?;
+                    writer
+                        .adopt_publication(version, publication)
+                        .map(|()| layout)
+                });
+                layout.await.map(TaskOutput::Adopted)
+            }
+            Task::Replicate {
+                version,
+                publication,
+            } => self
+                .add_replica(version, publication)
+                .await
+                .map(TaskOutput::Replicated),
+            Task::RetainPublications { version, recorded } => self
+                .write(move |writer| {
+                    let mut states = writer.retain_publications(version, &recorded)?;
+                    writer.mark_replaced_publications(version, &mut states)?;
+                    Ok(states)
+                })
+                .await
+                .map(TaskOutput::Publications),
+            Task::ListParts { version, start } => {
+                let parts = self
+                    .write(move |writer| writer.list_parts(version, start))
+                    .await?;
+                self.run_disk_operation(async {}, &ProgressClock::start(), |()| parts.check_files())
+                    .await
+                    .map(TaskOutput::Parts)
+            }
+            Task::ComputeRoots { version, segments } => {
+                let roots = self.write(move |writer| writer.compute_roots(version, &segments));
+                roots.await.map(TaskOutput::Roots)
+            }
+            Task::Bind { version } => {
+                self.bind_parts(&version).await?;
+                self.store.request_announcement(Some(version.id));
+                self.holdings_changed.notify_one();
+                Ok(TaskOutput::Done)
+            }
+            Task::Copies { version, task } => self
+                .run_copy_task(version, task, processed_bytes)
+                .await
+                .map(TaskOutput::Copies),
+            Task::RecordStoredCopies => self
+                .record_for_drain()
+                .await
+                .map(TaskOutput::UnrecordedCopies),
+        }
+    }
+
+    /// Catches up with the seal of `version`.
+    async fn prepare_version(&self, version: &VersionInfo) -> Result<(), Error> {
+        self.release_version_id(version.id, Some(version)).await?;
+        self.bind_parts(version).await
+    }
+
+    async fn bind_parts(&self, version: &VersionInfo) -> Result<(), Error> {
+        let (node, version) = (self.node, version.id);
+        if !self
+            .write(move |writer| writer.has_unbound_parts(version))
+            .await?
+        {
+            return Ok(());
+        }
+        let create_call = |start: RecordCursor| CatalogCall::GetNodeRecords {
+            node,
+            version,
+            start: start.segment,
+        };
+        let page = catalog::fetch_pages(&self.client, create_call).await?;
+        if !page.segments.is_empty() {
+            return self
+                .write(move |writer| writer.bind_parts(&borrow_records(&page)))
+                .await;
+        }
+        // The seal may know this node under an identity that it has lost since.
+        let names = self
+            .write(move |writer| writer.list_unbound_files(version))
+            .await?;
+        let page = self.fetch_file_records(page.version, &names).await?;
+        self.write(move |writer| writer.bind_matching_parts(&borrow_records(&page)))
+            .await?;
+        self.placement_changed.notify_one();
+        Ok(())
+    }
+
+    /// Removes the markers of the failed publications that no seal will ask about.
+    async fn forget_failed_publications(&self) -> Result<(), Error> {
+        let publications = self
+            .write(|writer| writer.list_failed_publications())
+            .await?;
+        if publications.is_empty() {
+            return Ok(());
+        }
+        let call = CatalogCall::FindObsoletePublications {
+            node: self.node,
+            publications,
+        };
+        let obsolete = catalog::call_catalog!(self.client, call => Publications);
+        self.write(move |writer| writer.forget_publications(&obsolete))
+            .await
+    }
+
+    /// Returns the records of those files of `version` that have one of `names`.
+    async fn fetch_file_records(
+        &self,
+        version: VersionInfo,
+        names: &[String],
+    ) -> Result<RecordPage, Error> {
+        let entries = catalog::resolve(&self.client, &version.name, names)
+            .await?
+            .entries;
+        let files = entries
+            .into_iter()
+            .flatten()
+            .filter(|entry| entry.length.is_some());
+        match Selection::new(files.map(|file| SelectionItem::new(file.files, None))) {
+            Ok(selection) => {
+                catalog::fetch_records(&self.client, version.id, &selection.into()).await
+            }
+            Err(_) => Ok(RecordPage::new(version)),
+        }
+    }
+
+    async fn add_replica(
+        &self,
+        version: VersionInfo,
+        publication: PublicationId,
+    ) -> Result<RangeSet, Error> {
+        self.prepare_version(&version).await?;
+        let names = self
+            .write(move |writer| writer.list_staged_files(publication))
+            .await?;
+        let page = self.fetch_file_records(version, &names).await?;
+        let mut fetcher = BlockFetcher::new(
+            self.endpoint.clone(),
+            Handle::current(),
+            self.download_limiter.clone(),
+            self.blocked_sources.clone(),
+            &page,
+        );
+        self.write(move |writer| {
+            writer.add_replica(publication, &borrow_records(&page), &mut |holder, block| {
+                let index =
+                    (page.segments).binary_search_by_key(&block.segment, |record| record.id);
+                fetcher.fetch_block(holder, &page.segments[index.ok()?], block)
+            })
+        })
+        .await
+    }
+
+    /// Runs a blocking operation of the writer. Fails if it or an earlier one is blocked.
+    async fn write<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut HolderWriter) -> Result<T, HolderError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let lock = self.writer.clone().lock_owned();
+        self.run_disk_operation(lock, &self.writer_clock, |mut writer| {
+            operation(&mut writer)
+        })
+        .await
+    }
+
+    /// Runs the blocking `operation` with the guard of `lock`. Fails if either is blocked. All
+    /// users of one lock share `clock`, so the progress of its holder counts for those that wait.
+    async fn run_disk_operation<G: Send + 'static, T: Send + 'static>(
+        &self,
+        lock: impl Future<Output = G>,
+        clock: &ProgressClock,
+        operation: impl FnOnce(G) -> Result<T, HolderError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let store = self.store.clone();
+        // Files below a bare mount point would vanish when the disk is mounted again.
+        let operation = move |guard| {
+            store.check_directory()?;
+            let output = operation(guard)?;
+            store.check_directory().map(|()| output)
+        };
+        let run = async {
+            let guard = lock.await;
+            clock.restart();
+            let clock = clock.clone();
+            tokio::task::spawn_blocking(move || clock.observe_steps(|| operation(guard))).await
+        };
+        let Some(result) = wait_unless_stalled(run, clock, self.disk_timeout).await else {
+            return Err(Error::other(format_args!(
+                "the node's data directory or a published file has been blocked for {:?} \
+                 (see `cep node --disk-timeout`)",
+                self.disk_timeout
+            )));
+        };
+        Ok(result.map_err(Error::other)??)
+    }
+}
+
+fn borrow_records(page: &RecordPage) -> SealedRecords<'_> {
+    SealedRecords {
+        version: &page.version,
+        files: &page.files,
+        segments: &page.segments,
+    }
+}
+
+fn convert_error(error: Error) -> CallError {
+    let message = error.to_string();
+    match error.kind() {
+        ErrorKind::Invalid | ErrorKind::NotFound => CallError::Invalid(message),
+        ErrorKind::Retry => CallError::Retry(message),
+        _ => CallError::Failed(message),
+    }
+}

@@ -1,0 +1,186 @@
+//! Keeps the node's versions in step with the catalog.
+//!
+//! The catalog can go back in time, when the schedulers are restored from a backup. The absence of
+//! a version therefore justifies no deletion.
+
+use std::path::Path;
+
+use cep_layout::{VersionId, VersionInfo};
+use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, Removal};
+use cep_session::Error;
+use cep_session::catalog::call_catalog;
+use cep_store::holder::{HolderError, HolderWriter};
+
+use super::TaskRunner;
+
+impl TaskRunner {
+    /// Has the catalog place on this node all that it stores, and describes what it cannot place.
+    pub(super) async fn record_for_drain(&self) -> Result<Vec<String>, Error> {
+        let unsealed = self.reconcile_versions(None).await;
+        self.record_stored_copies(true).await?;
+        let orphans = self.write(|writer| writer.list_pinned_orphans()).await?;
+        let orphans = orphans.iter().map(|path| describe_lost_copies(path));
+        Ok(unsealed?.into_iter().chain(orphans).collect())
+    }
+
+    /// Binds the versions that were sealed, and removes those that were removed, in the node's
+    /// absence. Frees the ID `required` for an open version. Describes the data that no drain
+    /// can copy, because the catalog has not sealed its version.
+    pub(super) async fn reconcile_versions(
+        &self,
+        required: Option<VersionId>,
+    ) -> Result<Vec<String>, Error> {
+        let _exclusive = self.reconciliation_lock.lock().await;
+        let mut result = self.restore_orphans().await;
+        let local = self.write(|writer| writer.list_versions()).await?;
+        let states = self.fetch_states(&local).await?;
+        let mut descriptions = Vec::new();
+        for ((id, bound), state) in local.into_iter().zip(states) {
+            result = result.and(match state {
+                NodeVersion::Sealed(info) if bound.as_ref().is_none_or(|own| *own == info) => {
+                    self.retry_incomplete_record(id);
+                    self.bind_parts(&info).await
+                }
+                NodeVersion::Removed(removal) => {
+                    self.write(move |writer| apply_removal(writer, id, bound, removal))
+                        .await
+                }
+                NodeVersion::Open if required == Some(id) => {
+                    self.write(move |writer| release_bindings(writer, id)).await
+                }
+                NodeVersion::Open | NodeVersion::Unknown => {
+                    if let Some(info) = bound {
+                        warn_of_lost_version(&info);
+                    }
+                    let is_open = state == NodeVersion::Open;
+                    let result = self.write(move |writer| describe_unsealed(writer, id, is_open));
+                    result.await.map(|text| descriptions.extend(text))
+                }
+                NodeVersion::Sealed(_) | NodeVersion::Replaced => {
+                    self.write(move |writer| writer.release_version(id)).await
+                }
+            });
+        }
+        result.map(|()| descriptions)
+    }
+
+    /// Makes sure that the node has no other sealed version under `id` than `expected`, or none if
+    /// the version with that ID is open.
+    pub(super) async fn release_version_id(
+        &self,
+        id: VersionId,
+        expected: Option<&VersionInfo>,
+    ) -> Result<(), Error> {
+        let find_other = || {
+            self.store
+                .get_version_info(id)
+                .filter(|bound| Some(bound) != expected)
+        };
+        if find_other().is_some()
+            || (expected.is_none() && self.write(move |writer| writer.has_bindings(id)).await?)
+        {
+            self.reconcile_versions(expected.is_none().then_some(id))
+                .await?;
+        }
+        match find_other() {
+            None => Ok(()),
+            Some(VersionInfo { name, .. }) => Err(Error::retry(format_args!(
+                "the version with ID {id} was sealed as {name} after the task was issued"
+            ))),
+        }
+    }
+
+    /// Serves the orphaned directories whose versions the catalog has again.
+    async fn restore_orphans(&self) -> Result<(), Error> {
+        let orphans = self.write(HolderWriter::list_orphans).await?;
+        let versions: Vec<_> = orphans
+            .iter()
+            .map(|(_, info)| (info.id, Some(info.clone())))
+            .collect();
+        for ((path, info), state) in orphans.into_iter().zip(self.fetch_states(&versions).await?) {
+            let id = info.id;
+            if state == NodeVersion::Sealed(info) {
+                self.write(move |writer| writer.restore_orphan(&path, id))
+                    .await?;
+                self.placement_changed.notify_one();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the state of each of `versions`, according to a linearizable read.
+    async fn fetch_states(
+        &self,
+        versions: &[(VersionId, Option<VersionInfo>)],
+    ) -> Result<Vec<NodeVersion>, Error> {
+        if versions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let versions = versions
+            .iter()
+            .map(|(id, bound)| (*id, bound.as_ref().map(|info| info.name.clone())))
+            .collect();
+        Ok(call_catalog!(self.client, CatalogCall::GetNodeVersions { versions } => NodeVersions))
+    }
+}
+
+/// Deletes the files with `id`, which are `bound` to a sealed version if known, provided that
+/// `removal` covers all of them.
+fn apply_removal(
+    writer: &mut HolderWriter,
+    id: VersionId,
+    bound: Option<VersionInfo>,
+    removal: Removal,
+) -> Result<(), HolderError> {
+    let is_same_version = match removal.sealed {
+        Some(removed) => bound.is_none_or(|own| own == removed),
+        None => !writer.has_bindings(id)?,
+    };
+    if is_same_version
+        && (removal.deletes_pinned_copies || writer.find_pinned_directory(id)?.is_none())
+    {
+        tracing::info!(version = %id, "removing the files of a removed version");
+        writer.remove_version(id)
+    } else {
+        writer.release_version(id)
+    }
+}
+
+/// Frees `id` unless it has only publications.
+fn release_bindings(writer: &mut HolderWriter, id: VersionId) -> Result<(), HolderError> {
+    if writer.has_bindings(id)? {
+        writer.release_version(id)?;
+    }
+    Ok(())
+}
+
+fn warn_of_lost_version(VersionInfo { id, name, .. }: &VersionInfo) {
+    tracing::warn!(%id, "keeping the hashes of {name}, which the catalog has lost");
+}
+
+/// Describes the node's data with `id`, whose version is unknown to the catalog or `is_open`.
+fn describe_unsealed(
+    writer: &HolderWriter,
+    id: VersionId,
+    is_open: bool,
+) -> Result<Option<String>, HolderError> {
+    let has_parts = writer.has_unbound_parts(id)?;
+    if writer.has_bindings(id)? || has_parts && !is_open {
+        return Ok(Some(describe_lost_copies(
+            &writer.get_version_directory(id),
+        )));
+    }
+    Ok(has_parts.then(|| {
+        format!(
+            "it has parts of the open version with ID {id}; seal or remove the open versions that \
+             `cep ls` lists"
+        )
+    }))
+}
+
+fn describe_lost_copies(directory: &Path) -> String {
+    format!(
+        "{directory:?} belongs to a version that the schedulers have lost or removed; restore \
+         them from a later backup, or delete that directory if the version is not needed"
+    )
+}

@@ -1,0 +1,523 @@
+//! Serves one inbound connection in one task.
+//!
+//! A pull waits for its data, and then for the link. A relay whose store is in memory reads it only
+//! when it can be written.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use cep_layout::{LEAF_BYTES, PeerId, VersionId};
+use cep_messages::cache::is_cache_peer;
+use cep_messages::pull::{
+    Absence, BlockRequest, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_BLOCK_COUNT,
+    MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource,
+};
+use cep_store::BlockSource;
+use cep_transport::{Connection, FrameReader, FrameWriter, answer_ping};
+use futures_util::StreamExt;
+use futures_util::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures_util::stream::FuturesUnordered;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use super::contention::WaitingConnection;
+use super::deliveries::DeliveryMonitor;
+use super::listener::LastUse;
+use super::memory::{ConnectionMemory, Reservation};
+use super::origin::RelayOrigin;
+use super::response::Response;
+use super::send_queue::{Ticket, TicketKey};
+use super::{Origin, ServerState, count_pull_bytes, relay};
+use crate::demand::{Addresses, Decision};
+
+/// A pull that waits this long for a holder's disk or link is reported to its receiver as deferred.
+const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
+/// The interval at which a waiting optional pull checks whether the server has become busy.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A busy cache refuses only a pull that has waited this long. Its readers are already spread over
+/// the idle nodes, and a scheduled request costs more than a short queue.
+const MAX_CACHE_WAIT: Duration = Duration::from_millis(500);
+/// A connection is closed when one response cannot be written for this long.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+enum ServeError {
+    #[error(transparent)]
+    Transport(#[from] cep_transport::Error),
+    #[error("a request exceeds {MAX_PULL_BLOCK_COUNT} blocks or {MAX_PULL_LEAF_COUNT} leaves")]
+    PullTooLarge,
+    #[error("more than {MAX_PENDING_PULL_COUNT} requests are pending")]
+    TooManyPulls,
+    #[error("a response could not be written within {WRITE_TIMEOUT:?}")]
+    WriteTimeout,
+}
+
+/// How far a pull is from its response.
+enum Stage {
+    /// It waits for a relay's own source, or for a disk.
+    Waiting(AbortHandle),
+    /// It waits for the link. The relay may yet receive more of the blocks with these indexes.
+    Relayed(Arc<dyn RelayOrigin>, Vec<usize>),
+    /// It has been read, and waits for the link.
+    Read(Response, Option<Reservation>),
+}
+
+struct PendingPull {
+    pull: Arc<Pull>,
+    key: TicketKey,
+    received_at: Instant,
+    /// When to report it as deferred, unless that has been done.
+    defer_at: Option<Instant>,
+    stage: Stage,
+    is_cancelled: bool,
+}
+
+impl PendingPull {
+    fn is_refusable(&self, now: Instant) -> bool {
+        let is_cached = self.pull.source.is_some_and(is_cache_peer);
+        self.pull.is_optional && (!is_cached || now >= self.received_at + MAX_CACHE_WAIT)
+    }
+}
+
+/// The result of an operation that runs concurrently with its connection.
+enum Outcome {
+    Advanced(TicketKey, Stage),
+    /// The leader has named the caches of a pull that is not pending, or has named none.
+    Referred(Arc<Pull>, Option<Addresses>),
+    Reply(FromSource),
+}
+
+/// A request to verify the source's own copy of a block. It is the last of its connection.
+struct Check {
+    version: VersionId,
+    source: Option<PeerId>,
+    block: BlockRequest,
+}
+
+struct Responder<'a> {
+    state: &'a ServerState,
+    last_use: LastUse,
+    reader: FrameReader,
+    writer: FrameWriter,
+    pulls: Vec<PendingPull>,
+    operations: FuturesUnordered<Abortable<BoxFuture<'a, Outcome>>>,
+    ticket: Ticket<'a>,
+    memory: ConnectionMemory,
+    delivery_monitor: DeliveryMonitor,
+    waiting: Option<WaitingConnection<'a>>,
+    /// Since when the socket has not taken all queued frames.
+    blocked_since: Option<Instant>,
+    timer: Pin<Box<Sleep>>,
+}
+
+pub(super) async fn serve_connection(
+    socket: TcpStream,
+    state: Arc<ServerState>,
+    last_use: LastUse,
+) {
+    match answer_requests(socket, &state, last_use).await {
+        Ok(()) | Err(ServeError::Transport(cep_transport::Error::Closed)) => {}
+        Err(error) => tracing::debug!("closing an inbound connection: {error}"),
+    }
+}
+
+async fn answer_requests(
+    socket: TcpStream,
+    state: &ServerState,
+    last_use: LastUse,
+) -> Result<(), ServeError> {
+    let host = socket.peer_addr().ok().map(|address| address.ip());
+    let Some(socket) = answer_ping(socket, || state.get_probe_reply(host)).await? else {
+        return Ok(());
+    };
+    let connection = state.endpoint.accept(socket, MAX_REQUEST_FRAME_BYTES);
+    let mut responder = Responder::new(state, connection.await?, last_use);
+    let check = poll_fn(|context| responder.poll_requests(context)).await?;
+    responder.discard_pulls();
+    // The receiver waits until the connection is closed.
+    match state.find_origin(check.source) {
+        Origin::Holder(holder) => holder.check_block(check.version, check.block).await,
+        Origin::Relay(relay) => {
+            let verify = move || relay.get_store().check_block(check.version, &check.block);
+            let _ = tokio::task::spawn_blocking(verify).await;
+        }
+        // It serves only from memory, what it has just verified.
+        Origin::Cache(_) | Origin::None => {}
+    }
+    Ok(())
+}
+
+fn check_size(blocks: &[BlockRequest]) -> Result<(), ServeError> {
+    let leaf_count = blocks
+        .iter()
+        .map(|block| block.leaves.count())
+        .fold(0, u64::saturating_add);
+    let is_addressable = |block: &BlockRequest| {
+        block
+            .leaves
+            .bounds()
+            .is_none_or(|bounds| bounds.end <= u64::MAX / LEAF_BYTES)
+    };
+    if blocks.len() > MAX_PULL_BLOCK_COUNT
+        || leaf_count > MAX_PULL_LEAF_COUNT
+        || !blocks.iter().all(is_addressable)
+    {
+        return Err(ServeError::PullTooLarge);
+    }
+    Ok(())
+}
+
+impl<'a> Responder<'a> {
+    fn new(state: &'a ServerState, mut connection: Connection, last_use: LastUse) -> Self {
+        connection
+            .writer
+            .set_max_frame_bytes(MAX_RESPONSE_FRAME_BYTES);
+        let now = Instant::now();
+        *last_use.lock() = Some(now.into_std());
+        Self {
+            state,
+            last_use,
+            ticket: state.send_queue.create_ticket(connection.writer.get_ref()),
+            reader: connection.reader,
+            writer: connection.writer,
+            pulls: Vec::new(),
+            operations: FuturesUnordered::new(),
+            memory: state.memory.add_connection(),
+            delivery_monitor: DeliveryMonitor::default(),
+            waiting: None,
+            blocked_since: None,
+            timer: Box::pin(sleep_until(now)),
+        }
+    }
+
+    fn discard_pulls(&mut self) {
+        self.pulls.clear();
+        self.operations.clear();
+        self.ticket.withdraw();
+        self.waiting = None;
+    }
+
+    /// Answers requests until one is a [`Check`].
+    fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<Result<Check, ServeError>> {
+        loop {
+            let now = Instant::now();
+            // A receiver that does not read its replies must not make them accumulate.
+            while self.writer.get_queued_bytes() < 2 * MAX_RESPONSE_FRAME_BYTES
+                && let Poll::Ready(request) = self.poll_request(context)
+            {
+                if let Some(check) = self.accept_request(request?, now)? {
+                    return Poll::Ready(Ok(check));
+                }
+            }
+            self.refuse_optional_pulls(now)?;
+            while let Poll::Ready(Some(outcome)) = self.operations.poll_next_unpin(context) {
+                outcome.map_or(Ok(()), |outcome| self.apply_outcome(outcome))?;
+            }
+            self.answer_cancelled_pulls()?;
+            let retry_at = match self.poll_response(context, now)? {
+                Poll::Ready(()) => continue,
+                Poll::Pending => self.ticket.get_retry_time(),
+            };
+            self.announce_deferrals(now)?;
+            let was_blocked = self.blocked_since.is_some();
+            if self.poll_flush(context, now)? && was_blocked {
+                continue;
+            }
+            if self.poll_timer(context, now, retry_at).is_pending() {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn poll_request(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<ToSource, cep_transport::Error>> {
+        pin!(self.reader.read()).poll(context)
+    }
+
+    fn accept_request(
+        &mut self,
+        request: ToSource,
+        now: Instant,
+    ) -> Result<Option<Check>, ServeError> {
+        *self.last_use.lock() = Some(now.into_std());
+        self.delivery_monitor
+            .check_delivery(&self.writer, &self.state.deliveries);
+        // An aborted operation remains until it is polled.
+        if self.pulls.len().max(self.operations.len() / 2) >= MAX_PENDING_PULL_COUNT {
+            return Err(ServeError::TooManyPulls);
+        }
+        match request {
+            ToSource::Pull(pull) => {
+                check_size(&pull.blocks)?;
+                self.refer_or_accept_pull(Arc::new(pull), now)?;
+            }
+            ToSource::Cancel { id } => {
+                for pending in &mut self.pulls {
+                    pending.is_cancelled |= pending.pull.id == id;
+                }
+            }
+            ToSource::Probe => {
+                let reply = FromSource::ProbeReply(self.state.get_probe_reply(None));
+                self.writer.queue(&reply)?;
+            }
+            ToSource::ListHoldings { version } => {
+                let state = self.state;
+                self.start_operation(
+                    async move { Outcome::Reply(state.list_holdings(version).await) },
+                );
+            }
+            ToSource::CheckBlock {
+                version,
+                source,
+                block,
+            } => {
+                check_size(std::slice::from_ref(&block))?;
+                return Ok(Some(Check {
+                    version,
+                    source,
+                    block,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Answers the cancelled pulls that have their data. An earlier answer would hide a blocked disk
+    /// from the receiver, which sends no further pull while one is late.
+    fn answer_cancelled_pulls(&mut self) -> Result<(), ServeError> {
+        let is_due = |pending: &mut PendingPull| {
+            pending.is_cancelled && !matches!(pending.stage, Stage::Waiting(_))
+        };
+        for pending in self.pulls.extract_if(.., is_due) {
+            let id = pending.pull.id;
+            let blocks = Response::absent(&pending.pull, Absence::Unready).headers;
+            self.writer.queue(&FromSource::Blocks {
+                id,
+                blocks,
+                wait_us: 0,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Records the demand for a holder's bytes, and refers a direct read to its caches.
+    fn refer_or_accept_pull(&mut self, pull: Arc<Pull>, now: Instant) -> Result<(), ServeError> {
+        let state = self.state;
+        let (Origin::Holder(_), Some(cache)) = (state.find_origin(pull.source), state.cache.get())
+        else {
+            self.accept_pull(pull, now);
+            return Ok(());
+        };
+        let queue = &state.send_queue;
+        let must_wait = queue.has_backlog() || state.contention.is_busy(now.into_std(), false);
+        let backlog = must_wait.then(|| queue.get_load());
+        match cache.get_demand().record_pull(now, &pull, backlog) {
+            Decision::Serve => self.accept_pull(pull, now),
+            Decision::Refer(caches) => self.apply_outcome(Outcome::Referred(pull, Some(caches)))?,
+            Decision::Wait(pending) => drop(self.start_operation(async move {
+                Outcome::Referred(pull, cache.get_demand().wait_for_referrals(pending).await)
+            })),
+        }
+        Ok(())
+    }
+
+    fn accept_pull(&mut self, pull: Arc<Pull>, now: Instant) {
+        let state = self.state;
+        let key = state.send_queue.create_key(&pull);
+        let origin = state.find_origin(pull.source);
+        // A wait for a relay's own source, or behind a backlog, is seldom brief.
+        let mut defer_at = now;
+        if !matches!(origin, Origin::Relay(_)) && !state.send_queue.has_backlog() {
+            defer_at += DEFERRAL_DELAY;
+        }
+        let stage = match (origin, pull.clone()) {
+            (Origin::Relay(receiver), pull) if receiver.get_store().is_on_disk() => {
+                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                Stage::Waiting(self.start_operation(async move {
+                    let lacking = relay::wait_for_leaves(&*receiver, &pull).await;
+                    let reservation = reservation.await;
+                    let read = relay::read_from_disk(receiver, pull, lacking);
+                    Outcome::Advanced(key, Stage::Read(read.await, Some(reservation)))
+                }))
+            }
+            (Origin::Relay(receiver), pull) if relay::must_wait(&*receiver, &pull) => {
+                Stage::Waiting(self.start_operation(async move {
+                    let lacking = relay::wait_for_leaves(&*receiver, &pull).await;
+                    Outcome::Advanced(key, Stage::Relayed(receiver, lacking))
+                }))
+            }
+            (Origin::Relay(receiver), _) => Stage::Relayed(receiver, Vec::new()),
+            (Origin::Holder(holder), pull) => {
+                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                Stage::Waiting(self.start_operation(async move {
+                    let reservation = reservation.await;
+                    let response = holder.read(pull, &state.send_queue).await;
+                    Outcome::Advanced(key, Stage::Read(response, Some(reservation)))
+                }))
+            }
+            (Origin::Cache(cache), pull) => {
+                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                Stage::Waiting(self.start_operation(async move {
+                    let reservation = reservation.await;
+                    let response = cache.clone().read_blocks(&pull).await.into_iter().collect();
+                    Outcome::Advanced(key, Stage::Read(response, Some(reservation)))
+                }))
+            }
+            (Origin::None, pull) => Stage::Read(Response::absent(&pull, Absence::Unready), None),
+        };
+        self.waiting
+            .get_or_insert_with(|| state.contention.add_connection());
+        self.pulls.push(PendingPull {
+            pull,
+            key,
+            received_at: now,
+            defer_at: Some(defer_at),
+            is_cancelled: false,
+            stage,
+        });
+    }
+
+    fn start_operation(&self, operation: impl Future<Output = Outcome> + Send + 'a) -> AbortHandle {
+        let (operation, handle) = abortable(Box::pin(operation) as BoxFuture<'a, Outcome>);
+        self.operations.push(operation);
+        handle
+    }
+
+    fn apply_outcome(&mut self, outcome: Outcome) -> Result<(), ServeError> {
+        match outcome {
+            Outcome::Advanced(key, stage) => {
+                if let Some(pending) = self.pulls.iter_mut().find(|pending| pending.key == key) {
+                    pending.stage = stage;
+                }
+            }
+            Outcome::Referred(pull, None) => self.accept_pull(pull, Instant::now()),
+            Outcome::Referred(pull, Some(caches)) => {
+                let id = pull.id;
+                self.writer.queue(&FromSource::Referred { id, caches })?;
+            }
+            Outcome::Reply(message) => self.writer.queue(&message)?,
+        }
+        Ok(())
+    }
+
+    fn has_optional_pull(&self) -> bool {
+        self.pulls.iter().any(|pending| pending.pull.is_optional)
+    }
+
+    fn refuse_optional_pulls(&mut self, now: Instant) -> Result<(), ServeError> {
+        let (contention, queue) = (&self.state.contention, &self.state.send_queue);
+        if self.has_optional_pull() && contention.is_busy(now.into_std(), queue.has_backlog()) {
+            for pending in self
+                .pulls
+                .extract_if(.., |pending| pending.is_refusable(now))
+            {
+                if let Stage::Waiting(operation) = pending.stage {
+                    operation.abort();
+                }
+                self.writer.queue(&FromSource::Busy {
+                    id: pending.pull.id,
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers the most urgent pull that waits for the link, once it is admitted.
+    fn poll_response(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+    ) -> Result<Poll<()>, ServeError> {
+        let pulls = self.pulls.iter().enumerate();
+        let ready = pulls.filter(|(_, pending)| !matches!(pending.stage, Stage::Waiting(_)));
+        let next = ready.min_by_key(|(_, pending)| pending.key);
+        // What the socket has not taken waits for this receiver, and not for the link.
+        let Some((index, pending)) = next.filter(|_| self.blocked_since.is_none()) else {
+            self.ticket.withdraw();
+            return Ok(Poll::Pending);
+        };
+        let byte_count = count_pull_bytes(&pending.pull);
+        let Poll::Ready(mut admission) =
+            self.ticket.poll_admission(context, pending.key, byte_count)
+        else {
+            return Ok(Poll::Pending);
+        };
+        let pending = self.pulls.swap_remove(index);
+        let (response, _reservation) = match pending.stage {
+            Stage::Read(response, reservation) => (response, reservation),
+            Stage::Relayed(receiver, lacking) => (
+                relay::read_blocks(&*receiver, &pending.pull, &lacking),
+                None,
+            ),
+            Stage::Waiting(_) => unreachable!("only a pull with its data is admitted"),
+        };
+        self.delivery_monitor
+            .record_response(now, response.payload.len() as u64);
+        admission.set_sent_bytes(response.payload.len() as u64);
+        let message = FromSource::Blocks {
+            id: pending.pull.id,
+            blocks: response.headers,
+            wait_us: pending.received_at.elapsed().as_micros() as u64,
+        };
+        self.writer
+            .queue_with_payload(&message, response.payload.into())?;
+        self.poll_flush(context, now)?;
+        Ok(Poll::Ready(()))
+    }
+
+    fn announce_deferrals(&mut self, now: Instant) -> Result<(), ServeError> {
+        for pending in &mut self.pulls {
+            if pending.defer_at.take_if(|time| *time <= now).is_some() {
+                self.writer.queue(&FromSource::Deferred {
+                    id: pending.pull.id,
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Offers the queued frames to the socket, and returns whether it has taken them all.
+    fn poll_flush(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, ServeError> {
+        let has_frames = self.blocked_since.is_some() || self.writer.get_queued_bytes() > 0;
+        if has_frames && pin!(self.writer.flush()).poll(context)?.is_pending() {
+            if now >= *self.blocked_since.get_or_insert(now) + WRITE_TIMEOUT {
+                return Err(ServeError::WriteTimeout);
+            }
+            return Ok(false);
+        }
+        self.blocked_since = None;
+        if self.pulls.is_empty() {
+            self.waiting = None;
+        }
+        Ok(true)
+    }
+
+    fn poll_timer(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+        retry_at: Option<Instant>,
+    ) -> Poll<()> {
+        let deadlines = [
+            retry_at,
+            self.pulls
+                .iter()
+                .filter_map(|pending| pending.defer_at)
+                .min(),
+            self.has_optional_pull().then(|| now + BUSY_POLL_INTERVAL),
+            self.blocked_since.map(|since| since + WRITE_TIMEOUT),
+        ];
+        let Some(deadline) = deadlines.into_iter().flatten().min() else {
+            return Poll::Pending;
+        };
+        if self.timer.deadline() != deadline {
+            self.timer.as_mut().reset(deadline);
+        }
+        self.timer.as_mut().poll(context)
+    }
+}

@@ -1,0 +1,321 @@
+//! Reads a holder's blocks: at once from the page cache, and otherwise through the queue
+//! of their device. See `journal/disk-scheduler.md`.
+//!
+//! A slow or queued read has no timeout. Only a file whose own system call does not return is
+//! answered with [`Absence::Blocked`].
+
+mod calls;
+mod depth;
+mod device;
+mod elevator;
+mod inline;
+mod lanes;
+mod thread_limit;
+
+use std::ops::Range;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use cep_layout::{LEAF_BYTES, VersionId};
+use cep_messages::pull::{
+    Absence, Absences, BlockOutcome, BlockRequest, DAMAGE_SUSPICION_DURATION, MAX_READ_AHEAD_BYTES,
+    Pull,
+};
+use cep_session::run_blocking;
+use cep_store::BlockSource;
+use cep_store::holder::{CacheMiss, HolderStore, ReadMode, UncachedBlock};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::timeout;
+
+use super::response::Response;
+use super::send_queue::SendQueue;
+use calls::{Blocked, Calls, Lane, STALL_THRESHOLD};
+use device::Device;
+use inline::InlineReader;
+use lanes::Lanes;
+
+/// The proof of each run hashes up to two groups, so a block with more runs gets its own thread.
+const MAX_INLINE_RUN_COUNT: usize = 512;
+/// A pull with this many blocks is first read as a batch.
+const MIN_BATCH_BLOCK_COUNT: usize = 4;
+/// A block within this many bytes and without read-ahead does not wait for its device's sweep.
+const MAX_UNQUEUED_BYTES: u64 = 128 << 10;
+/// A read makes the holder busy once it misses the page cache or has lasted this long, as on a file
+/// server. If every read counted, idle nodes would cache each small file that has to be opened.
+const MAX_CACHED_READ_DURATION: Duration = Duration::from_millis(20);
+const READ_AHEAD_LEAF_COUNT: u64 = MAX_READ_AHEAD_BYTES / LEAF_BYTES;
+
+/// The outcome and the payload of one block.
+type BlockResult = (BlockOutcome, Vec<u8>);
+
+pub(super) struct DiskSource {
+    store: Arc<HolderStore>,
+    calls: Calls,
+    inline_reader: InlineReader,
+    /// For the calls that may open a file.
+    lanes: Mutex<FxHashMap<VersionId, Lanes>>,
+    /// For the reads of bytes outside the page cache. A cached read says nothing about the device.
+    uncached_lanes: Mutex<FxHashMap<(VersionId, u64), Arc<Lane>>>,
+    /// When a block of each version last failed its proof.
+    damaged_at: Mutex<FxHashMap<VersionId, Instant>>,
+    devices: Mutex<FxHashMap<u64, Arc<Device>>>,
+}
+
+impl DiskSource {
+    pub fn new(store: Arc<HolderStore>) -> Self {
+        let calls = Calls::default();
+        Self {
+            store,
+            inline_reader: InlineReader::start(calls.clone()),
+            calls,
+            lanes: Mutex::default(),
+            uncached_lanes: Mutex::default(),
+            damaged_at: Mutex::default(),
+            devices: Mutex::default(),
+        }
+    }
+
+    /// Reads the blocks of `pull` concurrently, however long that takes. The time that they wait for
+    /// a disk is busy time of `queue`.
+    pub async fn read(&self, pull: Arc<Pull>, queue: &SendQueue) -> Response {
+        let mut results = self.read_blocks(&pull, queue).await;
+        // Damage is seldom alone, and each failed proof would cost the receiver its connection. The
+        // blocks are now in the page cache, so their proofs put no read beside the device's queue.
+        let damaged_at = self.damaged_at.lock().get(&pull.version).copied();
+        if damaged_at.is_some_and(|time| time.elapsed() < DAMAGE_SUSPICION_DURATION) {
+            for (index, result) in results.iter_mut().enumerate() {
+                let block = pull.blocks[index].clone();
+                if !result.1.is_empty()
+                    && self
+                        .retire_damage(pull.version, block, READ_AHEAD_LEAF_COUNT)
+                        .await
+                {
+                    *result = self
+                        .read_block(&pull, index, queue)
+                        .await
+                        .unwrap_or_else(describe_blocked);
+                }
+            }
+        }
+        results.into_iter().collect()
+    }
+
+    async fn read_blocks(&self, pull: &Arc<Pull>, queue: &SendQueue) -> Vec<BlockResult> {
+        let mut cached = self.read_cached_blocks(pull).await.into_iter();
+        let reads = (0..pull.blocks.len()).map(|index| {
+            let cached = cached.next().flatten();
+            async move {
+                match cached {
+                    Some(result) => Ok(result),
+                    None => self.read_block(pull, index, queue).await,
+                }
+            }
+        });
+        let results = join_all(reads).await.into_iter();
+        results
+            .map(|result| result.unwrap_or_else(describe_blocked))
+            .collect()
+    }
+
+    pub fn update_blocked_files(&self) {
+        self.store
+            .set_blocked_files(self.calls.list_blocked_files());
+    }
+
+    /// Returns what the holder does not serve of `version`.
+    pub async fn list_absences(&self, version: VersionId) -> Absences {
+        let (store, calls) = (self.store.clone(), self.calls.clone());
+        // This visits every segment of the version.
+        run_blocking(move || store.list_absences(version, &calls.list_blocked_files())).await
+    }
+
+    /// Verifies the holder's own copy of `block`, unless its file is blocked.
+    pub async fn check_block(&self, version: VersionId, block: BlockRequest) {
+        self.retire_damage(version, block, 1).await;
+    }
+
+    /// If `block` fails its proof, checks its leaves, extended to multiples of `alignment` leaves.
+    /// Returns whether it has failed.
+    async fn retire_damage(
+        &self,
+        version: VersionId,
+        mut block: BlockRequest,
+        alignment: u64,
+    ) -> bool {
+        if let Ok(path) = self.store.get_block_path(version, &block) {
+            let (store, lane) = (self.store.clone(), self.get_lane(version, &path));
+            let find_damage = move || {
+                let is_damaged = store.has_invalid_proof(version, &block);
+                if is_damaged {
+                    let runs = block.leaves.iter();
+                    let extend = |run: Range<u64>| {
+                        run.start - run.start % alignment..run.end.next_multiple_of(alignment)
+                    };
+                    block.leaves = runs.map(extend).collect();
+                    store.check_block(version, &block);
+                }
+                is_damaged
+            };
+            if self.calls.run_call(&lane, &path, find_damage).await == Ok(true) {
+                self.damaged_at.lock().insert(version, Instant::now());
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Reads the first blocks of a pull of many small files on one thread, which is much cheaper
+    /// than a call for each. It skips uncached blocks, and ends after [`STALL_THRESHOLD`].
+    async fn read_cached_blocks(&self, pull: &Arc<Pull>) -> Vec<Option<BlockResult>> {
+        if pull.blocks.len() < MIN_BATCH_BLOCK_COUNT {
+            return Vec::new();
+        }
+        let Ok(first_path) = self.store.get_block_path(pull.version, &pull.blocks[0]) else {
+            return Vec::new();
+        };
+        let (store, calls, pull) = (self.store.clone(), self.calls.clone(), pull.clone());
+        let (lane, (sender, results)) = (self.get_lane(pull.version, &first_path), mpsc::channel());
+        let batch = async move {
+            let _slot = lane.acquire_slots(1).await;
+            let read_block = move |block: &BlockRequest, version| {
+                let path = store.get_block_path(version, block).ok();
+                let path =
+                    path.filter(|path| !calls.is_stalled(path) && !calls.is_refused(path))?;
+                let (call, mut payload) = (calls.register_call(&lane, &path, None), Vec::new());
+                let outcome = call.observe_reads(|| {
+                    store.try_read_block(version, block, ReadMode::Cached, &mut payload)
+                });
+                Some((outcome.ok()?, payload))
+            };
+            run_blocking(move || {
+                let mut blocks = pull.blocks.iter();
+                let _ = blocks.try_for_each(|block| sender.send(read_block(block, pull.version)));
+            })
+            .await;
+        };
+        let _ = timeout(STALL_THRESHOLD, batch).await;
+        results.try_iter().collect()
+    }
+
+    async fn read_block(
+        &self,
+        pull: &Arc<Pull>,
+        index: usize,
+        queue: &SendQueue,
+    ) -> Result<BlockResult, Blocked> {
+        let path = match self.store.get_block_path(pull.version, &pull.blocks[index]) {
+            Ok(path) => path,
+            Err(reason) => return Ok((BlockOutcome::absent(reason), Vec::new())),
+        };
+        // Its cached bytes would look like a recovery to the receiver.
+        if self.calls.is_refused(&path) {
+            return Err(Blocked::File);
+        }
+        if pull.blocks[index].leaves.ranges().len() <= MAX_INLINE_RUN_COUNT {
+            let (store, pull) = (self.store.clone(), pull.clone());
+            let read = move || {
+                let (block, mut payload) = (&pull.blocks[index], Vec::new());
+                let outcome =
+                    store.try_read_block(pull.version, block, ReadMode::Nonblocking, &mut payload);
+                Some((outcome.ok()?, payload))
+            };
+            if let Some(result) = self.inline_reader.try_read(&path, read).await? {
+                return Ok(result);
+            }
+        }
+        // Each further file is first read by itself, so that it cannot make this one count as blocked.
+        for (path, block) in self
+            .store
+            .list_further_files(pull.version, &pull.blocks[index])
+        {
+            let (store, version) = (self.store.clone(), pull.version);
+            let read = move || store.read_block(version, &block, &mut Vec::new());
+            let lane = self.get_lane(version, &path);
+            if self.calls.run_call(&lane, &path, read).await.is_err() {
+                self.update_blocked_files();
+            }
+        }
+        let (lane, block) = (self.get_lane(pull.version, &path), &pull.blocks[index]);
+        let (store, request) = (self.store.clone(), pull.clone());
+        let read = move || read_or_locate(&store, &request, index);
+        let mut cached_read = pin!(self.calls.run_call(&lane, &path, read));
+        let mut busy = None;
+        let result = match timeout(MAX_CACHED_READ_DURATION, &mut cached_read).await {
+            Ok(result) => result,
+            Err(_) => {
+                busy = Some(queue.count_as_busy());
+                cached_read.await
+            }
+        };
+        let uncached = match result? {
+            Ok(result) => return Ok(result),
+            Err(uncached) => uncached,
+        };
+        let _busy = busy.unwrap_or_else(|| queue.count_as_busy());
+        let read_ahead = uncached.get_positions(pull.get_read_ahead(block));
+        let lane = if needs_queue(&uncached, read_ahead.clone()) {
+            let device = self.get_device(uncached.file.device());
+            device.fetch_block(uncached, read_ahead).await?;
+            lane.clone()
+        } else {
+            let key = (pull.version, uncached.file.device());
+            self.uncached_lanes.lock().entry(key).or_default().clone()
+        };
+        let (store, request) = (self.store.clone(), pull.clone());
+        let read = move || read_blocking(&store, &request, index);
+        self.calls.run_call(&lane, &path, read).await
+    }
+
+    fn get_lane(&self, version: VersionId, path: &Path) -> Arc<Lane> {
+        let mut versions = self.lanes.lock();
+        let lanes = versions.entry(version).or_insert_with(Lanes::read_mounts);
+        lanes.get_lane(path)
+    }
+
+    fn get_device(&self, id: u64) -> Arc<Device> {
+        let start_device = || Arc::new(Device::start(self.calls.clone()));
+        self.devices
+            .lock()
+            .entry(id)
+            .or_insert_with(start_device)
+            .clone()
+    }
+}
+
+fn describe_blocked(blocked: Blocked) -> BlockResult {
+    let reason = match blocked {
+        Blocked::File => Absence::Blocked,
+        Blocked::NoThread => Absence::Unready,
+    };
+    (BlockOutcome::absent(reason), Vec::new())
+}
+
+/// Reads block `index` of `pull`, unless it is known to be outside the page cache.
+fn read_or_locate(
+    store: &HolderStore,
+    pull: &Pull,
+    index: usize,
+) -> Result<BlockResult, UncachedBlock> {
+    let (block, mut payload) = (&pull.blocks[index], Vec::new());
+    match store.try_read_block(pull.version, block, ReadMode::Cached, &mut payload) {
+        Ok(outcome) => Ok((outcome, payload)),
+        Err(CacheMiss::Uncached(uncached)) => Err(uncached),
+        Err(CacheMiss::MayBlock) => Ok(read_blocking(store, pull, index)),
+    }
+}
+
+fn read_blocking(store: &HolderStore, pull: &Pull, index: usize) -> BlockResult {
+    let mut payload = Vec::new();
+    let outcome = store.read_block(pull.version, &pull.blocks[index], &mut payload);
+    (outcome, payload)
+}
+
+fn needs_queue(block: &UncachedBlock, read_ahead: Range<u64>) -> bool {
+    let positions = block.positions.union(&read_ahead.into());
+    let bounds = positions.bounds().unwrap_or_default();
+    !block.positions.is_empty() && bounds.end - bounds.start > MAX_UNQUEUED_BYTES
+}

@@ -1,0 +1,189 @@
+//! The range server that holders and workers share: it answers pulls with blocks and proofs.
+
+mod connection;
+mod contention;
+mod deliveries;
+mod demand;
+mod disk;
+mod drain_meter;
+mod interface_meter;
+mod listener;
+mod memory;
+mod origin;
+mod relay;
+mod response;
+mod send_queue;
+mod socket;
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use cep_core::worker::UNAVAILABLE_THRESHOLD;
+use cep_layout::{NodeId, PeerId, VersionId};
+use cep_messages::cache::is_cache_peer;
+use cep_messages::dispatch::UploadLoad;
+use cep_messages::pull::{FromSource, ProbeReply, Pull};
+use cep_session::PeerOptions;
+use cep_store::holder::HolderStore;
+use cep_transport::Endpoint;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
+
+use contention::Contention;
+use deliveries::Deliveries;
+pub use demand::Demand;
+use disk::DiskSource;
+use memory::ServerMemory;
+pub use origin::{CacheOrigin, RelayOrigin};
+use send_queue::SendQueue;
+
+/// Accepts connections until its last clone is dropped.
+#[derive(Clone)]
+pub struct RangeServer {
+    state: Arc<ServerState>,
+    _listener_task: Arc<AbortOnDropHandle<()>>,
+}
+
+struct ServerState {
+    endpoint: Endpoint,
+    holder: OnceLock<(NodeId, DiskSource)>,
+    cache: OnceLock<Arc<dyn CacheOrigin>>,
+    /// The stages of a holder by peer ID, or the only receiver of a worker under no ID.
+    relays: Mutex<HashMap<Option<PeerId>, Arc<dyn RelayOrigin>>>,
+    send_queue: SendQueue,
+    contention: Contention,
+    deliveries: Deliveries,
+    memory: ServerMemory,
+    /// The last use of the connection that was last closed at the connection limit.
+    evicted_use: Mutex<Option<Instant>>,
+    damage_id: Mutex<Option<u32>>,
+}
+
+/// Where the blocks of a pull come from.
+enum Origin<'a> {
+    Holder(&'a DiskSource),
+    Cache(&'a Arc<dyn CacheOrigin>),
+    Relay(Arc<dyn RelayOrigin>),
+    None,
+}
+
+impl ServerState {
+    fn find_origin(&self, source: Option<PeerId>) -> Origin<'_> {
+        if source.is_some_and(is_cache_peer) {
+            return self.cache.get().map_or(Origin::None, Origin::Cache);
+        }
+        let relays = self.relays.lock();
+        match (relays.get(&source).or(relays.get(&None)), self.holder.get()) {
+            (Some(relay), _) => Origin::Relay(relay.clone()),
+            (None, Some((_, holder))) => Origin::Holder(holder),
+            (None, None) => Origin::None,
+        }
+    }
+
+    /// Returns the reply to [`ToSource::ListHoldings`](cep_messages::pull::ToSource::ListHoldings).
+    async fn list_holdings(&self, version: VersionId) -> FromSource {
+        match self.holder.get() {
+            Some((_, disk)) => FromSource::Absences(disk.list_absences(version).await),
+            None => FromSource::ProbeReply(self.get_probe_reply(None)),
+        }
+    }
+
+    /// Returns the reply to a probe, or to a ping from `host`.
+    fn get_probe_reply(&self, host: Option<IpAddr>) -> ProbeReply {
+        ProbeReply {
+            delivered_host: host.filter(|&host| self.deliveries.has_recent(host)),
+            damage_id: *self.damage_id.lock(),
+            node: self.holder.get().map(|&(node, _)| node),
+            is_full: self
+                .evicted_use
+                .lock()
+                .is_some_and(|time| time.elapsed() < UNAVAILABLE_THRESHOLD),
+        }
+    }
+}
+
+impl RangeServer {
+    /// Starts to serve on the current runtime. It has no data until a holder or relay is added.
+    pub fn start(endpoint: Endpoint, listener: TcpListener, options: &PeerOptions) -> Self {
+        let state = Arc::new(ServerState {
+            endpoint,
+            holder: OnceLock::new(),
+            cache: OnceLock::new(),
+            relays: Mutex::default(),
+            contention: Contention::default(),
+            deliveries: Deliveries::default(),
+            memory: ServerMemory::new(),
+            evicted_use: Mutex::default(),
+            damage_id: Mutex::default(),
+            send_queue: SendQueue::new(options.upload_limit),
+        });
+        socket::select_congestion_control(&listener);
+        let task = tokio::spawn(listener::accept_connections(listener, state.clone()));
+        Self {
+            state,
+            _listener_task: Arc::new(AbortOnDropHandle::new(task)),
+        }
+    }
+
+    /// Serves the published files of `source` as `node`. Only the first call has an effect.
+    pub fn set_holder(&self, node: NodeId, source: Arc<HolderStore>) {
+        self.state
+            .holder
+            .get_or_init(|| (node, DiskSource::new(source)));
+    }
+
+    /// Serves `cache`, and tells it the demand for the published files. Only the first call has an
+    /// effect.
+    pub fn set_cache(&self, cache: Arc<dyn CacheOrigin>) {
+        self.state.cache.get_or_init(|| cache);
+    }
+
+    /// Sets the damage ID of the replies to pings.
+    pub fn set_damage_id(&self, damage_id: Option<u32>) {
+        *self.state.damage_id.lock() = damage_id;
+    }
+
+    /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.
+    pub fn add_relay(&self, peer: Option<PeerId>, receiver: Arc<dyn RelayOrigin>) {
+        self.state.relays.lock().insert(peer, receiver);
+    }
+
+    pub fn remove_relay(&self, receiver: &dyn RelayOrigin) {
+        self.state
+            .relays
+            .lock()
+            .retain(|_, relay| !std::ptr::addr_eq(Arc::as_ptr(relay), receiver));
+    }
+
+    pub fn get_upload_load(&self) -> UploadLoad {
+        self.state.send_queue.get_load()
+    }
+
+    /// Sets the rate of this process's download, whose requests share the uplink with responses.
+    pub fn set_download_rate(&self, bytes_per_s: u64) {
+        self.state.send_queue.set_download_rate(bytes_per_s);
+    }
+
+    /// Returns how long this process's packets wait behind its own responses.
+    pub fn get_device_delay(&self) -> Duration {
+        self.state.send_queue.get_device_delay()
+    }
+
+    /// Makes the holder's next announcements omit the files that are blocked now.
+    pub fn update_blocked_files(&self) {
+        if let Some((_, disk)) = self.state.holder.get() {
+            disk.update_blocked_files();
+        }
+    }
+}
+
+/// Returns the bytes of the leaves of `pull`, saturating.
+fn count_pull_bytes(pull: &Pull) -> u64 {
+    let counts = pull.blocks.iter().map(|block| block.leaves.count());
+    counts
+        .fold(0, u64::saturating_add)
+        .saturating_mul(cep_layout::LEAF_BYTES)
+}

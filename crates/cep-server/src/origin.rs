@@ -1,0 +1,42 @@
+//! What the server needs of the relays and the cache whose bytes it serves.
+
+use std::sync::Arc;
+
+use cep_core::worker::RelayState;
+use cep_layout::VersionId;
+use cep_messages::dispatch::Rank;
+use cep_messages::pull::{BlockOutcome, BlockRequest, Pull};
+use cep_store::worker::WorkerStore;
+use futures_util::future::BoxFuture;
+use tokio::sync::Semaphore;
+use tokio::sync::futures::Notified;
+
+use crate::demand::Demand;
+
+/// A worker or stage that serves the bytes that it has received.
+pub trait RelayOrigin: Send + Sync {
+    fn get_version(&self) -> VersionId;
+
+    fn get_store(&self) -> &Arc<WorkerStore>;
+
+    /// Returns whether a pull of `blocks` by a child with `rank` must wait for further leaves.
+    fn get_relay_state(&self, rank: Rank, blocks: &[BlockRequest]) -> RelayState;
+
+    /// Returns a future that ends when the relay state of any pull may have changed.
+    fn wait_for_change(&self) -> Notified<'_>;
+
+    /// Returns the permits that bound the threads which access the store's disk.
+    fn get_disk_permits(&self) -> Arc<Semaphore>;
+
+    /// Records that a child's pull has been answered.
+    fn record_service(&self);
+}
+
+/// A node's cache of other nodes' bytes.
+pub trait CacheOrigin: Send + Sync {
+    /// Returns the record of the demand for the node's published files.
+    fn get_demand(&self) -> &Demand;
+
+    /// Returns the outcome and the payload of each block of `pull`.
+    fn read_blocks(self: Arc<Self>, pull: &Pull) -> BoxFuture<'_, Vec<(BlockOutcome, Vec<u8>)>>;
+}

@@ -1,0 +1,129 @@
+//! The exchanges with every replica, leader or not: heartbeats of holders, and queries for them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cep_messages::liveness::{
+    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+};
+use cep_messages::session::{FromScheduler, ToScheduler};
+use cep_transport::{Connection, Error};
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use super::SchedulerClient;
+use super::addresses::{ReplicaAddresses, TUNNEL_SILENCE_TIMEOUT};
+use super::link::{Channel, Route};
+
+/// The lowest rate of a replica's clock relative to this one.
+const MIN_CLOCK_RATE: f64 = 0.999;
+
+/// The liveness queries of one receiver.
+pub struct LivenessWatcher {
+    client: SchedulerClient,
+    /// The channel to each replica, and the number of nodes that the replica watches for it.
+    watches: Vec<(Channel, usize)>,
+    sender: mpsc::UnboundedSender<LivenessReply>,
+    pub replies: mpsc::UnboundedReceiver<LivenessReply>,
+}
+
+impl LivenessWatcher {
+    pub fn new(client: SchedulerClient) -> Self {
+        let (sender, replies) = mpsc::unbounded_channel();
+        Self {
+            client,
+            watches: Vec::new(),
+            sender,
+            replies,
+        }
+    }
+
+    /// Sends `query` to each replica that has a connection, without the watched nodes that an
+    /// earlier query has carried there.
+    pub fn send_query(&mut self, query: &LivenessQuery) {
+        let mut previous = std::mem::take(&mut self.watches);
+        for link in &self.client.view.borrow().links {
+            let mut existing = previous.extract_if(.., |(open, _)| Arc::ptr_eq(&open.link, link));
+            let open = || (link.open_channel(Route::Liveness(self.sender.clone())), 0);
+            let (channel, sent_count) = existing.next().unwrap_or_else(open);
+            let increment = LivenessQuery {
+                sent_at: query.sent_at,
+                watched_nodes: query.watched_nodes[sent_count..].to_vec(),
+                failed_nodes: query.failed_nodes.clone(),
+                needs_damage: query.needs_damage,
+            };
+            link.send(ToScheduler::QueryLiveness(channel.key, increment));
+            self.watches.push((channel, query.watched_nodes.len()));
+        }
+    }
+}
+
+impl SchedulerClient {
+    pub fn get_replicas(&self) -> Arc<ReplicaAddresses> {
+        self.addresses.clone()
+    }
+}
+
+impl ReplicaAddresses {
+    /// Keeps a connection to replica `index`, and sends it what `get_heartbeat` returns.
+    pub async fn send_heartbeats(
+        &self,
+        index: usize,
+        get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
+    ) -> Infallible {
+        loop {
+            let mut announcements = self.watch_announcements();
+            let Err(error) = self.run_heartbeat_connection(index, get_heartbeat).await;
+            let scheduler = &self.configured()[index];
+            tracing::debug!("cannot send heartbeats to scheduler {scheduler}: {error}");
+            // The node registers after an announcement. A replica that has had no heartbeat of it
+            // would be slow to confirm its loss, so an announcement ends the delay.
+            let delay = NODE_HEARTBEAT_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
+            let _ = timeout(delay, announcements.changed()).await;
+        }
+    }
+
+    async fn run_heartbeat_connection(
+        &self,
+        index: usize,
+        get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
+    ) -> Result<Infallible, Error> {
+        let mut replica = self.connect(index).await?;
+        let Connection { reader, writer, .. } = &mut replica.connection;
+        let mut direct_path = std::pin::pin!(self.wait_for_direct_path(index));
+        let mut ticks = interval(NODE_HEARTBEAT_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut clock: Option<(Duration, Instant)> = None;
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {
+                    if replica.is_tunneled && clock.is_some_and(|(_, received_at)| received_at.elapsed() >= TUNNEL_SILENCE_TIMEOUT) {
+                        return Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT));
+                    }
+                    if let Some(mut heartbeat) = get_heartbeat() {
+                        heartbeat.sent_at = clock.map(|(time, received_at)| time + received_at.elapsed());
+                        writer.send(&ToScheduler::NodeHeartbeat(heartbeat)).await?;
+                    }
+                }
+                () = &mut direct_path, if replica.is_tunneled => return Err(Error::Closed),
+                message = reader.read() => {
+                    let message = message?;
+                    if let FromScheduler::Revocations(revocations) = &message {
+                        self.endpoint().add_revocations(revocations);
+                    }
+                    if let FromScheduler::Clock(time) = message {
+                        // A heartbeat without a time is no evidence, so the first is repeated.
+                        if clock.is_none() {
+                            ticks.reset_immediately();
+                        }
+                        // An answer that was delayed, or read late, would understate the clock.
+                        let estimate = clock.map(|(time, received_at)| time + received_at.elapsed().mul_f64(MIN_CLOCK_RATE));
+                        clock = Some((time.max(estimate.unwrap_or_default()), Instant::now()));
+                    }
+                }
+            }
+        }
+    }
+}
