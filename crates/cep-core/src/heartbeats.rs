@@ -59,7 +59,7 @@ impl HeartbeatTable {
         };
         let entry = self.entries.entry(heartbeat.node).or_default();
         (entry.sent_at, entry.received_at) = (entry.sent_at.max(sent_at.min(now)), now);
-        (entry.damage_id, entry.is_lagging) = (heartbeat.damage_id, heartbeat.is_lagging);
+        (entry.damage_id, entry.is_lagging) = (heartbeat.absence_revision, heartbeat.is_lagging);
         entry.is_saturated = heartbeat.is_saturated || now >= sent_at + OVERDUE_AGE;
     }
 
@@ -156,7 +156,7 @@ mod tests {
             sent_at: Some(Duration::from_secs(time_s)),
             is_saturated: true,
             is_lagging: false,
-            damage_id: None,
+            absence_revision: None,
         }
     }
 

@@ -23,8 +23,8 @@ pub struct NodeHeartbeat {
     pub is_saturated: bool,
     /// Whether the timers of the holder's server have recently been late, so that its replies may be too.
     pub is_lagging: bool,
-    /// Set if the holder may lack bytes that the catalog places on it. It changes when those do.
-    pub damage_id: Option<u32>,
+    /// See [`ProbeReply::absence_revision`](crate::pull::ProbeReply::absence_revision).
+    pub absence_revision: Option<u32>,
 }
 
 /// From a receiver to a replica.
@@ -55,7 +55,7 @@ pub struct LivenessReply {
     pub saturated_nodes: Vec<NodeId>,
     /// Those of the query's `failed_nodes` whose servers are lagging.
     pub lagging_nodes: Vec<NodeId>,
-    /// If the query `needs_damage`, the watched nodes with a `damage_id` in a timely heartbeat.
+    /// If the query `needs_damage`, the watched nodes with an `absence_revision` in a timely heartbeat.
     pub damaged_nodes: Vec<(NodeId, u32)>,
     /// The time for which the replica has been running with timely timers.
     pub healthy_duration: Duration,

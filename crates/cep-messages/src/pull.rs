@@ -17,6 +17,8 @@ use crate::dispatch::Rank;
 pub const MAX_PULL_LEAF_COUNT: u64 = 1 << 14;
 /// The limit of the blocks of one pull.
 pub const MAX_PULL_BLOCK_COUNT: usize = 256;
+/// The limit of the leaves of a pull that counts as a test: 8 KiB of data.
+pub const MAX_TEST_LEAF_COUNT: u64 = 32;
 /// The limit of the unanswered pulls on one connection.
 pub const MAX_PENDING_PULL_COUNT: usize = 256;
 /// The limit of an encoded [`ToSource`].
@@ -80,13 +82,27 @@ pub enum Absence {
     Unready,
     /// The source's copy failed its check, or its file is changed, truncated or unreadable.
     Damaged,
+    /// The holder has yet to read them itself: a read that included them has failed, or their file
+    /// system is blocked and no thread is left for their file.
+    Untested,
     /// A system call on their file has not returned for [`BLOCKED_READ_THRESHOLD`].
     Blocked,
+    /// A system call on their file has not returned for the holder's disk timeout.
+    TimedOut,
+}
+
+impl Absence {
+    /// Returns whether a holder that gives this reason has established that it lacks the leaves.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Unready | Self::Untested | Self::Blocked)
+    }
 }
 
 /// All that a holder knows it would not serve of one version, with the reasons that pulls would get.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Absences {
+    /// The holder's [`ProbeReply::absence_revision`] at the time of this list.
+    pub revision: Option<u32>,
     /// The IDs of the segments of which it serves nothing. They need not exist.
     pub segments: BTreeMap<Absence, RangeSet>,
     /// The unserved leaves of other segments.
@@ -99,6 +115,8 @@ pub struct Pull {
     /// Chosen by the receiver, and repeated in the responses.
     pub id: u64,
     pub version: VersionId,
+    /// The node that the receiver expects at the address. Another process answers [`FromSource::WrongNode`].
+    pub node: Option<NodeId>,
     /// Selects a stage or the cache in the source's process. Any other value selects the process's own data.
     pub source: Option<PeerId>,
     /// The rank of the assignment. Without one, the source never waits for missing leaves.
@@ -109,6 +127,9 @@ pub struct Pull {
     pub is_optional: bool,
     /// Whether a holder may answer [`FromSource::Referred`] instead.
     pub is_referable: bool,
+    /// Whether the pull tests its source, which then serves it before all queued pulls and never
+    /// refuses or refers it. It has no effect above [`MAX_TEST_LEAF_COUNT`] leaves.
+    pub is_test: bool,
     pub blocks: Vec<BlockRequest>,
     /// The leaves around the last block of which the receiver needs enough for one sequential read.
     pub read_ahead: Range<u64>,
@@ -131,9 +152,10 @@ pub enum ToSource {
     /// Asks for a [`FromSource::ProbeReply`], which bypasses the send queue.
     Probe,
     /// Asks for [`FromSource::Absences`], which needs no disk and bypasses the send queue. A source
-    /// that is no holder sends a [`FromSource::ProbeReply`].
+    /// that is no holder, or not `node`, sends a [`FromSource::ProbeReply`].
     ListHoldings {
         version: VersionId,
+        node: Option<NodeId>,
     },
     /// The payload of `block` failed verification, so the source should check its own copy.
     /// It then closes the connection.
@@ -173,6 +195,10 @@ pub enum FromSource {
         id: u64,
         caches: Vec<Option<SocketAddr>>,
     },
+    /// Ends a pull that names another node, without data.
+    WrongNode {
+        id: u64,
+    },
     ProbeReply(ProbeReply),
     Absences(Absences),
 }
@@ -186,8 +212,9 @@ pub struct ProbeReply {
     pub is_full: bool,
     /// The source address of the ping, if any connection from it has just acknowledged a large response.
     pub delivered_host: Option<std::net::IpAddr>,
-    /// That of a holder's heartbeats, for a receiver that reaches no replica.
-    pub damage_id: Option<u32>,
+    /// Changes whenever any of a holder's [`Absences`] do. `None` if it knows of no fault in any
+    /// version. Its heartbeats carry the same value.
+    pub absence_revision: Option<u32>,
 }
 
 /// What a response has of one block.

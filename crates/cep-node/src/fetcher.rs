@@ -114,6 +114,8 @@ impl BlockFetcher {
             priority,
             is_optional: false,
             is_referable: false,
+            is_test: false,
+            node: Some(holder),
             blocks,
             read_ahead,
         };

@@ -78,7 +78,7 @@ pub(super) fn start_heartbeats(
                 sent_at: None,
                 is_saturated,
                 is_lagging,
-                damage_id: damage.get_damage_id(),
+                absence_revision: damage.get_damage_id(),
             },
         )
     };
@@ -117,7 +117,7 @@ pub(super) fn start_heartbeats(
                 u128::from(2 * busy_ms) >= NODE_HEARTBEAT_INTERVAL.as_millis(),
                 Instant::now() < lagging_until,
             );
-            server.set_damage_id(sample.1.damage_id);
+            server.set_damage_id(sample.1.absence_revision);
             sender.send_replace(sample);
         }
     })))

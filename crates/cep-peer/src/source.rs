@@ -37,7 +37,10 @@ pub async fn fetch_absences(
 ) -> BTreeMap<NodeId, Absences> {
     let fetch = |(node, address)| async move {
         let mut connection = connect_source(endpoint, address).await.ok()?;
-        let query = ToSource::ListHoldings { version };
+        let query = ToSource::ListHoldings {
+            version,
+            node: Some(node),
+        };
         connection.writer.send(&query).await.ok()?;
         match connection.reader.read_with_payload().await.ok()? {
             (FromSource::Absences(absences), _) => Some((node, absences)),

@@ -13,12 +13,13 @@ use cep_layout::{LEAF_BYTES, PeerId, VersionId};
 use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{
     Absence, BlockRequest, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_BLOCK_COUNT,
-    MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, Pull, ToSource,
+    MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, MAX_TEST_LEAF_COUNT,
+    Pull, ToSource,
 };
 use cep_store::BlockSource;
 use cep_transport::{Connection, FrameReader, FrameWriter, answer_ping};
 use futures_util::StreamExt;
-use futures_util::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -252,8 +253,15 @@ impl<'a> Responder<'a> {
             return Err(ServeError::TooManyPulls);
         }
         match request {
-            ToSource::Pull(pull) => {
+            ToSource::Pull(pull) if !self.state.is_addressed(pull.node) => {
+                self.writer.queue(&FromSource::WrongNode { id: pull.id })?;
+            }
+            ToSource::Pull(mut pull) => {
                 check_size(&pull.blocks)?;
+                pull.is_test &= count_pull_bytes(&pull) <= MAX_TEST_LEAF_COUNT * LEAF_BYTES;
+                if pull.is_test {
+                    (pull.is_optional, pull.read_ahead) = (false, 0..0);
+                }
                 self.refer_or_accept_pull(Arc::new(pull), now)?;
             }
             ToSource::Cancel { id } => {
@@ -265,11 +273,11 @@ impl<'a> Responder<'a> {
                 let reply = FromSource::ProbeReply(self.state.get_probe_reply(None));
                 self.writer.queue(&reply)?;
             }
-            ToSource::ListHoldings { version } => {
+            ToSource::ListHoldings { version, node } => {
                 let state = self.state;
-                self.start_operation(
-                    async move { Outcome::Reply(state.list_holdings(version).await) },
-                );
+                self.start_operation(async move {
+                    Outcome::Reply(state.list_holdings(version, node).await)
+                });
             }
             ToSource::CheckBlock {
                 version,
@@ -308,8 +316,8 @@ impl<'a> Responder<'a> {
     /// Records the demand for a holder's bytes, and refers a direct read to its caches.
     fn refer_or_accept_pull(&mut self, pull: Arc<Pull>, now: Instant) -> Result<(), ServeError> {
         let state = self.state;
-        let (Origin::Holder(_), Some(cache)) = (state.find_origin(pull.source), state.cache.get())
-        else {
+        let cache = state.cache.get().filter(|_| !pull.is_test);
+        let (Origin::Holder(_), Some(cache)) = (state.find_origin(pull.source), cache) else {
             self.accept_pull(pull, now);
             return Ok(());
         };
@@ -337,12 +345,12 @@ impl<'a> Responder<'a> {
         }
         let stage = match (origin, pull.clone()) {
             (Origin::Relay(receiver), pull) if receiver.get_store().is_on_disk() => {
-                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                let reservation = self.reserve_memory(&pull);
                 Stage::Waiting(self.start_operation(async move {
                     let lacking = relay::wait_for_leaves(&*receiver, &pull).await;
                     let reservation = reservation.await;
                     let read = relay::read_from_disk(receiver, pull, lacking);
-                    Outcome::Advanced(key, Stage::Read(read.await, Some(reservation)))
+                    Outcome::Advanced(key, Stage::Read(read.await, reservation))
                 }))
             }
             (Origin::Relay(receiver), pull) if relay::must_wait(&*receiver, &pull) => {
@@ -353,19 +361,19 @@ impl<'a> Responder<'a> {
             }
             (Origin::Relay(receiver), _) => Stage::Relayed(receiver, Vec::new()),
             (Origin::Holder(holder), pull) => {
-                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                let reservation = self.reserve_memory(&pull);
                 Stage::Waiting(self.start_operation(async move {
                     let reservation = reservation.await;
                     let response = holder.read(pull, &state.send_queue).await;
-                    Outcome::Advanced(key, Stage::Read(response, Some(reservation)))
+                    Outcome::Advanced(key, Stage::Read(response, reservation))
                 }))
             }
             (Origin::Cache(cache), pull) => {
-                let reservation = self.memory.reserve(count_pull_bytes(&pull));
+                let reservation = self.reserve_memory(&pull);
                 Stage::Waiting(self.start_operation(async move {
                     let reservation = reservation.await;
                     let response = cache.clone().read_blocks(&pull).await.into_iter().collect();
-                    Outcome::Advanced(key, Stage::Read(response, Some(reservation)))
+                    Outcome::Advanced(key, Stage::Read(response, reservation))
                 }))
             }
             (Origin::None, pull) => Stage::Read(Response::absent(&pull, Absence::Unready), None),
@@ -380,6 +388,15 @@ impl<'a> Responder<'a> {
             is_cancelled: false,
             stage,
         });
+    }
+
+    /// Waits for the memory of the response to `pull`. That of a test is too small to count.
+    fn reserve_memory(
+        &self,
+        pull: &Pull,
+    ) -> OptionFuture<impl Future<Output = Reservation> + use<>> {
+        let reserve = || self.memory.reserve(count_pull_bytes(pull));
+        (!pull.is_test).then(reserve).into()
     }
 
     fn start_operation(&self, operation: impl Future<Output = Outcome> + Send + 'a) -> AbortHandle {

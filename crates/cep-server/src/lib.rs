@@ -83,9 +83,14 @@ impl ServerState {
         }
     }
 
+    /// Returns whether a request that names `node`, or no node, is meant for this process.
+    fn is_addressed(&self, node: Option<NodeId>) -> bool {
+        node.is_none() || node == self.holder.get().map(|&(own, _)| own)
+    }
+
     /// Returns the reply to [`ToSource::ListHoldings`](cep_messages::pull::ToSource::ListHoldings).
-    async fn list_holdings(&self, version: VersionId) -> FromSource {
-        match self.holder.get() {
+    async fn list_holdings(&self, version: VersionId, node: Option<NodeId>) -> FromSource {
+        match self.holder.get().filter(|_| self.is_addressed(node)) {
             Some((_, disk)) => FromSource::Absences(disk.list_absences(version).await),
             None => FromSource::ProbeReply(self.get_probe_reply(None)),
         }
@@ -95,7 +100,7 @@ impl ServerState {
     fn get_probe_reply(&self, host: Option<IpAddr>) -> ProbeReply {
         ProbeReply {
             delivered_host: host.filter(|&host| self.deliveries.has_recent(host)),
-            damage_id: *self.damage_id.lock(),
+            absence_revision: *self.damage_id.lock(),
             node: self.holder.get().map(|&(node, _)| node),
             is_full: self
                 .evicted_use

@@ -41,10 +41,11 @@ const DELAY_LIFETIME: Duration = Duration::from_millis(300);
 /// The queue has a backlog once it has not been empty for this long.
 const BUSY_THRESHOLD: Duration = Duration::from_millis(20);
 
-/// Orders responses: by priority, then by the age of their assignments, as receivers do, and then
+/// Orders responses: tests first, then by priority, then by the age of their assignments, as receivers do, and then
 /// by arrival.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct TicketKey {
+    is_transfer: bool,
     priority: u8,
     rank: Option<Rank>,
     number: u64,
@@ -133,6 +134,7 @@ impl SendQueue {
 
     pub fn create_key(&self, pull: &Pull) -> TicketKey {
         TicketKey {
+            is_transfer: !pull.is_test,
             priority: pull.priority,
             rank: pull.rank,
             number: self.key_count.fetch_add(1, Ordering::Relaxed),

@@ -230,6 +230,8 @@ impl Pipeline {
                 priority: 0,
                 is_optional: !matches!(kind, PullKind::Fill { .. }),
                 is_referable: kind == PullKind::Referable,
+                is_test: false,
+                node: None,
                 blocks: sent.requests.clone(),
                 read_ahead: match kind {
                     PullKind::Fill { read_ahead } => read_ahead,

@@ -183,6 +183,7 @@ fn queue_request(
         SourceRequest::Cancel(id) if !sent_pulls.contains_key(&id) => Ok(()),
         SourceRequest::Cancel(id) => writer.queue(&ToSource::Cancel { id }),
         SourceRequest::ListHoldings => writer.queue(&ToSource::ListHoldings {
+            node: None,
             version: receiver.version,
         }),
         SourceRequest::Pull(planned) => {
@@ -238,6 +239,8 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
         priority: planned.priority,
         is_optional: false,
         is_referable: false,
+        is_test: false,
+        node: None,
         blocks: blocks.collect(),
         read_ahead,
     };
@@ -278,7 +281,10 @@ fn handle_message(
         FromSource::Absences(absences) => {
             receiver.update(|worker, now| worker.handle_absences(now, address, &absences));
         }
-        FromSource::Deferred { .. } | FromSource::Busy { .. } | FromSource::Referred { .. } => {
+        FromSource::Deferred { .. }
+        | FromSource::Busy { .. }
+        | FromSource::Referred { .. }
+        | FromSource::WrongNode { .. } => {
             return Err(MalformedResponse.into());
         }
     }

@@ -93,7 +93,7 @@ impl World {
             sent_at: Some(now),
             is_lagging: false,
             is_saturated: !self.hosts[host].send_queue.is_empty(),
-            damage_id: self.get_damage_id(host),
+            absence_revision: self.get_damage_id(host),
         };
         self.send_to_replicas(process, &ToScheduler::NodeHeartbeat(heartbeat));
         self.network
@@ -145,7 +145,7 @@ impl World {
             Message::PingReply(ProbeReply {
                 is_full: false,
                 delivered_host: None,
-                damage_id,
+                absence_revision: damage_id,
                 node,
             }),
         );

@@ -197,7 +197,7 @@ impl World {
                     Ok(ProbeReply {
                         is_full: false,
                         delivered_host: None,
-                        damage_id: None,
+                        absence_revision: None,
                         node,
                     }),
                 );

@@ -77,6 +77,8 @@ impl Receiver {
             priority: planned.priority,
             is_optional: false,
             is_referable: false,
+            is_test: false,
+            node: None,
             blocks: blocks
                 .map(|block| self.store.create_request(block.segment, block.leaves))
                 .collect(),
@@ -120,7 +122,7 @@ impl Simulation<'_> {
                         Ok(ProbeReply {
                             is_full: false,
                             delivered_host: None,
-                            damage_id: None,
+                            absence_revision: None,
                             node,
                         }),
                     );

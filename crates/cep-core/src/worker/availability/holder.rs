@@ -197,7 +197,7 @@ impl Holder {
 
     /// The replicas may be on another network, so only a ping measures the path of the data.
     pub fn handle_ping_reply(&mut self, now: Duration, reply: ProbeReply) {
-        self.damage_id = reply.damage_id.or(self.damage_id);
+        self.damage_id = reply.absence_revision.or(self.damage_id);
         let is_slow = self
             .probed_at
             .is_some_and(|time| now >= time + CONGESTED_ROUND_TRIP);

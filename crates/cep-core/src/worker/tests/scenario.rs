@@ -253,7 +253,7 @@ impl Scenario {
             sent_at: Some(sent_at),
             is_saturated: false,
             is_lagging: matches!(self.faults.get(&(node.0 as u16)), Some(Fault::Slow(_))),
-            damage_id,
+            absence_revision: damage_id,
         };
         self.heartbeats.handle_heartbeat(self.now, heartbeat);
     }
@@ -361,7 +361,8 @@ impl Scenario {
                 Exchange::Request(Action::Pull(pull)) => self.answer_pull(&pull, behavior),
                 Exchange::Request(Action::Ping(_)) => {
                     let reply = ProbeReply {
-                        damage_id: (is_unready || !self.absences.segments.is_empty()).then_some(7),
+                        absence_revision: (is_unready || !self.absences.segments.is_empty())
+                            .then_some(7),
                         is_full: fault == Some(Fault::Full),
                         delivered_host: self.has_recent_delivery.then_some(address.ip()),
                         node: Some(NodeId((address.port() - 1000).into())),
