@@ -166,6 +166,7 @@ mod tests {
             watched_nodes: [1, 2, 3].map(NodeId).into(),
             failed_nodes: vec![NodeId(2)],
             needs_damage: false,
+            heard_nodes: Vec::new(),
         };
         table.answer_query(Duration::from_secs(now_s), &query)
     }

@@ -3,6 +3,7 @@
 pub mod catalog;
 pub mod heartbeats;
 pub mod leader;
+pub mod monitor;
 pub mod nodes;
 pub mod recovery;
 pub mod replication;

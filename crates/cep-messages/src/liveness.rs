@@ -36,6 +36,8 @@ pub struct LivenessQuery {
     pub watched_nodes: Vec<NodeId>,
     /// The holders to which the receiver's path has failed, or that have stopped answering it.
     pub failed_nodes: Vec<NodeId>,
+    /// The holders with overdue heartbeats that have sent the receiver bytes since its last query.
+    pub heard_nodes: Vec<NodeId>,
     /// Whether the receiver lacks a leader, or a holder that the leader's list of lost cells may count.
     pub needs_damage: bool,
 }

@@ -73,6 +73,7 @@ impl Sessions {
         let query = LivenessQuery {
             sent_at: Duration::ZERO,
             needs_damage: false,
+            heard_nodes: Vec::new(),
             watched_nodes: nodes.iter().map(|node| node.id).collect(),
             failed_nodes: Vec::new(),
         };

@@ -51,6 +51,7 @@ impl LivenessWatcher {
                 sent_at: query.sent_at,
                 watched_nodes: query.watched_nodes[sent_count..].to_vec(),
                 failed_nodes: query.failed_nodes.clone(),
+                heard_nodes: query.heard_nodes.clone(),
                 needs_damage: query.needs_damage,
             };
             link.send(ToScheduler::QueryLiveness(channel.key, increment));

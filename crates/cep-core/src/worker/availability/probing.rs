@@ -216,6 +216,7 @@ impl Availability {
             Action::QueryLiveness(LivenessQuery {
                 sent_at: now,
                 watched_nodes: self.watched_nodes.clone(),
+                heard_nodes: Vec::new(),
                 failed_nodes: failed.map(|(&node, _)| node).collect(),
                 // The leader calls no cell lost that it has a holder for, even one that this worker lacks.
                 needs_damage: now >= self.planned_at + PROBE_TIMEOUT

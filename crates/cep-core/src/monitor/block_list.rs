@@ -1,0 +1,95 @@
+//! The positions of a reader that needs a plain list of blocks, such as a direct read or a copy.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use cep_layout::{LEAF_BYTES, MAX_SEGMENT_BYTES, RangeSet, SegmentId, SegmentRecord, VersionId};
+use cep_messages::pull::{Absence, Absences, MAX_TEST_LEAF_COUNT};
+
+use super::watch::{AvailabilityWatch, LeafMap};
+
+/// The positions of each segment. No segment crosses a multiple of this many leaves.
+const SEGMENT_LEAF_COUNT: u64 = MAX_SEGMENT_BYTES / LEAF_BYTES;
+
+/// Some leaves of some segments of one version.
+pub struct BlockList(BTreeMap<SegmentId, (SegmentRecord, RangeSet)>);
+
+impl BlockList {
+    pub fn new(blocks: impl IntoIterator<Item = (SegmentRecord, RangeSet)>) -> Self {
+        let mut segments = BTreeMap::new();
+        for (record, leaves) in blocks {
+            let entry = segments.entry(record.id);
+            let (_, needed) = entry.or_insert((record, RangeSet::new()));
+            *needed = needed.union(&leaves);
+        }
+        Self(segments)
+    }
+
+    /// Returns a watch with the holders of the records. The caller sets their addresses.
+    pub fn create_watch(&self, version: VersionId, started_at: Duration) -> AvailabilityWatch {
+        let mut watch = AvailabilityWatch::new(version, started_at);
+        for (record, leaves) in self.0.values() {
+            let positions = self.locate_leaves(record.id, leaves);
+            for &node in &record.holders {
+                watch.add_holdings(node, &positions);
+            }
+        }
+        watch
+    }
+
+    /// Returns the positions of all blocks.
+    pub fn get_positions(&self) -> RangeSet {
+        let blocks = self.0.iter();
+        blocks
+            .flat_map(|(&id, (_, leaves))| self.locate_leaves(id, leaves))
+            .collect()
+    }
+
+    /// Returns the positions of those `leaves` of `segment` that are in the list.
+    pub fn locate_leaves(&self, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
+        let needed = self
+            .0
+            .get(&segment)
+            .map(|(_, needed)| needed.intersect(leaves));
+        let runs = needed.into_iter().flatten();
+        runs.map(|run| locate_run(segment, &run)).collect()
+    }
+}
+
+fn locate_run(segment: SegmentId, run: &Range<u64>) -> Range<u64> {
+    let start = u64::from(segment) * SEGMENT_LEAF_COUNT + run.start % SEGMENT_LEAF_COUNT;
+    start..start + (run.end - run.start)
+}
+
+impl LeafMap for BlockList {
+    fn locate_absences(&self, absences: &Absences) -> BTreeMap<Absence, RangeSet> {
+        let whole = absences.segments.iter().flat_map(|(reason, ids)| {
+            let absent = self.0.iter().filter(|&(&id, _)| ids.contains(id.into()));
+            absent.map(move |(id, (_, leaves))| (id, reason, leaves))
+        });
+        let parts = (absences.leaves.iter()).map(|(id, reason, leaves)| (id, reason, leaves));
+        let mut located: BTreeMap<_, RangeSet> = BTreeMap::new();
+        for (&id, &reason, leaves) in whole.chain(parts) {
+            let positions = located.entry(reason).or_default();
+            *positions = positions.union(&self.locate_leaves(id, leaves));
+        }
+        located
+    }
+
+    fn select_test_blocks(&self, positions: &RangeSet) -> Vec<(SegmentRecord, RangeSet)> {
+        let (mut blocks, mut remaining_count) = (Vec::new(), MAX_TEST_LEAF_COUNT as usize);
+        for (&id, (record, needed)) in self.0.iter().filter(|_| !positions.is_empty()) {
+            let leaves = needed.iter().flat_map(|run| {
+                let located = locate_run(id, &run);
+                let selected = positions.iter_within(located.clone()).flatten();
+                selected.map(move |position| run.start + (position - located.start))
+            });
+            let leaves: RangeSet =
+                (leaves.take(remaining_count).map(|leaf| leaf..leaf + 1)).collect();
+            remaining_count -= leaves.count() as usize;
+            blocks.extend((!leaves.is_empty()).then(|| (record.clone(), leaves)));
+        }
+        blocks
+    }
+}

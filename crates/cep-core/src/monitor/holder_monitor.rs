@@ -1,0 +1,226 @@
+//! Collects the evidence about all holders of one process, and queues the requests for more.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
+use cep_messages::liveness::{HeartbeatAges, LivenessQuery, LivenessReply};
+use cep_messages::pull::{Absences, ProbeReply};
+use rustc_hash::FxHashMap;
+
+use super::holder::{Evidence, HolderState, is_recent};
+use super::timeouts::{
+    ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL, QUERY_INTERVAL, RunningClock, SUSPICION_TIMEOUT,
+};
+
+/// What the driver must do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MonitorAction {
+    /// Send a ping, which has a connection of its own and no TLS handshake.
+    Ping {
+        node: NodeId,
+        address: SocketAddr,
+    },
+    /// Ask the holder what it lacks of `version`.
+    ListAbsences {
+        node: NodeId,
+        address: SocketAddr,
+        version: VersionId,
+        requested_at: Duration,
+    },
+    Test(TestPull),
+    /// Send the query to every replica that has a connection.
+    QueryLiveness(LivenessQuery),
+}
+
+/// A pull of top priority that the driver verifies against the segments' roots, and drops.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TestPull {
+    pub node: NodeId,
+    pub address: SocketAddr,
+    pub version: VersionId,
+    /// The leaves of each segment.
+    pub blocks: Vec<(SegmentRecord, RangeSet)>,
+}
+
+/// The circumstances of a completed handshake, a frame, or part of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// When the oldest pull was sent that this connection owed before the reply.
+    pub oldest_pull_at: Option<Duration>,
+    /// Whether any connection to the holder still owes a pull.
+    pub has_pending_pulls: bool,
+}
+
+/// The evidence about the holders of one process. Call [`Self::poll_action`] after any change.
+#[derive(Default)]
+pub struct HolderMonitor {
+    clock: RunningClock,
+    /// The running time of the last event.
+    pub(super) time: Duration,
+    pub(super) holders: FxHashMap<NodeId, HolderState>,
+    /// The keys of `holders` in the order of their addition.
+    watched_nodes: Vec<NodeId>,
+    /// Those whose heartbeats a replica has found overdue since the last query.
+    late_nodes: BTreeSet<NodeId>,
+    queried_at: Option<Duration>,
+    /// Whether a watch has needed the holders' revisions since the last query.
+    needs_revisions: bool,
+    /// The number of paths that have stopped. Each may be part of a partition.
+    pub(super) path_timeout_count: u64,
+    pub(super) actions: VecDeque<MonitorAction>,
+}
+
+impl HolderMonitor {
+    pub fn poll_action(&mut self) -> Option<MonitorAction> {
+        self.actions.pop_front()
+    }
+
+    /// Returns whether `node` has had an error or an overdue attempt, and has not recovered since.
+    pub fn is_failing(&self, node: NodeId) -> bool {
+        (self.holders.get(&node)).is_some_and(|holder| holder.is_failing(self.time))
+    }
+
+    /// A pull for `node` has been queued.
+    pub fn handle_attempt(&mut self, now: Duration, node: NodeId) {
+        let (holder, time) = self.get_holder(now, node);
+        holder.has_pending_pulls = true;
+        holder.add_attempt(time);
+    }
+
+    /// Bytes have arrived from `node`. Those of an idle connection answer no pull of another.
+    pub fn handle_reply(&mut self, now: Duration, node: NodeId, reply: Reply) {
+        let (holder, time) = self.get_holder(now, node);
+        holder.has_pending_pulls = reply.has_pending_pulls;
+        let evidence = match reply.oldest_pull_at {
+            Some(sent_at) if now >= sent_at + ACKNOWLEDGEMENT_TIMEOUT => Evidence::DelayedBytes,
+            _ => Evidence::Message,
+        };
+        let is_answer = reply.oldest_pull_at.is_some() || !reply.has_pending_pulls;
+        holder.add_evidence(time, evidence, is_answer);
+    }
+
+    /// Some leaves from `node` have passed their proof.
+    pub fn handle_verified_block(&mut self, now: Duration, node: NodeId) {
+        let (holder, time) = self.get_holder(now, node);
+        holder.add_evidence(time, Evidence::VerifiedBlock, true);
+    }
+
+    /// `node` has refused some leaves of `version`.
+    pub fn handle_negative_reply(&mut self, now: Duration, node: NodeId, version: VersionId) {
+        let (holder, _) = self.get_holder(now, node);
+        holder.lists.entry(version).or_default().has_refusal = true;
+    }
+
+    /// A connection to `node` that owed a reply has failed, or a block has failed its proof.
+    pub fn handle_error(&mut self, now: Duration, node: NodeId) {
+        let (holder, time) = self.get_holder(now, node);
+        holder.has_pending_pulls = false;
+        holder.add_failure(time, Evidence::VerifiedBlock);
+    }
+
+    /// What was sent to a source has been unacknowledged for [`ACKNOWLEDGEMENT_TIMEOUT`], or it has
+    /// no route. The source is the holder `node`, or else a relay.
+    pub fn handle_path_timeout(&mut self, now: Duration, node: Option<NodeId>) {
+        self.advance_clock(now);
+        self.path_timeout_count += u64::from(!node.is_some_and(|node| self.is_failing(node)));
+    }
+
+    /// A ping of `node` has ended, however late. A reply from another node counts as an error.
+    pub fn handle_ping_result(&mut self, now: Duration, node: NodeId, reply: Option<ProbeReply>) {
+        let (holder, time) = self.get_holder(now, node);
+        let Some(reply) = reply.filter(|reply| reply.node == Some(node)) else {
+            return holder.add_failure(time, Evidence::VerifiedBlock);
+        };
+        holder.add_evidence(time, Evidence::Message, !holder.has_pending_pulls);
+        holder.revision = reply.absence_revision;
+    }
+
+    /// `node` has answered a [`MonitorAction::ListAbsences`].
+    pub fn handle_absences(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        version: VersionId,
+        requested_at: Duration,
+        absences: Absences,
+    ) {
+        let (holder, _) = self.get_holder(now, node);
+        holder.set_list(version, requested_at, absences);
+    }
+
+    /// A replica has answered a [`MonitorAction::QueryLiveness`].
+    pub fn handle_liveness(&mut self, now: Duration, reply: &LivenessReply) {
+        let (time, delay) = (self.advance_clock(now), now.saturating_sub(reply.sent_at));
+        let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
+        let timely = HeartbeatAges {
+            sent: reply.heartbeat_age,
+            received: reply.heartbeat_age,
+        };
+        for node in self.watched_nodes.iter().take(reply.watched_count) {
+            let holder = self.holders.get_mut(node).expect("it is watched");
+            let ages = late_nodes.get(node).copied().unwrap_or(Some(timely));
+            if let Some(ages) = ages {
+                let until = (time + SUSPICION_TIMEOUT).saturating_sub(ages.sent + delay);
+                holder.alive_until = holder.alive_until.max(until);
+            }
+            let silence = ages.map_or(reply.healthy_duration, |ages| ages.received);
+            holder.add_silence(time, reply.sent_at.min(now), silence);
+        }
+        self.late_nodes.extend(late_nodes.into_keys());
+        for &(node, revision) in &reply.damaged_nodes {
+            if let Some(holder) = self.holders.get_mut(&node) {
+                holder.revision = Some(revision);
+            }
+        }
+    }
+
+    /// Pings `node`, unless it has just answered or been pinged.
+    pub fn request_ping(&mut self, now: Duration, node: NodeId, address: SocketAddr) {
+        let (holder, time) = self.get_holder(now, node);
+        if holder.take_ping(time) {
+            (self.actions).push_back(MonitorAction::Ping { node, address });
+        }
+    }
+
+    /// Queries the replicas if that is due, and renews the leases of the late nodes that answer here.
+    pub(super) fn request_liveness(&mut self, now: Duration, needs_revisions: bool) {
+        self.needs_revisions |= needs_revisions;
+        if is_recent(self.queried_at, self.time, QUERY_INTERVAL) {
+            return;
+        }
+        let previous_at = self.queried_at.replace(self.time);
+        let mut heard_nodes = Vec::from_iter(std::mem::take(&mut self.late_nodes));
+        heard_nodes.retain(|node| {
+            (self.holders.get(node)).is_some_and(|holder| holder.heard_at > previous_at)
+        });
+        let query = LivenessQuery {
+            sent_at: now,
+            watched_nodes: self.watched_nodes.clone(),
+            failed_nodes: Vec::new(),
+            heard_nodes,
+            needs_damage: std::mem::take(&mut self.needs_revisions),
+        };
+        self.actions.push_back(MonitorAction::QueryLiveness(query));
+    }
+
+    pub(super) fn advance_clock(&mut self, now: Duration) -> Duration {
+        self.time = self.clock.advance(now, CHECK_INTERVAL);
+        self.time
+    }
+
+    /// Returns the state of `node`, and the running time at `now`.
+    pub(super) fn get_holder(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+    ) -> (&mut HolderState, Duration) {
+        let time = self.advance_clock(now);
+        let holder = self.holders.entry(node).or_insert_with(|| {
+            self.watched_nodes.push(node);
+            HolderState::default()
+        });
+        (holder, time)
+    }
+}

@@ -1,0 +1,297 @@
+//! One test for each rule, with scripted events. The worker's scenarios combine them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
+use cep_messages::liveness::NodeHeartbeat;
+use cep_messages::pull::{Absence, Absences, MAX_TEST_LEAF_COUNT, ProbeReply};
+
+use super::*;
+use crate::heartbeats::HeartbeatTable;
+
+const NODE: NodeId = NodeId(7);
+const VERSION: VersionId = VersionId(1);
+/// The needed leaves, which lie beyond the first GiB of their file.
+const LEAVES: std::ops::Range<u64> = (1 << 22) + 10..(1 << 22) + 500;
+
+/// A reader of one segment with one holder, and the replicas that answer it.
+struct Reader {
+    now: Duration,
+    monitor: HolderMonitor,
+    watch: AvailabilityWatch,
+    blocks: BlockList,
+    /// Each replica, and whether it gets the holder's heartbeats.
+    replicas: Vec<(HeartbeatTable, bool)>,
+    answers_pings: bool,
+    /// The list with which the holder answers, if it does.
+    absences: Option<Absences>,
+    queued_nodes: BTreeMap<NodeId, bool>,
+    /// The actions for the holder.
+    requests: Vec<MonitorAction>,
+}
+
+impl Reader {
+    fn new(has_heartbeats: &[bool]) -> Self {
+        let record = SegmentRecord {
+            id: 3,
+            file: 0,
+            extent: (1 << 30..2 << 30).into(),
+            root: [0; 32],
+            first_cell: 0,
+            holders: vec![NODE],
+        };
+        let blocks = BlockList::new([(record, LEAVES.into())]);
+        let mut watch = blocks.create_watch(VERSION, Duration::ZERO);
+        watch.set_address(NODE, SocketAddr::from(([127, 0, 0, 1], 1)));
+        let create_replica = |&flag| (HeartbeatTable::new(Duration::ZERO), flag);
+        Self {
+            now: Duration::ZERO,
+            monitor: HolderMonitor::default(),
+            watch,
+            blocks,
+            replicas: has_heartbeats.iter().map(create_replica).collect(),
+            answers_pings: false,
+            absences: None,
+            queued_nodes: BTreeMap::new(),
+            requests: Vec::new(),
+        }
+    }
+
+    /// Runs for `duration_s`, and returns the verdict.
+    fn run(&mut self, duration_s: u64) -> &Verdict {
+        let end = self.now + Duration::from_secs(duration_s);
+        while self.now < end {
+            self.now += Duration::from_millis(250);
+            for (table, has_heartbeats) in &mut self.replicas {
+                table.handle_tick(self.now);
+                let heartbeat = NodeHeartbeat {
+                    node: NODE,
+                    sent_at: Some(self.now),
+                    is_saturated: false,
+                    is_lagging: false,
+                    absence_revision: None,
+                };
+                if *has_heartbeats {
+                    table.handle_heartbeat(self.now, heartbeat);
+                }
+            }
+            let (blocks, missing) = (&self.blocks, self.blocks.get_positions());
+            let scope = Scope {
+                queued_nodes: Some(&self.queued_nodes),
+                ..Scope::default()
+            };
+            (self.watch).update(self.now, &mut self.monitor, blocks, &missing, scope);
+            while let Some(action) = self.monitor.poll_action() {
+                self.execute_action(action);
+            }
+        }
+        self.watch.get_verdict()
+    }
+
+    fn execute_action(&mut self, action: MonitorAction) {
+        let now = self.now;
+        match &action {
+            MonitorAction::QueryLiveness(query) => {
+                for (table, _) in &mut self.replicas {
+                    let reply = table.answer_query(now, query);
+                    self.monitor.handle_liveness(now, &reply);
+                }
+                return;
+            }
+            MonitorAction::Ping { .. } if self.answers_pings => {
+                let reply = ProbeReply {
+                    node: Some(NODE),
+                    is_full: false,
+                    delivered_host: None,
+                    absence_revision: None,
+                };
+                self.monitor.handle_ping_result(now, NODE, Some(reply));
+            }
+            MonitorAction::ListAbsences { .. } => {
+                if let Some(absences) = self.absences.clone() {
+                    self.send_reply(None, false);
+                    (self.monitor).handle_absences(now, NODE, VERSION, now, absences);
+                }
+            }
+            _ => {}
+        }
+        self.requests.push(action);
+    }
+
+    fn send_reply(&mut self, pull_age_s: Option<u64>, has_pending_pulls: bool) {
+        let reply = Reply {
+            oldest_pull_at: pull_age_s.map(|age_s| self.now - Duration::from_secs(age_s)),
+            has_pending_pulls,
+        };
+        self.monitor.handle_reply(self.now, NODE, reply);
+    }
+
+    fn refuse_segment(&mut self, reason: Absence) {
+        self.absences = Some(Absences {
+            segments: [(reason, (3..4).into())].into(),
+            ..Absences::default()
+        });
+        self.answers_pings = true;
+        self.monitor.handle_negative_reply(self.now, NODE, VERSION);
+    }
+}
+
+#[test]
+fn holder_with_heartbeats_gets_no_request() {
+    let mut reader = Reader::new(&[true]);
+    assert_eq!(reader.run(100), &Verdict::default());
+    assert_eq!(reader.requests, []);
+}
+
+#[test]
+fn pings_replace_the_heartbeats_without_a_handshake() {
+    let mut reader = Reader::new(&[]);
+    reader.answers_pings = true;
+    assert!(reader.run(100).reported.is_empty());
+    let is_ping = |action: &MonitorAction| matches!(action, MonitorAction::Ping { .. });
+    assert!(reader.requests.len() == 12 && reader.requests.iter().all(is_ping));
+}
+
+#[test]
+fn silent_holder_is_lost_only_if_its_lease_has_expired_at_every_replica() {
+    for (replicas, expected) in [
+        (&[false; 2][..], true),
+        (&[false, true], false),
+        (&[], false),
+    ] {
+        let mut reader = Reader::new(replicas);
+        reader.monitor.handle_attempt(Duration::ZERO, NODE);
+        assert!(reader.run(19).reported.is_empty());
+        assert!(!reader.run(2).reported.is_empty());
+        reader.run(3);
+        for _ in 0..60 {
+            assert_eq!(reader.run(1).is_lost, expected, "{replicas:?}");
+        }
+    }
+}
+
+#[test]
+fn evidence_from_before_a_pause_shows_no_loss() {
+    let mut reader = Reader::new(&[false]);
+    assert!(reader.run(30).is_lost);
+    reader.now += Duration::from_secs(10);
+    reader.replicas.clear();
+    let verdict = reader.run(1);
+    assert!(!verdict.is_lost && !verdict.reported.is_empty());
+}
+
+#[test]
+fn pause_postpones_a_report_by_its_duration() {
+    let mut reader = Reader::new(&[]);
+    reader.run(15);
+    reader.now += Duration::from_secs(100);
+    assert!(reader.run(4).reported.is_empty());
+    assert!(!reader.run(1).reported.is_empty());
+}
+
+#[test]
+fn each_failure_ends_only_with_its_own_evidence() {
+    for has_error in [false, true] {
+        let mut reader = Reader::new(&[true]);
+        reader.monitor.handle_attempt(Duration::ZERO, NODE);
+        reader.run(9);
+        if has_error {
+            reader.monitor.handle_error(reader.now, NODE);
+        }
+        reader.send_reply(Some(1), true);
+        assert!(reader.monitor.is_failing(NODE));
+        reader.send_reply(Some(9), true);
+        assert_eq!(reader.monitor.is_failing(NODE), has_error);
+        reader.monitor.handle_verified_block(reader.now, NODE);
+        assert!(!reader.monitor.is_failing(NODE));
+    }
+}
+
+#[test]
+fn idle_connection_answers_no_pull_of_another() {
+    let mut reader = Reader::new(&[true]);
+    reader.monitor.handle_attempt(Duration::ZERO, NODE);
+    for _ in 0..21 {
+        reader.run(1);
+        reader.send_reply(None, true);
+    }
+    assert!(!reader.run(0).reported.is_empty());
+    assert_eq!(reader.run(0).cut_off_nodes, [NODE]);
+}
+
+#[test]
+fn test_follows_a_ping_reply_and_withdraws_the_report_with_the_list() {
+    let mut reader = Reader::new(&[false]);
+    reader.run(60);
+    let find_test = |reader: &Reader| {
+        reader.requests.iter().find_map(|action| match action {
+            MonitorAction::Test(test) => Some(test.blocks[0].1.clone()),
+            _ => None,
+        })
+    };
+    assert_eq!(find_test(&reader), None);
+    reader.answers_pings = true;
+    assert!(!reader.run(7).is_lost);
+    let expected = RangeSet::from(LEAVES.start..LEAVES.start + MAX_TEST_LEAF_COUNT);
+    assert_eq!(find_test(&reader), Some(expected));
+
+    reader.send_reply(Some(0), false);
+    reader.monitor.handle_verified_block(reader.now, NODE);
+    assert!(!reader.run(1).reported.is_empty(), "it has no list yet");
+    reader.absences = Some(Absences::default());
+    assert!(reader.run(8).reported.is_empty());
+}
+
+#[test]
+fn listed_range_is_lost_only_for_a_final_reason() {
+    for (absence, reason, is_lost) in [
+        (Absence::NotHeld, UnavailableReason::Missing, true),
+        (Absence::Damaged, UnavailableReason::Corrupt, true),
+        (Absence::TimedOut, UnavailableReason::Unreachable, true),
+        (Absence::Blocked, UnavailableReason::Unreachable, false),
+        (Absence::Untested, UnavailableReason::Unreachable, false),
+        (Absence::Unready, UnavailableReason::Unreachable, false),
+    ] {
+        let mut reader = Reader::new(&[true]);
+        reader.refuse_segment(absence);
+        assert!(reader.run(12).reported.is_empty());
+        let expected = vec![(reason, reader.blocks.get_positions())];
+        let verdict = reader.run(1);
+        assert_eq!((&verdict.reported, verdict.is_lost), (&expected, is_lost));
+
+        reader.absences = Some(Absences::default());
+        assert!(reader.run(3).reported.is_empty());
+    }
+}
+
+#[test]
+fn change_of_the_fault_does_not_restart_the_clock() {
+    let mut reader = Reader::new(&[false]);
+    reader.run(12);
+    reader.refuse_segment(Absence::Damaged);
+    reader.monitor.handle_verified_block(reader.now, NODE);
+    assert!(!reader.run(9).reported.is_empty());
+}
+
+#[test]
+fn queued_holder_gets_no_request_and_is_judged_by_the_leader() {
+    let mut reader = Reader::new(&[]);
+    reader.monitor.handle_attempt(Duration::ZERO, NODE);
+    for is_suspect in [false, true, false] {
+        reader.queued_nodes.insert(NODE, is_suspect);
+        assert_eq!(reader.run(30).reported.is_empty(), !is_suspect);
+    }
+    assert_eq!(reader.requests, []);
+}
+
+#[test]
+fn path_timeout_causes_one_ping_of_each_needed_holder() {
+    let mut reader = Reader::new(&[true]);
+    reader.answers_pings = true;
+    reader.run(1);
+    reader.monitor.handle_path_timeout(reader.now, None);
+    reader.run(60);
+    assert!(matches!(reader.requests[..], [MonitorAction::Ping { .. }]));
+}

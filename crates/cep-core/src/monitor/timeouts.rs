@@ -1,0 +1,46 @@
+//! Every duration of the failure detector, and the clock that measures them.
+
+use std::time::Duration;
+
+/// A holder is suspect when an attempt has been unanswered, or it has shown no sign of life, for
+/// this long. Evidence of a loss is also valid for this long.
+pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(8);
+/// A range is reported once it has been unsupported for this long.
+pub(super) const REPORT_DELAY: Duration = Duration::from_secs(12);
+/// The time from the failure of a range's last holder to its report, and the length of a lease.
+pub const UNAVAILABLE_THRESHOLD: Duration = SUSPICION_TIMEOUT.saturating_add(REPORT_DELAY);
+/// The interval of liveness queries.
+pub const QUERY_INTERVAL: Duration = Duration::from_secs(3);
+/// The interval of the requests for a list of absences on which a report depends.
+pub(super) const LIST_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval of the pings and of the tests of one holder. A report is withdrawn within this time
+/// and a few checks after the holder's return.
+pub(super) const TEST_INTERVAL: Duration = Duration::from_secs(6);
+/// A path that works has carried a request and its acknowledgement within this time.
+pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The interval at which a reader updates its watch.
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// A clock that is read this much later than expected shows that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+/// A clock that stops while its process is paused, or does not read it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunningClock {
+    read_at: Duration,
+    time: Duration,
+}
+
+impl RunningClock {
+    /// Returns the running time at `now`, for a caller that reads it at least every `interval`.
+    pub fn get_time(&self, now: Duration, interval: Duration) -> Duration {
+        let elapsed = now.saturating_sub(self.read_at);
+        let is_pause = elapsed >= interval + PAUSE_THRESHOLD;
+        self.time + if is_pause { interval } else { elapsed }
+    }
+
+    /// Advances the clock to `now`, and returns the running time.
+    pub fn advance(&mut self, now: Duration, interval: Duration) -> Duration {
+        (self.time, self.read_at) = (self.get_time(now, interval), self.read_at.max(now));
+        self.time
+    }
+}
