@@ -76,40 +76,52 @@ impl TaskRunner {
     /// backup of the schedulers, or the loss of the node's identity.
     pub(super) async fn record_copies_forever(&self) -> Infallible {
         loop {
-            self.placement_changed.notified().await;
-            // A deleted file of an interrupted publication would otherwise become damage.
-            while let Err(error) = self.record_stored_copies(false).await {
-                tracing::warn!("cannot record the node's copies: {error}");
-                sleep(RETRY_DELAY).await;
+            self.records.wait_for_request().await;
+            let mut versions = self.records.take_requested();
+            while let Some(&id) = versions.first() {
+                // A deleted file of an interrupted publication would otherwise become damage.
+                if let Err(error) = self.record_version(id, false).await {
+                    tracing::warn!("cannot record the node's copies: {error}");
+                    sleep(RETRY_DELAY).await;
+                } else {
+                    versions.remove(&id);
+                }
             }
         }
     }
 
-    /// Repeats an incomplete record of `version`, which may have been sealed or have regained files.
+    /// Completes the record of `version`, which may have been sealed or have regained files.
     pub(crate) fn retry_incomplete_record(&self, version: VersionId) {
-        if self.unrecorded_versions.lock().contains(&version) {
-            self.placement_changed.notify_one();
-        }
+        self.records.request_if_incomplete(version);
     }
 
-    /// Has the catalog place on this node all that it stores of the sealed versions. That excludes
+    /// Has the catalog place on this node all that it stores of the sealed versions.
+    pub(super) async fn record_stored_copies(&self) -> Result<(), Error> {
+        for id in self.store.list_held_versions() {
+            self.record_version(id, true).await?;
+        }
+        Ok(())
+    }
+
+    /// Has the catalog place on this node all that it stores of the version `id`. That excludes
     /// the published segments of which it serves nothing, unless `includes_unserved` is set.
-    pub(super) async fn record_stored_copies(&self, includes_unserved: bool) -> Result<(), Error> {
-        let ids = self.store.list_held_versions().into_iter();
-        for version in ids.filter_map(|id| self.store.get_version_info(id)) {
-            let id = version.id;
-            self.unrecorded_versions.lock().insert(id);
-            let pinned = self.store.list_pinned_segments(id);
-            let published = self.store.list_published_segments(id, includes_unserved);
-            let is_complete = published == self.store.list_published_segments(id, true);
-            match self.record_copies(version, pinned, published).await {
-                Ok(()) if is_complete => {
-                    self.unrecorded_versions.lock().remove(&id);
-                }
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
+    async fn record_version(&self, id: VersionId, includes_unserved: bool) -> Result<(), Error> {
+        let recorded = self.records.start_record(id);
+        let Some(version) = self.store.get_version_info(id) else {
+            self.records.finish_record(id, None);
+            return Ok(());
+        };
+        let pinned = self.store.list_pinned_segments(id);
+        let published = self.store.list_published_segments(id, includes_unserved);
+        let is_complete = published == self.store.list_published_segments(id, true);
+        if includes_unserved || recorded.as_ref() != Some(&published) {
+            match self.record_copies(version, pinned, published.clone()).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
                 result => result?,
             }
         }
+        self.records
+            .finish_record(id, (!is_complete).then_some(published));
         Ok(())
     }
 

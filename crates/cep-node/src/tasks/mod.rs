@@ -6,16 +6,15 @@
 
 mod copies;
 mod reconciliation;
+mod records;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_layout::{
-    NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionId, VersionInfo,
-};
+use cep_layout::{NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
 use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
@@ -53,10 +52,7 @@ pub(super) struct TaskRunner {
     /// The tasks that are queued or running, each with the bytes that it has checked or downloaded.
     running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
     catalog_changed: Notify,
-    /// Signalled when the catalog may lack copies that the node stores.
-    placement_changed: Notify,
-    /// The versions whose last record was refused as unsealed, has omitted unserved segments, or is running.
-    unrecorded_versions: Mutex<BTreeSet<VersionId>>,
+    records: records::RecordQueue,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,
 }
@@ -85,8 +81,7 @@ impl TaskRunner {
             store,
             running: Mutex::default(),
             catalog_changed: Notify::new(),
-            placement_changed: Notify::new(),
-            unrecorded_versions: Mutex::default(),
+            records: Default::default(),
             holdings_changed: Notify::new(),
         }
     }
@@ -94,7 +89,9 @@ impl TaskRunner {
     /// The new leader may have a restored catalog, whose generation proves nothing.
     pub(super) fn handle_attachment(&self) {
         self.catalog_changed.notify_one();
-        self.placement_changed.notify_one();
+        for version in self.store.list_held_versions() {
+            self.records.request_record(version);
+        }
     }
 
     pub(super) async fn run(&self) -> Infallible {
@@ -134,7 +131,7 @@ impl TaskRunner {
                     unread.push((version, number));
                 } else {
                     self.catalog_changed.notify_one();
-                    self.placement_changed.notify_one();
+                    self.records.request_record(version);
                 }
             }
             sleep(RETRY_DELAY).await;
@@ -302,7 +299,7 @@ impl TaskRunner {
         let page = self.fetch_file_records(page.version, &names).await?;
         self.write(move |writer| writer.bind_matching_parts(&borrow_records(&page)))
             .await?;
-        self.placement_changed.notify_one();
+        self.records.request_record(version);
         Ok(())
     }
 

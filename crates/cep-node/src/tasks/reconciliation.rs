@@ -17,7 +17,7 @@ impl TaskRunner {
     /// Has the catalog place on this node all that it stores, and describes what it cannot place.
     pub(super) async fn record_for_drain(&self) -> Result<Vec<String>, Error> {
         let unsealed = self.reconcile_versions(None).await;
-        self.record_stored_copies(true).await?;
+        self.record_stored_copies().await?;
         let orphans = self.write(|writer| writer.list_pinned_orphans()).await?;
         let orphans = orphans.iter().map(|path| describe_lost_copies(path));
         Ok(unsealed?.into_iter().chain(orphans).collect())
@@ -102,7 +102,7 @@ impl TaskRunner {
             if state == NodeVersion::Sealed(info) {
                 self.write(move |writer| writer.restore_orphan(&path, id))
                     .await?;
-                self.placement_changed.notify_one();
+                self.records.request_record(id);
             }
         }
         Ok(())
