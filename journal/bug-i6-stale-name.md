@@ -22,8 +22,7 @@ fail for as long as that name resolves to an address that they cannot reach.
 The model tester `check-outputs` showed that a node returned to the address of its start without a ping (AG2). It now keeps a translated
 address that the leader reaches (`nodes/second_dns_outage_restores_private_address.py`).
 
-**Open.** It still leaves a local address while its name has the foreign address of its start again. With a leader behind the same NAT, a name that
-recovers from an outage gives the same pings, and staying would then fail until a restart. `nodes/stale_name_returns.py` is expected to fail.
+**Later.** These rules left `nodes/stale_name_returns.py` failing. [A list of addresses](node-addresses.md) has replaced them.
 
 **Failed attempt.** A node left a local address only for one that passed the ping. `stale_name_returns.py` passed, but behind a NAT without hairpinning
 the node kept its private address although its name was right, and the download ended as unavailable. That is worse, so the change was undone.

@@ -114,6 +114,23 @@ pub enum CatalogCall {
         node: NodeId,
         address: SocketAddr,
     },
+    /// Sets the entry of `node` in [`NodeAddresses`](crate::session::NodeAddresses), which is not replicated.
+    SetNodeAddresses {
+        node: NodeId,
+        addresses: Vec<SocketAddr>,
+    },
+}
+
+/// The most addresses in [`CatalogCall::SetNodeAddresses`].
+pub const MAX_NODE_ADDRESS_COUNT: usize = 8;
+
+/// The result of [`CatalogCall::PingNode`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reachability {
+    Reached,
+    /// Another node or a worker has the address.
+    OtherServer,
+    NoReply,
 }
 
 impl From<ReplicationCall> for CatalogCall {
@@ -153,7 +170,7 @@ pub enum CatalogReply {
     Ranges(RangeSummary),
     /// Describes the node's data of the versions that the catalog has not sealed.
     UnrecordedCopies(Vec<String>),
-    Reachability(bool),
+    Reachability(Reachability),
 }
 
 /// A sealed version and some of its paths.

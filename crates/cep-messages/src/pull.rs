@@ -204,7 +204,7 @@ pub enum FromSource {
 }
 
 /// A source's answer to a probe, or to a ping.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeReply {
     /// The source's ID if it is a holder.
     pub node: Option<NodeId>,

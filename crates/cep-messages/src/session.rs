@@ -76,7 +76,12 @@ pub enum FromScheduler {
     Clock(Duration),
     /// Every revocation that the replica knows, on connecting and at each change.
     Revocations(Revocations),
+    /// From the leader, on connecting and at each change, unless it is empty.
+    NodeAddresses(NodeAddresses),
 }
+
+/// The addresses to try for each node that has had several, the advertised one first.
+pub type NodeAddresses = BTreeMap<NodeId, Vec<SocketAddr>>;
 
 /// What a replica knows about the leader of its current term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

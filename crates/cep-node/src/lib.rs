@@ -1,5 +1,6 @@
 //! The holder process: a store, its range server, its session with the leader, and its tasks.
 
+mod address;
 mod cache;
 mod damage;
 mod fetcher;
@@ -18,15 +19,14 @@ use std::time::{Duration, Instant};
 use cep_layout::NodeId;
 use cep_messages::session::HolderRegistration;
 use cep_server::{Demand, RangeServer};
-use cep_session::address::{
-    bind_node_listener, find_advertised_ip, get_advertised_port, wait_for_new_ip,
-};
+use cep_session::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
 use cep_session::{Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
 use cep_store::cache::CacheStore;
 use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
 use tokio::net::TcpListener;
 
+use crate::address::AddressMonitor;
 use crate::cache::Cache;
 use crate::stage::Stages;
 use tasks::TaskRunner;
@@ -126,6 +126,8 @@ async fn serve_store(
         cache: cache.clone(),
         address,
     };
+    let settings = (options.peer_settings, options.peer);
+    let mut monitor = AddressMonitor::new(client.clone(), node, settings, port, address);
     let run_sessions = async {
         loop {
             let (name, address) = (name.clone(), holder.address);
@@ -134,22 +136,17 @@ async fn serve_store(
                 name,
                 address,
             };
-            let new_ip = wait_for_new_ip(
-                &client,
-                &options.peer_settings,
-                &options.peer,
-                node,
-                address,
-            );
-            let ip = tokio::select! {
+            holder.address = tokio::select! {
                 error = holder.run_session(&client, registration, &tasks) => return error,
-                result = new_ip => match result {
-                    Ok(ip) => ip,
+                result = monitor.wait_for_new_address() => match result {
+                    Ok(address) => address,
                     Err(error) => return error,
                 },
             };
-            tracing::warn!("the address {address} is outdated; advertising {ip}");
-            holder.address.set_ip(ip);
+            tracing::warn!(
+                "the address {address} is outdated; advertising {}",
+                holder.address
+            );
             cache.set_attached(false);
         }
     };

@@ -23,6 +23,7 @@ pub async fn connect_source(
     endpoint: &Endpoint,
     address: SocketAddr,
 ) -> Result<Connection, cep_transport::Error> {
+    let address = endpoint.locator().locate_node(None, address).await;
     endpoint
         .connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES)
         .await

@@ -1,19 +1,12 @@
 //! Where a range server listens, and which address it gives to other peers.
 
 use std::io;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use cep_layout::NodeId;
-use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_transport::{bind_listener, find_reachable_ip};
 use tokio::net::TcpListener;
 
-use crate::catalog::call_catalog;
-use crate::{Error, PeerOptions, PeerSettings, SchedulerClient};
-
-/// The interval at which a node checks its advertised address.
-const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+use crate::{Error, PeerOptions, SchedulerClient};
 
 /// Returns the IP address that other peers are told. Waits for a leader.
 pub async fn find_advertised_ip(
@@ -34,78 +27,11 @@ pub async fn find_advertised_ip(
     })
 }
 
-/// Waits until `node` should no longer advertise `address`, and returns the replacement.
-/// `options` are what `settings` resolved to at the start. Fails if the listener's address is lost.
-///
-/// A node follows its settings unless its address still works. Whether an address that no interface has
-/// is translated or stale shows only from outside, so the leader pings it.
-pub async fn wait_for_new_ip(
-    client: &SchedulerClient,
-    settings: &PeerSettings,
-    options: &PeerOptions,
-    node: NodeId,
-    address: SocketAddr,
-) -> Result<IpAddr, Error> {
-    let (ip, configured_ip) = (address.ip(), get_configured_ip(options));
-    let was_local = is_local_ip(ip);
-    let is_reachable = async |ip: IpAddr| {
-        let address = SocketAddr::new(ip, address.port());
-        Ok::<_, Error>(
-            call_catalog!(client, CatalogCall::PingNode { node, address } => Reachability),
-        )
-    };
-    let is_replacement = async |new_ip: IpAddr| {
-        let is_initial = Some(new_ip) == configured_ip;
-        Ok::<_, Error>(if is_local_ip(ip) {
-            // A leader behind the same translation may never reach the initial address.
-            is_initial || !is_local_ip(new_ip) && is_reachable(new_ip).await?
-        } else {
-            // A configured interface that briefly lacks its address still has that of the other family.
-            (new_ip.is_ipv4() == ip.is_ipv4() || is_initial || configured_ip.is_none())
-                && (was_local || !is_reachable(ip).await?)
-        })
-    };
-    loop {
-        tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
-        if is_local_ip(ip) && options.advertise.is_none() {
-            continue;
-        }
-        let settings = settings.clone();
-        let resolve = move || {
-            let current = settings.resolve().ok()?;
-            // The addresses of a name may come in any order.
-            let is_still_named =
-                get_configured_ip(&current) == Some(ip) || settings.advertises_ip(ip);
-            Some((current, is_still_named))
-        };
-        if let Ok(Some((current, is_still_named))) = tokio::task::spawn_blocking(resolve).await
-            && let Ok(new_ip) = find_advertised_ip(client, &current).await
-            && new_ip != ip
-            && (Some(new_ip) == configured_ip || !is_still_named)
-            && is_replacement(new_ip).await.unwrap_or(false)
-        {
-            return match options.listen {
-                Some(listen) if current.listen != options.listen => {
-                    Err(Error::retry(format_args!(
-                        "the node listens on {listen}, but that address has changed to {new_ip}; \
-                         start the node again"
-                    )))
-                }
-                _ => Ok(new_ip),
-            };
-        }
-    }
-}
-
 fn get_configured_ip(options: &PeerOptions) -> Option<IpAddr> {
     let configured = [options.advertise, options.listen].into_iter().flatten();
     configured
         .map(|address| address.ip())
         .find(|ip| !ip.is_unspecified())
-}
-
-fn is_local_ip(ip: IpAddr) -> bool {
-    !UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
 }
 
 /// Returns the port that other peers are told, if the server listens on `listen_port`.

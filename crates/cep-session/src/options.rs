@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use cep_layout::{Location, parse_size};
-use cep_transport::{AddressError, resolve_server_address, resolves_to};
+use cep_transport::{AddressError, is_ip_text, resolve_server_address, resolves_to};
 
 use crate::{Error, ErrorKind};
 
@@ -91,6 +91,12 @@ impl PeerSettings {
     /// Returns whether the interface, subnet or host name to advertise has the address `ip`. Blocks.
     pub fn advertises_ip(&self, ip: IpAddr) -> bool {
         resolves_to(&Setting::read("advertise", self.advertise.clone()).text, ip)
+    }
+
+    /// Returns whether the address to advertise is looked up, and not given as an IP address.
+    pub fn advertises_name(&self) -> bool {
+        let text = Setting::read("advertise", self.advertise.clone()).text;
+        !text.is_empty() && !is_ip_text(&text)
     }
 }
 

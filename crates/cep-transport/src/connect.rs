@@ -13,7 +13,7 @@ use crate::lookup::resolve_address;
 use crate::path::connect_path;
 
 /// The delay between the attempts on two addresses that RFC 8305 recommends.
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Opens a TCP connection to any address of `HOST:PORT`.
 pub async fn open_socket(address: &str) -> io::Result<TcpStream> {

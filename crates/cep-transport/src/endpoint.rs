@@ -12,6 +12,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::connect::connect_socket;
 use crate::handshake_limit::HandshakeLimit;
+use crate::locator::NodeLocator;
 use crate::lookup::resolve_address;
 use crate::path::{set_keep_alive, set_path_timeout};
 use crate::read_ahead::ReadAhead;
@@ -140,6 +141,7 @@ pub struct Endpoint {
     /// Connections of [`Service::Data`] that the next request may use.
     pub idle_sources: crate::IdleConnections,
     revocations: SharedRevocations,
+    locator: NodeLocator,
 }
 
 impl Endpoint {
@@ -156,7 +158,13 @@ impl Endpoint {
             inbound_handshakes: Arc::new(HandshakeLimit::new()),
             idle_sources: Default::default(),
             revocations,
+            locator: NodeLocator::default(),
         })
+    }
+
+    /// Returns the table of the nodes that have several addresses.
+    pub fn locator(&self) -> &NodeLocator {
+        &self.locator
     }
 
     /// Returns the identity of this end.

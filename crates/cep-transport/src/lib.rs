@@ -18,6 +18,7 @@ mod identity;
 mod idle;
 mod listener;
 mod local_address;
+mod locator;
 mod lookup;
 mod path;
 mod ping;
@@ -41,9 +42,10 @@ pub use identity::{Identity, Role, validate_name};
 pub use idle::IdleConnections;
 pub use listener::{bind_listener, get_descriptor_limit, raise_descriptor_limit};
 pub use local_address::{
-    AddressError, find_reachable_ip, is_loopback_text, resolve_local_address,
+    AddressError, find_reachable_ip, is_ip_text, is_loopback_text, resolve_local_address,
     resolve_server_address, resolves_to,
 };
+pub use locator::{NodeLocator, ping_node};
 pub use lookup::resolve_address;
 pub use path::count_undelivered_bytes;
 pub use ping::{answer_ping, send_ping};

@@ -52,6 +52,11 @@ pub fn resolves_to(text: &str, ip: IpAddr) -> bool {
     candidates.is_ok_and(|candidates| candidates.contains(&ip))
 }
 
+/// Returns whether the host of `HOST[:PORT]` is an IP address.
+pub fn is_ip_text(text: &str) -> bool {
+    text.parse::<SocketAddr>().is_ok() || text.parse::<IpAddr>().is_ok()
+}
+
 fn split_port(text: &str) -> Result<(&str, u16), AddressError> {
     Ok(match text.rsplit_once(':') {
         Some((host, port)) if text.parse::<IpNet>().is_err() => {

@@ -33,9 +33,10 @@ impl Pings {
         }
         let owner = receiver.clone();
         let task = receiver.runtime.spawn(async move {
-            let result = send_ping(address)
+            let located = owner.endpoint.locator().locate_node(None, address).await;
+            let result = send_ping(located)
                 .await
-                .map(|reply| discard_foreign_delivery(reply, address))
+                .map(|reply| discard_foreign_delivery(reply, located))
                 .map_err(|error| classify_error(&error));
             owner.update(|worker, now| worker.handle_ping_result(now, address, result));
         });

@@ -8,26 +8,24 @@ mod replication;
 mod seal;
 mod tasks;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use cep_layout::NodeId;
-use cep_messages::catalog::{CatalogCall, CatalogCommand, CatalogReply};
+use cep_messages::catalog::{
+    CatalogCall, CatalogCommand, CatalogReply, MAX_NODE_ADDRESS_COUNT, Reachability,
+};
 use cep_messages::log::{Applied, Command};
 use cep_messages::publication::{Task, TaskId, TaskOutput};
-use cep_messages::pull::ProbeReply;
 use cep_messages::replication::ReplicationCall;
-use cep_messages::session::CallError;
-use cep_transport::{Identity, Role, send_ping};
-use tokio::time::timeout;
+use cep_messages::session::{CallError, NodeAddresses};
+use cep_transport::{Identity, Role, ping_node};
+use tokio::sync::watch;
 
 use crate::raft::RaftHandle;
 use exclusion::VersionLocks;
 use tasks::{NODE_TIMEOUT, TaskQueues};
-
-/// Allows for two lost packets of a TCP handshake.
-const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The catalog service of one replica.
 #[derive(Clone)]
@@ -36,6 +34,7 @@ pub struct CatalogService {
     tasks: Arc<TaskQueues>,
     version_locks: Arc<VersionLocks>,
     next_sequence: Arc<AtomicU64>,
+    node_addresses: watch::Sender<NodeAddresses>,
 }
 
 /// Why a task has no output.
@@ -50,6 +49,7 @@ impl CatalogService {
             raft,
             tasks: Arc::default(),
             version_locks: Arc::default(),
+            node_addresses: watch::Sender::default(),
             // Terms repeat after a restore, while nodes may still run tasks from before it.
             next_sequence: Arc::new(AtomicU64::new(rand::random::<u64>() >> 1)),
         }
@@ -165,9 +165,16 @@ impl CatalogService {
             }
             CatalogCall::PingNode { node, address } => {
                 self.check_node_owner(identity, node)?;
-                let reply = timeout(PING_TIMEOUT, send_ping::<ProbeReply>(address)).await;
-                let is_reachable = matches!(reply, Ok(Ok(reply)) if reply.node == Some(node));
-                Ok(CatalogReply::Reachability(is_reachable))
+                Ok(CatalogReply::Reachability(match ping_node(address).await {
+                    Some(reply) if reply.node == Some(node) => Reachability::Reached,
+                    Some(_) => Reachability::OtherServer,
+                    None => Reachability::NoReply,
+                }))
+            }
+            CatalogCall::SetNodeAddresses { node, addresses } => {
+                self.check_node_owner(identity, node)?;
+                self.set_node_addresses(node, addresses);
+                Ok(CatalogReply::Done)
             }
             CatalogCall::CompleteTask { node, task, result } => {
                 self.check_node_owner(identity, node)?;
@@ -175,6 +182,24 @@ impl CatalogService {
                 Ok(CatalogReply::Done)
             }
         }
+    }
+
+    /// Subscribes to the addresses that nodes have announced while this replica was the leader.
+    pub fn watch_node_addresses(&self) -> watch::Receiver<NodeAddresses> {
+        self.node_addresses.subscribe()
+    }
+
+    fn set_node_addresses(&self, node: NodeId, mut addresses: Vec<SocketAddr>) {
+        addresses.truncate(MAX_NODE_ADDRESS_COUNT);
+        self.node_addresses.send_if_modified(|known| {
+            let is_changed = known.get(&node) != Some(&addresses);
+            if is_changed {
+                known.insert(node, addresses);
+                self.raft
+                    .read(|state| known.retain(|&node, _| state.nodes.get(node).is_some()));
+            }
+            is_changed
+        });
     }
 
     /// A task's result decides what is sealed, so only the node's own credential may send it.
@@ -248,6 +273,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         CatalogCall::PollTasks { .. }
         | CatalogCall::CompleteTask { .. }
         | CatalogCall::PingNode { .. }
+        | CatalogCall::SetNodeAddresses { .. }
         | CatalogCall::GetNodeVersions { .. }
         | CatalogCall::FindObsoletePublications { .. }
         | CatalogCall::GetSegmentRecord { .. }

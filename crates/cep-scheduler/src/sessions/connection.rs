@@ -98,6 +98,7 @@ pub(super) async fn serve_connection(
         biased;
         () = announce_leadership(&client, leadership.clone()) => Ok(()),
         () = announce_revocations(&client, sessions.0.endpoint.watch_revocations()) => Ok(()),
+        () = announce_node_addresses(&client, sessions) => Ok(()),
         result = write_with_heartbeats(&mut writer, &mut outgoing, heartbeat, get_interval) => result,
         result = read_messages(sessions, &client, &mut reader) => result,
         () = client.overflow.notified() => {
@@ -122,6 +123,23 @@ async fn announce_revocations(client: &Client, mut revocations: watch::Receiver<
     while revocations.changed().await.is_ok() {
         let revocations = revocations.borrow_and_update().clone();
         client.send(FromScheduler::Revocations(revocations));
+    }
+}
+
+async fn announce_node_addresses(client: &Client, sessions: &Sessions) {
+    let mut addresses = sessions.0.catalog.watch_node_addresses();
+    let mut leadership = sessions.0.raft.watch_leadership();
+    loop {
+        let known = addresses.borrow_and_update().clone();
+        // Nodes keep only the leader's table current.
+        if leadership.borrow_and_update().is_serving && !known.is_empty() {
+            client.send(FromScheduler::NodeAddresses(known));
+        }
+        tokio::select! {
+            Ok(()) = addresses.changed() => {}
+            Ok(()) = leadership.changed() => {}
+            else => return,
+        }
     }
 }
 

@@ -173,6 +173,7 @@ impl Link {
                     }
                 }
                 FromScheduler::Revocations(revocations) => endpoint.add_revocations(&revocations),
+                FromScheduler::NodeAddresses(nodes) => endpoint.locator().add_addresses(nodes),
                 FromScheduler::Notice(key, notice) => {
                     self.deliver(key, SessionInput::Notice(notice))
                 }

@@ -28,11 +28,10 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
     let ResolvedQuery {
         layout, holders, ..
     } = query.resolve(&client).await?;
-    let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let deadline = Instant::now() + ATTACHMENT_PERIOD;
     let unavailable = loop {
         let lost = fetch_lost_cells(&client, &layout).await?;
-        let absences = query_holders(&endpoint, &layout, &holders, &lost).await;
+        let absences = query_holders(client.endpoint(), &layout, &holders, &lost).await;
         let unavailable = select_lost_bytes(&layout, &holders, &lost, &absences);
         if unavailable.is_empty() || !lost.is_provisional || Instant::now() >= deadline {
             break unavailable;
