@@ -27,6 +27,11 @@ groups:
         for: 1m
         annotations:
           summary: "Part of {{ $labels.version }} has no live holder."
+      - alert: CepVolatileBytes
+        expr: cep_volatile_bytes > 0
+        for: 1m
+        annotations:
+          summary: "Part of {{ $labels.version }} is only in memory, and a reboot loses it."
       - alert: CepChecksumFailures
         expr: increase(cep_checksum_failures_total[10m]) > 0
         annotations:

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cep_layout::{
-    Extent, ManifestBuilder, NodeId, PeerId, RangeSet, RequestId, Selection, SelectionItem,
-    VersionId, VersionName,
+    Extent, ManifestBuilder, NodeId, PeerId, RequestId, Selection, SelectionItem, VersionId,
+    VersionName,
 };
 use cep_messages::admin::RequestState;
 use cep_messages::catalog::CatalogCommand;
@@ -164,13 +164,7 @@ pub fn create_worker_registration(request: u64, extent: Extent) -> WorkerRegistr
 
 /// Returns the undamaged holdings of node 1 or 2.
 pub fn create_holdings(node: u64) -> Holdings {
-    Holdings {
-        version: VERSION,
-        segments: (node - 1..2).into(),
-        partial_cells: Vec::new(),
-        damaged_bytes: 0,
-        damaged_cells: RangeSet::new(),
-    }
+    Holdings::new(VERSION, (node - 1..2).into())
 }
 
 fn create_version_name() -> VersionName {

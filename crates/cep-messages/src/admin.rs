@@ -73,7 +73,7 @@ pub enum AdminReply {
     Nodes(BTreeMap<NodeId, NodeEntry>),
 }
 
-/// The cells whose bytes [`Availability::unavailable_bytes`] counts.
+/// The cells with a byte that no live holder is known to serve.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LostCells {
     /// The last page has fewer than [`MAX_LOST_RANGES_PER_PAGE`] ranges.
@@ -301,7 +301,7 @@ pub struct VersionStatus {
     pub availability: Option<Availability>,
     /// Consecutive slices of about equal size, in file order. Only the leader has maps.
     pub map: Vec<MapSlice>,
-    /// The first runs of cells without a live copy.
+    /// The first runs of bytes that no live holder serves.
     pub lost_ranges: Vec<FileRange>,
 }
 
@@ -316,7 +316,33 @@ pub struct FileRange {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Availability {
     pub single_copy_bytes: u64,
+    /// No live holder serves them.
     pub unavailable_bytes: u64,
+    /// They are served only from memory, which counts as no copy.
+    pub volatile_bytes: u64,
+    /// They have at most one known copy, and an announcement that may add one is incomplete.
+    pub unknown_bytes: u64,
+}
+
+impl std::ops::AddAssign for Availability {
+    fn add_assign(&mut self, other: Self) {
+        self.single_copy_bytes += other.single_copy_bytes;
+        self.unavailable_bytes += other.unavailable_bytes;
+        self.volatile_bytes += other.volatile_bytes;
+        self.unknown_bytes += other.unknown_bytes;
+    }
+}
+
+impl Availability {
+    /// Iterates over the rare kinds of bytes that exist, each with a phrase for the operator.
+    pub fn iter_warnings(&self) -> impl Iterator<Item = (u64, &'static str)> + use<> {
+        [
+            (self.volatile_bytes, "only in memory"),
+            (self.unknown_bytes, "with an unknown number of copies"),
+        ]
+        .into_iter()
+        .filter(|&(byte_count, _)| byte_count > 0)
+    }
 }
 
 /// Replicas and demand in one slice of a version.
@@ -325,7 +351,7 @@ pub struct MapSlice {
     /// The first file in the slice that has a byte with only `live_replica_count` copies.
     pub file: String,
     pub byte_count: u64,
-    /// The smallest number of live holders of any byte in the slice.
+    /// The smallest number of durable copies on live holders of any byte in the slice.
     pub live_replica_count: u32,
     /// The largest number of requests that wait for one cell of the slice.
     pub waiting_request_count: u32,

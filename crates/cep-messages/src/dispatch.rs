@@ -13,7 +13,7 @@
 
 use std::net::SocketAddr;
 
-use cep_layout::{CellId, NodeId, PeerId, RangeSet, Selection, VersionId};
+use cep_layout::{Extent, NodeId, PeerId, RangeSet, SegmentId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// Identifies an assignment. Ordered by the time of issue.
@@ -216,15 +216,35 @@ pub struct Holdings {
     pub segments: RangeSet,
     /// The cells of `segments` with retired or unpublished bytes. The holder serves the others.
     pub damaged_cells: RangeSet,
-    /// The damaged cells of which the holder serves a part, each with the groups that it does not
-    /// serve. The list ends before it exceeds [`MAX_PARTIAL_CELL_RUNS`].
-    pub partial_cells: Vec<(CellId, RangeSet)>,
+    /// The segments in whose damaged cells the holder serves some groups, in ascending order, each
+    /// with the file offsets of all the groups that it does not serve.
+    pub partial_segments: Vec<(SegmentId, Extent)>,
+    /// The segments that `partial_segments` omits because of [`MAX_PARTIAL_SEGMENT_BYTES`].
+    pub unlisted_segments: RangeSet,
+    /// The segments that the holder serves only from memory. They count as no copy.
+    pub volatile_segments: RangeSet,
     /// The size of the groups that the holder stores but does not serve.
     pub damaged_bytes: u64,
 }
 
-/// The limit of the runs of groups in [`Holdings::partial_cells`].
-pub const MAX_PARTIAL_CELL_RUNS: usize = 1024;
+impl Holdings {
+    /// Returns the announcement of intact and durable `segments`.
+    pub fn new(version: VersionId, segments: RangeSet) -> Self {
+        Self {
+            version,
+            segments,
+            damaged_cells: RangeSet::new(),
+            partial_segments: Vec::new(),
+            unlisted_segments: RangeSet::new(),
+            volatile_segments: RangeSet::new(),
+            damaged_bytes: 0,
+        }
+    }
+}
+
+/// The limit of the encoded extents in [`Holdings::partial_segments`]. A periodic one takes a few
+/// bytes, and an irregular one at most 200 kB.
+pub const MAX_PARTIAL_SEGMENT_BYTES: usize = 8 << 20;
 
 /// From the leader to a holder.
 ///

@@ -219,7 +219,6 @@ fn merge_progress(merged: &mut Option<Progress>, mut later: Progress) {
 
 #[cfg(test)]
 mod tests {
-    use cep_layout::RangeSet;
     use cep_messages::dispatch::{AssignmentId, AssignmentResult};
 
     use super::*;
@@ -248,13 +247,10 @@ mod tests {
     }
 
     fn create_holdings(version: u64, segment_count: u64) -> Input<()> {
-        Input::Report(Report::Holder(HolderReport::Holdings(Holdings {
-            version: VersionId(version),
-            segments: (0..segment_count).into(),
-            partial_cells: Vec::new(),
-            damaged_bytes: 0,
-            damaged_cells: RangeSet::new(),
-        })))
+        Input::Report(Report::Holder(HolderReport::Holdings(Holdings::new(
+            VersionId(version),
+            (0..segment_count).into(),
+        ))))
     }
 
     fn create_attachment(is_holder: bool) -> Input<()> {

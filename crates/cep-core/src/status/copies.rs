@@ -1,163 +1,231 @@
-//! Counts the live copies of each cell of a version, by a sweep over the holders' announcements.
+//! Counts the live copies of each byte of a version, by a sweep over the holders' announcements.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cep_layout::{Cell, CellId, Manifest, RangeSet};
+use cep_layout::{Cell, CellId, Manifest, RangeSet, SegmentId};
 use cep_messages::admin::{
     Availability, FileRange, MAX_MAP_SLICES, MAX_OVERVIEW_LOST_RANGES, MapSlice,
 };
 use cep_messages::dispatch::Holdings;
 
-/// Returns the availability of a version and, if `demand` is given, its map.
-///
-/// A cell has as many copies as its group with the fewest.
-pub(super) fn count_copies<'a>(
-    manifest: &Manifest,
-    holdings: impl Iterator<Item = &'a Holdings>,
-    demand: Option<&[u32]>,
-) -> (Availability, Vec<MapSlice>) {
-    let cell_count = u64::from(manifest.cell_count());
-    let slice_count = cell_count.min(demand.map_or(1, |_| MAX_MAP_SLICES as u64));
-    // The change of the number of copies at each cell where it changes.
-    let mut steps: BTreeMap<u64, i64> = BTreeMap::new();
-    for cells in list_cell_copies(manifest, holdings) {
-        *steps.entry(cells.start).or_default() += 1;
-        *steps.entry(cells.end).or_default() -= 1;
-    }
-    let mut steps = steps.into_iter().peekable();
-    let (mut availability, mut map) = (Availability::default(), Vec::new());
-    let (mut cell, mut copy_count) = (0, 0);
-    for index in 0..slice_count {
-        let slice_end = cell_count * (index + 1) / slice_count;
-        // The smallest number of copies in the slice, and the first cell that has it.
-        let (mut byte_count, mut minimum) = (0, (u32::MAX, cell));
-        while cell < slice_end {
-            copy_count += steps
-                .next_if(|&(start, _)| start == cell)
-                .map_or(0, |(_, step)| step);
-            let end = steps
-                .peek()
-                .map_or(slice_end, |&(start, _)| start.min(slice_end));
-            let run_bytes = count_cell_bytes(manifest, cell as CellId..end as CellId);
-            match copy_count {
-                0 => availability.unavailable_bytes += run_bytes,
-                1 => availability.single_copy_bytes += run_bytes,
-                _ => {}
-            }
-            byte_count += run_bytes;
-            minimum = minimum.min((copy_count as u32, cell));
-            cell = end;
-        }
-        let (live_replica_count, minimum_cell) = minimum;
-        let file = manifest.get_segment_file(manifest.find_cell_segment(minimum_cell as CellId));
-        map.extend(demand.map(|demand| MapSlice {
-            file: manifest.get_file_name(file).to_owned(),
-            byte_count,
-            live_replica_count,
-            waiting_request_count: demand.get(index as usize).copied().unwrap_or(0),
-        }));
-    }
-    (availability, map)
+use super::segment_copies::SegmentCopies;
+
+/// The copies of a version, as consecutive runs of all its cells.
+pub(super) struct VersionCopies<'a> {
+    manifest: &'a Manifest,
+    runs: Vec<(Range<CellId>, Copies)>,
 }
 
-/// Returns the cells that count as a copy in none of `holdings`.
-pub(super) fn find_lost_cells<'a>(
-    manifest: &Manifest,
-    holdings: impl Iterator<Item = &'a Holdings>,
-) -> RangeSet {
-    let intact = list_cell_copies(manifest, holdings).into_iter();
-    RangeSet::from(0..manifest.cell_count().into()).subtract(&intact.collect())
+enum Copies {
+    /// Every byte has this many copies on disks, and this many in memory.
+    Uniform {
+        durable_count: i64,
+        volatile_count: i64,
+    },
+    /// The run is one segment, whose bytes differ within cells.
+    Partial(SegmentId, Box<SegmentCopies>),
 }
 
-/// Returns the bounds of the first runs of lost cells, split by file.
-pub(super) fn list_lost_ranges<'a>(
-    manifest: &Manifest,
-    holdings: impl Iterator<Item = &'a Holdings>,
-) -> Vec<FileRange> {
-    let mut ranges: Vec<FileRange> = Vec::new();
-    for cells in find_lost_cells(manifest, holdings) {
-        for part in iter_segment_parts(manifest, cells.start as CellId..cells.end as CellId) {
-            let (file, offsets) = (manifest.get_file_name(part.file), part.offsets);
-            if let Some(last) = ranges.last_mut()
-                && (last.file.as_str(), last.offsets.end) == (file, offsets.start)
+impl<'a> VersionCopies<'a> {
+    /// Combines `holdings`. Segments and cells that do not exist are ignored.
+    pub fn new<'b>(
+        manifest: &'a Manifest,
+        holdings: impl Iterator<Item = &'b Holdings> + Clone,
+    ) -> Self {
+        let partial_segments = group_partial_segments(manifest, holdings.clone());
+        // The changes of the durable and of the volatile copies, at each cell where a run starts.
+        let mut steps = BTreeMap::from([0, manifest.cell_count()].map(|cell| (cell, [0; 2])));
+        for holdings in holdings {
+            let volatile = holdings.segments.intersect(&holdings.volatile_segments);
+            for (kind, segments) in [holdings.segments.subtract(&volatile), volatile]
+                .iter()
+                .enumerate()
             {
-                last.offsets.end = offsets.end;
-            } else if ranges.len() < MAX_OVERVIEW_LOST_RANGES {
-                let file = file.to_owned();
-                ranges.push(FileRange { file, offsets });
-            } else {
-                return ranges;
+                for cells in list_cells(manifest, segments).subtract(&holdings.damaged_cells) {
+                    steps.entry(cells.start as CellId).or_default()[kind] += 1;
+                    steps.entry(cells.end as CellId).or_default()[kind] -= 1;
+                }
             }
         }
+        for &segment in partial_segments.keys() {
+            let cells = manifest.get_segment_cells(segment);
+            steps.entry(cells.start).or_default();
+            steps.entry(cells.end).or_default();
+        }
+        let mut runs = Vec::<(Range<CellId>, _)>::new();
+        let (mut durable_count, mut volatile_count) = (0, 0);
+        for ((&start, step), &end) in steps.iter().zip(steps.keys().skip(1)) {
+            durable_count += step[0];
+            volatile_count += step[1];
+            let segment = manifest.find_cell_segment(start);
+            match partial_segments.get(&segment) {
+                None => runs.push((
+                    start..end,
+                    Copies::Uniform {
+                        durable_count,
+                        volatile_count,
+                    },
+                )),
+                Some(holdings) if runs.last().is_none_or(|(cells, _)| cells.end <= start) => {
+                    let copies = Box::new(SegmentCopies::new(manifest, segment, holdings));
+                    runs.push((
+                        manifest.get_segment_cells(segment),
+                        Copies::Partial(segment, copies),
+                    ));
+                }
+                Some(_) => {}
+            }
+        }
+        Self { manifest, runs }
     }
-    ranges
+
+    /// Returns the availability of the version and, if `demand` is given, its map.
+    pub fn count_copies(&self, demand: Option<&[u32]>) -> (Availability, Vec<MapSlice>) {
+        let manifest = self.manifest;
+        let cell_count = u64::from(manifest.cell_count());
+        let slice_count = cell_count.min(demand.map_or(1, |_| MAX_MAP_SLICES as u64));
+        let (mut availability, mut map) = (Availability::default(), Vec::new());
+        for index in 0..slice_count {
+            let [start, end] =
+                [index, index + 1].map(|index| (cell_count * index / slice_count) as CellId);
+            // The smallest number of copies in the slice, and the first cell that has it.
+            let (mut byte_count, mut minimum) = (0, (u32::MAX, start));
+            let runs = &self.runs[self.runs.partition_point(|(cells, _)| cells.end <= start)..];
+            for (cells, copies) in runs.iter().take_while(|(cells, _)| cells.start < end) {
+                let cells = cells.start.max(start)..cells.end.min(end);
+                let parts = iter_segment_parts(manifest, cells.clone());
+                let run_bytes = parts.map(|part| part.count_bytes()).sum();
+                let (run_availability, copy_count) = match *copies {
+                    Copies::Uniform {
+                        durable_count,
+                        volatile_count,
+                    } => (
+                        classify_bytes(run_bytes, durable_count, volatile_count),
+                        durable_count as u32,
+                    ),
+                    Copies::Partial(segment, ref copies) => {
+                        copies.count_copies(manifest.get_cell_range(segment, cells.clone()).offsets)
+                    }
+                };
+                availability += run_availability;
+                byte_count += run_bytes;
+                minimum = minimum.min((copy_count, cells.start));
+            }
+            let (live_replica_count, minimum_cell) = minimum;
+            let file = manifest.get_segment_file(manifest.find_cell_segment(minimum_cell));
+            map.extend(demand.map(|demand| MapSlice {
+                file: manifest.get_file_name(file).to_owned(),
+                byte_count,
+                live_replica_count,
+                waiting_request_count: demand.get(index as usize).copied().unwrap_or(0),
+            }));
+        }
+        (availability, map)
+    }
+
+    /// Returns the cells with a byte that no holder is known to serve.
+    pub fn find_lost_cells(&self) -> RangeSet {
+        let mut lost = RangeSet::new();
+        for (cells, copies) in &self.runs {
+            match copies {
+                Copies::Uniform {
+                    durable_count: 0,
+                    volatile_count: 0,
+                } => {
+                    lost.push(cells.start.into()..cells.end.into());
+                }
+                Copies::Uniform { .. } => {}
+                Copies::Partial(segment, copies) => {
+                    let grid = self.manifest.get_cell_grid(*segment);
+                    grid.find_cells(&copies.unserved)
+                        .for_each(|cells| lost.push(cells));
+                }
+            }
+        }
+        lost
+    }
+
+    /// Returns the bounds of the first runs of lost bytes, split by file.
+    pub fn list_lost_ranges(&self) -> Vec<FileRange> {
+        let mut ranges: Vec<FileRange> = Vec::new();
+        for (cells, copies) in &self.runs {
+            if matches!(copies, Copies::Uniform { durable_count, volatile_count } if durable_count + volatile_count > 0)
+            {
+                continue;
+            }
+            for part in iter_segment_parts(self.manifest, cells.clone()) {
+                let file = self.manifest.get_file_name(part.file);
+                for offsets in list_lost_offsets(copies, part.offsets) {
+                    if let Some(last) = ranges.last_mut()
+                        && (last.file.as_str(), last.offsets.end) == (file, offsets.start)
+                    {
+                        last.offsets.end = offsets.end;
+                    } else if ranges.len() < MAX_OVERVIEW_LOST_RANGES {
+                        let file = file.to_owned();
+                        ranges.push(FileRange { file, offsets });
+                    } else {
+                        return ranges;
+                    }
+                }
+            }
+        }
+        ranges
+    }
 }
 
-/// Returns runs that contain each cell once for each of its copies. Several holders of parts of a
-/// cell can form a copy together.
-fn list_cell_copies<'a>(
+fn list_lost_offsets(copies: &Copies, window: Range<u64>) -> Vec<Range<u64>> {
+    match copies {
+        Copies::Uniform { .. } => vec![window],
+        Copies::Partial(_, copies) => (copies.lost.iter_runs(window))
+            .filter(|run| copies.count_bytes(&copies.lost, run.clone()) > 0)
+            .collect(),
+    }
+}
+
+fn classify_bytes(byte_count: u64, durable_count: i64, volatile_count: i64) -> Availability {
+    let mut availability = Availability::default();
+    match (durable_count, volatile_count) {
+        (0, 0) => availability.unavailable_bytes = byte_count,
+        (0, _) => availability.volatile_bytes = byte_count,
+        (1, _) => availability.single_copy_bytes = byte_count,
+        _ => {}
+    }
+    availability
+}
+
+/// Returns the segments of which some holder serves parts of cells, each with all its holders.
+fn group_partial_segments<'a>(
     manifest: &Manifest,
-    holdings: impl Iterator<Item = &'a Holdings>,
-) -> Vec<Range<u64>> {
-    let (mut runs, mut partial_cells) = (Vec::new(), BTreeMap::<CellId, Vec<&RangeSet>>::new());
+    holdings: impl Iterator<Item = &'a Holdings> + Clone,
+) -> BTreeMap<SegmentId, Vec<&'a Holdings>> {
+    let mut groups = BTreeMap::<SegmentId, Vec<_>>::new();
+    let existing = 0..u64::from(manifest.segment_count());
+    for holdings in holdings.clone() {
+        let listed = holdings.partial_segments.iter().map(|entry| entry.0.into());
+        let unlisted = holdings.unlisted_segments.iter_within(existing.clone());
+        let ids = listed
+            .filter(|id| existing.contains(id))
+            .chain(unlisted.flatten());
+        groups.extend(ids.map(|id| (id as SegmentId, Vec::new())));
+    }
     for holdings in holdings {
-        runs.extend(list_intact_cells(manifest, holdings));
-        for (cell, unserved_groups) in &holdings.partial_cells {
-            if *cell < manifest.cell_count()
-                && holdings
-                    .segments
-                    .contains(manifest.find_cell_segment(*cell).into())
-            {
-                partial_cells
-                    .entry(*cell)
-                    .or_default()
-                    .push(unserved_groups);
-            }
+        for ids in holdings.segments.iter_within(existing.clone()) {
+            let range = groups.range_mut(ids.start as SegmentId..ids.end as SegmentId);
+            range.for_each(|(_, group)| group.push(holdings));
         }
     }
-    for (cell, unserved_groups) in partial_cells {
-        let copy_count = unserved_groups.len() - find_max_overlap(&unserved_groups);
-        runs.extend(std::iter::repeat_n(
-            cell.into()..u64::from(cell) + 1,
-            copy_count,
-        ));
-    }
-    runs
+    groups
 }
 
-/// Returns the largest number of `sets` that contain one value.
-fn find_max_overlap(sets: &[&RangeSet]) -> usize {
-    let runs = sets.iter().flat_map(|set| set.iter());
-    let mut steps: Vec<_> = runs
-        .flat_map(|run| [(run.start, 1), (run.end, -1)])
-        .collect();
-    steps.sort_unstable();
-    let counts = steps.into_iter().scan(0, |count: &mut usize, (_, step)| {
-        *count = count.saturating_add_signed(step);
-        Some(*count)
-    });
-    counts.max().unwrap_or(0)
-}
-
-/// Returns the announced cells without damage. Segments that do not exist are ignored.
-fn list_intact_cells(manifest: &Manifest, holdings: &Holdings) -> RangeSet {
+fn list_cells(manifest: &Manifest, segments: &RangeSet) -> RangeSet {
     let get_cells = |segments: Range<u64>| {
-        let first = manifest.get_segment_cells(segments.start as u32);
-        let last = manifest.get_segment_cells(segments.end as u32 - 1);
+        let first = manifest.get_segment_cells(segments.start as SegmentId);
+        let last = manifest.get_segment_cells(segments.end as SegmentId - 1);
         u64::from(first.start)..u64::from(last.end)
     };
-    let segments = holdings.segments.clip(0..manifest.segment_count().into());
-    segments
-        .into_iter()
-        .map(get_cells)
-        .collect::<RangeSet>()
-        .subtract(&holdings.damaged_cells)
-}
-
-fn count_cell_bytes(manifest: &Manifest, cells: Range<CellId>) -> u64 {
-    let parts = iter_segment_parts(manifest, cells);
-    parts.map(|part| part.count_bytes()).sum()
+    let segments = segments.iter_within(0..manifest.segment_count().into());
+    segments.map(get_cells).collect()
 }
 
 fn iter_segment_parts(manifest: &Manifest, cells: Range<CellId>) -> impl Iterator<Item = Cell<'_>> {

@@ -5,6 +5,7 @@
 
 mod copies;
 mod requests;
+mod segment_copies;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use crate::catalog::SealedVersion;
 use crate::leader::{Leader, Observation};
 use crate::requests::RequestRecord;
 use crate::state::ClusterState;
+use copies::VersionCopies;
 pub use requests::OriginTable;
 
 /// The part of the overview that every replica knows.
@@ -159,11 +161,11 @@ impl OverviewDraft {
             }
             let holdings = list_placed_holdings(sealed, &observation);
             let demand = observation.demand.get(&version.id).map(Vec::as_slice);
-            let (availability, map) =
-                copies::count_copies(&sealed.manifest, holdings.values(), demand);
+            let copies = VersionCopies::new(&sealed.manifest, holdings.values());
+            let (availability, map) = copies.count_copies(demand);
             (version.availability, version.map) = (Some(availability), map);
             if availability.unavailable_bytes > 0 {
-                version.lost_ranges = copies::list_lost_ranges(&sealed.manifest, holdings.values());
+                version.lost_ranges = copies.list_lost_ranges();
             }
         }
         overview
@@ -178,7 +180,7 @@ pub fn list_lost_cells(
     leader_age: Duration,
 ) -> LostCells {
     let holdings = list_placed_holdings(sealed, observation);
-    let cells = copies::find_lost_cells(&sealed.manifest, holdings.values());
+    let cells = VersionCopies::new(&sealed.manifest, holdings.values()).find_lost_cells();
     let page = cells.iter_within(start.into()..u64::MAX);
     let (live_holders, dead_holders): (Vec<_>, Vec<_>) = iter_unannounced(sealed, observation)
         .partition(|node| observation.holders.contains_key(node));
@@ -203,11 +205,8 @@ fn list_placed_holdings(
             .holdings
             .get(&sealed.info.id)?;
         let holdings = Holdings {
-            version: announced.version,
             segments: announced.segments.intersect(&placed),
-            damaged_cells: announced.damaged_cells.clone(),
-            partial_cells: announced.partial_cells.clone(),
-            damaged_bytes: announced.damaged_bytes,
+            ..Holdings::clone(announced)
         };
         Some((node, holdings))
     };

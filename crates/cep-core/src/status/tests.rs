@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use cep_layout::{Extent, ManifestBuilder};
-use cep_messages::admin::{Availability, MAX_OVERVIEW_VERSIONS};
+use cep_layout::{Extent, GROUP_BYTES, Manifest, ManifestBuilder, Pattern};
+use cep_messages::admin::{Availability, MAX_OVERVIEW_LOST_RANGES, MAX_OVERVIEW_VERSIONS};
 use cep_messages::log::RequestCommand;
 use cep_messages::session::Outcome;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::leader::HolderObservation;
@@ -53,6 +55,7 @@ fn dead_node_makes_its_only_copies_unavailable() {
     let expected = Availability {
         single_copy_bytes: SEGMENT_BYTES,
         unavailable_bytes: SEGMENT_BYTES,
+        ..Availability::default()
     };
     assert_eq!(version.availability, Some(expected));
     let lost_offsets: Vec<_> = version
@@ -97,6 +100,7 @@ fn announced_segments_outside_the_placement_are_not_copies() {
     let expected = Availability {
         single_copy_bytes: SEGMENT_BYTES,
         unavailable_bytes: SEGMENT_BYTES,
+        ..Availability::default()
     };
     assert_eq!(overview.versions[0].availability, Some(expected));
     assert_eq!(
@@ -142,36 +146,137 @@ fn loss_of_the_oldest_of_many_versions_is_counted_and_listed() {
     );
 }
 
-#[test]
-fn holders_of_parts_of_a_cell_are_a_copy_if_they_serve_all_its_groups() {
-    let fixture = StateFixture::new();
-    let manifest = &fixture.state.catalog.get_sealed(VERSION).unwrap().manifest;
-    let cell = manifest.get_segment_cells(1).start;
-    for (second_unserved, is_available) in [(1..2, true), (0..1, false)] {
-        let holdings = [(1, 0..1), (2, second_unserved)].map(|(node, unserved)| {
-            let holdings = Holdings {
-                damaged_bytes: 0,
-                damaged_cells: (u64::from(cell)..u64::from(cell) + 1).into(),
-                partial_cells: vec![(cell, unserved.into())],
-                ..create_holdings(node)
-            };
-            (node, holdings)
-        });
-
-        let availability = create_overview(holdings.into()).versions[0].availability;
-
-        assert_eq!(availability.unwrap().unavailable_bytes == 0, is_available);
+/// Returns the announcement of `segment` without `unserved_groups`, which count from its start.
+fn create_partial_holdings(
+    manifest: &Manifest,
+    segment: u32,
+    unserved_groups: &RangeSet,
+) -> Holdings {
+    let grid = manifest.get_cell_grid(segment);
+    let get_offset = |group| grid.bounds.start + group * GROUP_BYTES;
+    let offsets = unserved_groups
+        .iter()
+        .map(|run| get_offset(run.start)..get_offset(run.end));
+    let offsets = Extent::from_periodic_runs(&offsets.collect());
+    Holdings {
+        damaged_cells: grid.find_cells(&offsets).collect(),
+        partial_segments: vec![(segment, offsets)],
+        ..Holdings::new(VERSION, (segment.into()..u64::from(segment) + 1).into())
     }
+}
+
+/// Returns a manifest with large cells, whose segment 0 is `extent`.
+fn create_large_manifest(extent: Extent) -> Manifest {
+    let mut builder = ManifestBuilder::new();
+    let length = extent.bounds().end;
+    let gaps = Extent::from(0..length).subtract(&extent).unwrap();
+    let segments = [extent, gaps]
+        .into_iter()
+        .filter(|extent| !extent.is_empty());
+    builder
+        .add_file("a", length, segments.map(|extent| (extent, [0; 32])))
+        .unwrap();
+    for index in 0..64 {
+        let segments = [(Extent::from(0..1 << 30), [0; 32])];
+        builder
+            .add_file(&format!("b{index:02}"), 1 << 30, segments)
+            .unwrap();
+    }
+    builder.finish()
+}
+
+#[test]
+fn copies_of_strided_replicas_match_a_count_of_each_group() {
+    const GROUP_COUNT: u64 = 4096;
+    let mut rng = StdRng::seed_from_u64(15);
+    let sparse = Pattern::new(0, 100, [(GROUP_BYTES / 4, 4 * GROUP_COUNT)]).unwrap();
+    let dense = Extent::from(0..GROUP_COUNT * GROUP_BYTES - 7);
+    for extent in [dense, Extent::from_patterns([sparse]).unwrap()] {
+        let manifest = create_large_manifest(extent.clone());
+        assert!(1 << manifest.cell_shift() > GROUP_BYTES);
+        for _ in 0..30 {
+            let mut all_holdings = vec![Holdings::new(VERSION, (1..66).into()); 2];
+            // The durable and the volatile copies of each group.
+            let mut counts = vec![[0; 2]; GROUP_COUNT as usize];
+            for _ in 0..rng.random_range(1..5) {
+                let stride = rng.random_range(1..9);
+                let (length, phase) = (rng.random_range(0..=stride), rng.random_range(0..stride));
+                let damaged = rng.random_range(0..2 * GROUP_COUNT);
+                let is_served =
+                    |group: &u64| (group + phase) % stride < length && *group != damaged;
+                let is_volatile = rng.random_bool(0.2);
+                let (served, unserved): (Vec<_>, Vec<_>) = (0..GROUP_COUNT).partition(is_served);
+                for group in served {
+                    counts[group as usize][usize::from(is_volatile)] += 1;
+                }
+                let unserved = unserved.into_iter().map(|group| group..group + 1).collect();
+                all_holdings.push(Holdings {
+                    volatile_segments: (0..is_volatile.into()).into(),
+                    ..create_partial_holdings(&manifest, 0, &unserved)
+                });
+            }
+            let (mut expected, mut lost_offsets) = (Availability::default(), RangeSet::new());
+            for (group, counts) in (0..).zip(&counts) {
+                let offsets =
+                    group * GROUP_BYTES..extent.bounds().end.min((group + 1) * GROUP_BYTES);
+                let byte_count = extent.count_bytes(offsets.clone());
+                match counts {
+                    [0, 0] => lost_offsets.push(offsets),
+                    [0, _] => expected.volatile_bytes += byte_count,
+                    [1, _] => expected.single_copy_bytes += byte_count,
+                    _ => {}
+                }
+            }
+            expected.unavailable_bytes =
+                lost_offsets.iter().map(|run| extent.count_bytes(run)).sum();
+
+            let copies = VersionCopies::new(&manifest, all_holdings.iter());
+
+            let (availability, map) = copies.count_copies(Some(&[]));
+            assert_eq!(availability, expected);
+            let min_count = counts.iter().map(|counts| counts[0]).min().unwrap();
+            assert_eq!(map[0].live_replica_count, min_count.min(2));
+            let ranges = copies
+                .list_lost_ranges()
+                .into_iter()
+                .map(|range| range.offsets);
+            assert!(ranges.eq(lost_offsets.iter().take(MAX_OVERVIEW_LOST_RANGES)));
+            let lost_cells = manifest
+                .get_cell_grid(0)
+                .find_cells(&(&lost_offsets).into());
+            assert_eq!(copies.find_lost_cells(), lost_cells.collect());
+        }
+    }
+}
+
+#[test]
+fn bytes_of_an_unlisted_segment_are_unknown_and_those_in_memory_no_copy() {
+    let manifest = create_large_manifest((0..1 << 20).into());
+    let holdings = Holdings {
+        damaged_cells: (0..1).into(),
+        unlisted_segments: (0..1).into(),
+        volatile_segments: (1..2).into(),
+        ..Holdings::new(VERSION, (0..64).into())
+    };
+
+    let (availability, _) =
+        VersionCopies::new(&manifest, [&holdings].into_iter()).count_copies(None);
+
+    let unknown_bytes = manifest.get_cell(0).count_bytes();
+    let expected = Availability {
+        single_copy_bytes: (62 << 30) + (1 << 20) - unknown_bytes,
+        unavailable_bytes: 1 << 30,
+        volatile_bytes: 1 << 30,
+        unknown_bytes,
+    };
+    assert_eq!(availability, expected);
 }
 
 #[test]
 fn damaged_cells_and_unknown_segments_are_not_copies() {
     let holdings = Holdings {
-        damaged_bytes: 0,
-        version: VERSION,
-        segments: (0..u64::MAX).into(),
-        partial_cells: Vec::new(),
         damaged_cells: (0..1).into(),
+        ..Holdings::new(VERSION, (0..u64::MAX).into())
     };
     let overview = create_overview(vec![(1, holdings), (2, create_holdings(2))]);
     let cell_bytes = 1
@@ -185,6 +290,7 @@ fn damaged_cells_and_unknown_segments_are_not_copies() {
     let expected = Availability {
         single_copy_bytes: SEGMENT_BYTES - cell_bytes,
         unavailable_bytes: cell_bytes,
+        ..Availability::default()
     };
     assert_eq!(overview.versions[0].availability, Some(expected));
 }
@@ -290,15 +396,10 @@ fn slice_names_the_lost_file_and_not_its_neighbor() {
         let segments = [(Extent::from(0..length), [0; 32])];
         builder.add_file(name, length, segments).unwrap();
     }
-    let holdings = Holdings {
-        damaged_bytes: 0,
-        version: VERSION,
-        segments: [0..1, 2..3].into_iter().collect(),
-        partial_cells: Vec::new(),
-        damaged_cells: RangeSet::new(),
-    };
+    let holdings = Holdings::new(VERSION, [0..1, 2..3].into_iter().collect());
 
-    let (_, map) = copies::count_copies(&builder.finish(), [&holdings].into_iter(), Some(&[]));
+    let (_, map) =
+        VersionCopies::new(&builder.finish(), [&holdings].into_iter()).count_copies(Some(&[]));
 
     assert!(map.iter().any(|slice| slice.live_replica_count == 0));
     for slice in map {

@@ -7,6 +7,7 @@
 mod builder;
 mod codec;
 mod combine;
+mod periodic;
 mod query;
 mod run_list;
 

@@ -225,11 +225,11 @@ impl Cluster {
     fn announce_holdings(&mut self, holder: PeerId) {
         for version in VERSIONS {
             let holdings = Holdings {
-                version,
-                segments: self.get_segments(holder).map(|id| id..id + 1).collect(),
-                partial_cells: Vec::new(),
-                damaged_bytes: 0,
                 damaged_cells: self.get_cells(&self.holders[&holder]),
+                ..Holdings::new(
+                    version,
+                    self.get_segments(holder).map(|id| id..id + 1).collect(),
+                )
             };
             self.planner.handle_holdings(self.now, holder, &holdings);
         }

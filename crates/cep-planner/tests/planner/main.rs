@@ -378,11 +378,8 @@ fn a_request_beyond_its_window_of_entries_is_assigned_every_cell_once() {
         now,
         holder,
         &Holdings {
-            partial_cells: Vec::new(),
-            damaged_bytes: 0,
-            version,
-            segments,
             damaged_cells,
+            ..Holdings::new(version, segments)
         },
     );
     planner.add_worker(now, worker, Some(address), version, Arc::new(selection));
@@ -429,13 +426,7 @@ fn cells_of_a_holder_outside_the_placement_are_lost() {
     let expected = cluster.planner.get_lost_cells(worker);
     assert!(!expected.is_empty());
 
-    let holdings = Holdings {
-        version: VERSIONS[0],
-        segments: (0..1).into(),
-        partial_cells: Vec::new(),
-        damaged_bytes: 0,
-        damaged_cells: RangeSet::new(),
-    };
+    let holdings = Holdings::new(VERSIONS[0], (0..1).into());
     cluster
         .planner
         .handle_holdings(cluster.now, PeerId(1), &holdings);

@@ -152,13 +152,23 @@ fn add_version_metrics(metrics: &mut Metrics, overview: &Overview) {
     );
     metrics.add_family::<Gauge>(
         "single_copy_bytes",
-        "Bytes with exactly one live holder",
+        "Bytes with exactly one durable copy on a live holder",
         sample(|version| Some(version.availability?.single_copy_bytes)),
     );
     metrics.add_family::<Gauge>(
         "unavailable_bytes",
         "Bytes without a live holder",
         sample(|version| Some(version.availability?.unavailable_bytes)),
+    );
+    metrics.add_family::<Gauge>(
+        "volatile_bytes",
+        "Bytes that live holders have only in memory",
+        sample(|version| Some(version.availability?.volatile_bytes)),
+    );
+    metrics.add_family::<Gauge>(
+        "unknown_bytes",
+        "Bytes with at most one known copy, whose holders' announcements are incomplete",
+        sample(|version| Some(version.availability?.unknown_bytes)),
     );
 }
 

@@ -26,6 +26,9 @@ pub(super) fn render_version(version: &VersionStatus) -> Markup {
                     span.alert[bytes.unavailable_bytes > 0] {
                         (DecimalBytes(bytes.unavailable_bytes)) " with none"
                     }
+                    @for (byte_count, text) in bytes.iter_warnings() {
+                        ", " span.alert { (DecimalBytes(byte_count)) " " (text) }
+                    }
                 }
             }
         }

@@ -33,6 +33,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
         availability: is_leader.then_some(Availability {
             single_copy_bytes: 5,
             unavailable_bytes: 7,
+            ..Availability::default()
         }),
         lost_ranges: vec![FileRange {
             file: MARKUP_NAME.to_owned(),

@@ -68,17 +68,17 @@ impl World {
             .iter_placed_segments(host)
             .filter(|&segment| store.held.overlaps(&get_segment_keys(segment)));
         Holdings {
-            version: VERSION,
-            segments: segments
-                .map(|segment| u64::from(segment)..u64::from(segment) + 1)
-                .collect(),
-            partial_cells: Vec::new(),
-            damaged_bytes: 0,
             damaged_cells: self.dataset.find_cells(if is_blocked {
                 &store.held
             } else {
                 &store.retired
             }),
+            ..Holdings::new(
+                VERSION,
+                segments
+                    .map(|segment| u64::from(segment)..u64::from(segment) + 1)
+                    .collect(),
+            )
         }
     }
 

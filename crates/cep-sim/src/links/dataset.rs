@@ -94,13 +94,7 @@ impl Dataset {
 
     /// Returns the report with which `holder` starts a session.
     pub fn create_holdings_report(&self, holder: HostIndex) -> Report {
-        let holdings = Holdings {
-            version: VERSION,
-            segments: self.holdings[holder].clone(),
-            partial_cells: Vec::new(),
-            damaged_bytes: 0,
-            damaged_cells: RangeSet::new(),
-        };
+        let holdings = Holdings::new(VERSION, self.holdings[holder].clone());
         Report::Holder(HolderReport::Holdings(holdings))
     }
 

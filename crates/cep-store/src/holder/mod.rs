@@ -23,6 +23,7 @@ mod file_cache;
 mod file_sync;
 mod fragment;
 mod groups;
+mod holdings;
 mod index_file;
 mod marker;
 mod monitor;

@@ -104,13 +104,7 @@ impl HolderStore {
             let is_bound = self.get_unheld_reason(version) == Absence::NotHeld;
             match self.get_version(version) {
                 Some(held) => Some(held.get_holdings(&blocked_files)),
-                None => is_bound.then(|| Holdings {
-                    version,
-                    segments: RangeSet::new(),
-                    partial_cells: Vec::new(),
-                    damaged_bytes: 0,
-                    damaged_cells: RangeSet::new(),
-                }),
+                None => is_bound.then(|| Holdings::new(version, RangeSet::new())),
             }
         };
         versions.into_iter().filter_map(get_holdings).collect()

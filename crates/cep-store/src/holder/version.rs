@@ -6,8 +6,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cep_layout::{CellGrid, CellId, Extent, GROUP_BYTES, RangeSet, SegmentId, VersionInfo};
-use cep_messages::dispatch::{Holdings, MAX_PARTIAL_CELL_RUNS};
+use cep_layout::{SegmentId, VersionInfo};
 use serde::de::DeserializeOwned;
 
 use super::binding::{
@@ -15,7 +14,6 @@ use super::binding::{
     SEGMENTS_EXTENSION, TREES_EXTENSION,
 };
 use super::error::HolderError;
-use super::groups::{get_group_bytes, list_groups};
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use super::segment::{CopyKey, Health, HeldSegment};
 use crate::files::ignore_not_found;
@@ -176,61 +174,6 @@ impl HeldVersion {
         write_index(&self.get_missing_path(), &missing)
     }
 
-    /// Returns the announcement of this version to the leader.
-    pub(super) fn get_holdings(&self, blocked_files: &BTreeSet<Arc<Path>>) -> Holdings {
-        let list_unserved_groups = |copy: &HeldSegment| {
-            if blocked_files.contains(copy.bound.source.path.as_path()) {
-                list_groups(&copy.bound.extent)
-            } else {
-                copy.list_unserved_groups()
-            }
-        };
-        let mut segments = RangeSet::new();
-        let (mut damaged_cells, mut damaged_bytes) = (Vec::new(), 0);
-        let (mut partial_cells, mut partial_run_count) = (Vec::new(), 0);
-        let mut copies = self.segments.values().peekable();
-        while let Some(held) = copies.next() {
-            let id = held.bound.id;
-            let mut unserved_groups = list_unserved_groups(held);
-            let mut absent_groups = held.bound.get_absent_groups().clone();
-            while let Some(other) = copies.next_if(|other| other.bound.id == id) {
-                unserved_groups = unserved_groups.intersect(&list_unserved_groups(other));
-                absent_groups = absent_groups.intersect(other.bound.get_absent_groups());
-            }
-            for groups in unserved_groups.subtract(&absent_groups) {
-                damaged_bytes += held.bound.extent.count_bytes(get_group_bytes(groups));
-            }
-            segments.push(id.into()..u64::from(id) + 1);
-            let (bound, cell_shift) = (&held.bound, self.info.cell_shift);
-            let grid = CellGrid {
-                bounds: bound.extent.bounds(),
-                first_cell: bound.first_cell,
-                cell_shift,
-            };
-            let cells = unserved_groups
-                .iter()
-                .flat_map(|groups| grid.find_cells(&get_group_bytes(groups).into()));
-            let cells: RangeSet = cells.collect();
-            for (cell, groups) in iter_partial_cells(&grid, &cells, &bound.extent, &unserved_groups)
-            {
-                partial_run_count += groups.ranges().len();
-                if partial_run_count > MAX_PARTIAL_CELL_RUNS {
-                    break;
-                }
-                partial_cells.push((cell, groups));
-            }
-            damaged_cells.extend(cells);
-        }
-        let damaged_cells = damaged_cells.into_iter().collect();
-        Holdings {
-            version: self.info.id,
-            segments,
-            damaged_cells,
-            partial_cells,
-            damaged_bytes,
-        }
-    }
-
     /// Iterates over the copies of `segment`, oldest first.
     pub(super) fn iter_copies(
         &self,
@@ -287,22 +230,6 @@ impl HeldVersion {
     fn get_missing_path(&self) -> PathBuf {
         self.directory.join("missing")
     }
-}
-
-/// Iterates over those of `cells` in which `extent` has a served group, each with its unserved ones.
-fn iter_partial_cells(
-    grid: &CellGrid,
-    cells: &RangeSet,
-    extent: &Extent,
-    unserved_groups: &RangeSet,
-) -> impl Iterator<Item = (CellId, RangeSet)> {
-    cells.iter().flatten().filter_map(move |cell| {
-        let cell = cell as CellId;
-        let offsets = grid.get_offsets(cell..cell + 1);
-        let groups = extent.expand_blocks(offsets, GROUP_BYTES.ilog2());
-        let unserved = unserved_groups.clip(groups.bounds()?);
-        (unserved != groups).then_some((cell, unserved))
-    })
 }
 
 /// Like [`read_optional_index`], and also ignores a read error, so that the node still serves the

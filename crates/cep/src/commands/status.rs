@@ -67,6 +67,8 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "active_request_count": version.active_request_count,
             "single_copy_bytes": version.availability.map(|bytes| bytes.single_copy_bytes),
             "unavailable_bytes": version.availability.map(|bytes| bytes.unavailable_bytes),
+            "volatile_bytes": version.availability.map(|bytes| bytes.volatile_bytes),
+            "unknown_bytes": version.availability.map(|bytes| bytes.unknown_bytes),
             "lost_ranges": version.lost_ranges,
         })
     });
@@ -111,6 +113,7 @@ fn format_status(status: &ClusterStatus) -> String {
             header,
             overview.versions.iter().map(format_version),
         ));
+        sections.extend(overview.versions.iter().flat_map(format_warnings));
         sections.push(format_request_section(overview));
     } else {
         sections.push("Nodes, versions and requests: unknown".to_owned());
@@ -220,6 +223,13 @@ fn format_version(version: &VersionStatus) -> [String; 5] {
         unavailable,
         version.active_request_count.to_string(),
     ]
+}
+
+fn format_warnings(version: &VersionStatus) -> impl Iterator<Item = String> {
+    let warnings = version.availability.unwrap_or_default().iter_warnings();
+    warnings.map(|(byte_count, text)| {
+        format!("{} has {} {text}.", version.name, format_bytes(byte_count))
+    })
 }
 
 fn format_request_section(overview: &Overview) -> String {
